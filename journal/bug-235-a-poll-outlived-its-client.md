@@ -26,4 +26,4 @@ A poll waits 5 s for another of its filter, and not 7, so that the other is stil
 A tester ran the first case again, with viem behind HAProxy, on HTTP and on a WebSocket. No watcher missed an event after a stall of the sequencers of 16 s, or a cut from the hosts of 25 s. The faults of [bug 212's review](bug-212-a-slow-gateway-holds-up-polls.md#review) skipped none either.
 Of 1,000 polls that piled up at a gateway that was frozen for 12 s, none took events, also behind 2,500 sends. The last answer then came 1.5 s after the gateway woke, so the second that is allowed for reading them has little slack. The test of the bounds fails without the fix.
 
-A freeze during a reply, or two in quick succession, still skipped events: [bug 252](bug-252-a-freeze-during-a-reply.md). And the shorter bound can hold a filter up for as long as its group is down: [bug 254](bug-254-a-backlog-that-no-poll-gets-through.md).
+A freeze during a reply, or two in quick succession, still skipped events: [bug 252](bug-252-a-freeze-during-a-reply.md). And the shorter bound could hold a filter up for as long as its group was down: [bug 254](bug-254-a-backlog-that-no-poll-gets-through.md).

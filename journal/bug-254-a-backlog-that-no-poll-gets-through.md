@@ -1,20 +1,26 @@
-# Bug 254: a filter with a long backlog does not get on while its group is down (open)
+# Bug 254: a filter with a long backlog did not get on while its group was down
 
 ## How it showed
 A tester of the fix of [bug 235](bug-235-a-poll-outlived-its-client.md) let a filter fall behind by 1,800 transactions of 16 million gas, and killed their group. Six polls in a row failed, each after about 10 s. Before that fix one poll gave them all, in 11 s.
-With 250 such transactions a poll took 2 s. Distance does it too: with a round trip of 0.3 s from the gateway, 2,400 cheap transactions took 25 s, and under 2 s while their group was up. No answer is wrong, and no event is skipped.
+With 250 such transactions a poll took 2 s. Distance did it too: with a round trip of 0.3 s from the gateway, 2,400 cheap transactions took 25 s, and under 2 s while their group was up. No answer was wrong, and no event was skipped.
 
 ## Cause
-A poll searches from its cursor to the end of the log, and only the size of its reply ends that sooner. If it is late, what it has found is dropped, and the next poll begins again. The fix of bug 235 lowered the bound from 30 s to 8 s.
-That fix stays, since viem gives up after 10 s anyway, and then missed those events.
+A poll searches from its cursor to the end of the log, and only the size of its reply ends that sooner. If it was late, what it had found was dropped, and the next poll began again. The fix of bug 235 lowered the bound from 30 s to 8 s.
 
-## What was considered
-Neither was built.
+## Fix
+A gateway keeps the events that a poll has rebuilt from the log, by filter, group and page of up to 64 entries (`chain/rebuilt.go`). The next poll of that filter there rebuilds only the rest, also if the client of the first has left.
+Saved events are final and a filter's criteria never change, so nothing that is kept goes stale. It has no part in moving the cursor, and to lose it only costs time.
 
-- To give what has been found when time runs short. Then a poll of any size might not cover a receipt that was given before it (E2).
-- To keep a late poll's events at its gateway, so that the next searches only the rest. That keeps the promise, but needs memory that is counted against its client and outlasts the request.
+A gateway keeps 32 MiB, and drops what was used longest ago. That is not shared out between clients. A poll needs up to about 7 MiB for each group that is down, so many filters that are each megabytes behind can still push each other out, until the group is back.
+Each gateway does the work for itself. A search of a group that is up, or of history, is not kept.
+
+To give what has been found when time runs short was turned down: a poll of any size might then not cover a receipt that was given before it (E2).
 
 ## Tests
-`TestAFilterWithALongBacklogGetsOnWhileItsGroupIsDown`, in `lab/cases/reads`, is expected to fail.
+`TestAFilterWithALongBacklogGetsOnWhileItsGroupIsDown`, in `lab/cases/reads`, failed without the fix, and now counts the events too. `chain/rebuilt_test.go` counts the entries that are rebuilt, and shows the bound.
+The first case was run again. A client that gives up after 10 s got all 1,800 events at its second poll, and one that gives up after 2.5 s at its fifth. They were the same as before the kill.
+
+## Cost
+Up to 32 MiB at a gateway, and a copy of each event that a poll rebuilds. No format or message changed.
 
 ## Review

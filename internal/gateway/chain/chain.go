@@ -35,6 +35,7 @@ type Chain struct {
 	blocks     *lru.Cache[uint64, *Block]
 	loading    singleflight.Group
 	rebuilding *share.Turns
+	stretches  *stretches
 	stalledAt  sync.Map // when each group was last found to have stalled
 	work       *share.Work
 	lookups    *share.Work // an account of their own, so that no receipt waits for its client's searches
@@ -44,7 +45,7 @@ type Chain struct {
 // New returns the chain of a network. It charges each costly read to the client that its context names.
 func New(n *peers.Network, work *share.Work) *Chain {
 	return &Chain{
-		network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks),
+		network: n, blocks: lru.NewCache[uint64, *Block](cachedBlocks), stretches: newStretches(),
 		rebuilding: share.NewTurns(rebuiltAtOnce), work: work, lookups: share.NewWork(lookupsAtOnce), receipts: share.NewWork(receiptsAtOnce),
 	}
 }

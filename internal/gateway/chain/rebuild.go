@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -81,49 +82,61 @@ func (c *Chain) hasStalled(g entry.Group, sentAt *time.Time) bool {
 // has each of those, or else some host recomputes it.
 func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.LogsRequest, charged bool) (*protocol.LogsReply, error) {
 	page := new(protocol.LogsReply)
+	id, _ := ctx.Value(filterKey{}).(string)
 	for after, bytes := request.First-1, 0; after < request.Last; {
 		release, ok := share.HoldSpare(ctx, bytes) // while it waits for its next turn
 		if !ok {
 			page.Next = after + 1
 			return page, nil
 		}
-		listed, events, err := c.rebuildSome(ctx, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, &request.Filter, charged)
+		key := stretchKey{id, g, after}
+		s, isKept := c.stretches.get(key)
+		var err error
+		if !isKept || s.through > request.Last {
+			if s, err = c.rebuildSome(ctx, &protocol.ShareRequest{Group: g, After: after, Last: request.Last}, &request.Filter, charged); err == nil {
+				c.stretches.keep(key, s)
+			}
+		}
 		if release(); err != nil {
 			return nil, err
 		}
-		for i := range events {
+		for _, events := range s.events {
 			if bytes >= limits.PageBytes {
-				page.Next = listed.Entries[i].Place.Position
+				page.Next = events[0].Record.Position
 				return page, nil
 			}
-			for _, e := range events[i] {
+			for _, e := range events {
 				page.Events, bytes = append(page.Events, e), bytes+e.Log.Size()
 			}
 		}
-		after = listed.Through
+		after = s.through
 	}
 	return page, nil
 }
 
-// rebuildSome returns one page of a group's entries, with the events of each. A turn lasts for no more than that, so that a poll does not wait for the whole of a long search.
-func (c *Chain) rebuildSome(ctx context.Context, request *protocol.ShareRequest, filter *protocol.Filter, charged bool) (*protocol.ShareReply, [][]protocol.Event, error) {
+// rebuildSome returns the events of one page of a group's entries. A turn lasts for no more than that, so that a poll does not wait for the whole of a long search.
+func (c *Chain) rebuildSome(ctx context.Context, request *protocol.ShareRequest, filter *protocol.Filter, charged bool) (stretch, error) {
 	ctx, endTurn := context.WithCancel(ctx)
 	defer endTurn()
 	if err := c.rebuilding.Take(ctx, identity.Of(ctx)); err != nil {
-		return nil, nil, err
+		return stretch{}, err
 	}
 	listed, err := peers.Ask(ctx, c.network.Relays(), protocol.Share, request, slowPatience)
 	if err != nil {
-		return nil, nil, err
+		return stretch{}, err
 	}
 	if charged {
 		c.work.Charge(identity.Of(ctx), time.Duration(1+len(listed.Entries))*RequestCost)
 	}
 	events := make([][]protocol.Event, len(listed.Entries))
-	return listed, events, each(ctx, len(events), func(ctx context.Context, i int) (err error) {
+	err = each(ctx, len(events), func(ctx context.Context, i int) (err error) {
 		events[i], err = c.eventsIn(ctx, &listed.Entries[i], request.Group, filter)
 		return err
 	})
+	if err != nil {
+		return stretch{}, err
+	}
+	return stretch{slices.DeleteFunc(events, func(events []protocol.Event) bool { return len(events) == 0 }), listed.Through}, nil
 }
 
 // eventsIn returns an entry's matching events of a group's contracts.

@@ -153,7 +153,7 @@ func wholeThrough(cursor uint64) entry.Position { return entry.Position((cursor+
 func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) (events, error) {
 	c := criteriaOf(f.Logs)
 	room := b.pollRoom()
-	found, through, err := b.chain.EventsAfter(ctx, c.filter, wholeThrough(f.Cursor), head.Position, room)
+	found, through, err := b.chain.EventsAfter(chain.ForFilter(ctx, f.ID), c.filter, wholeThrough(f.Cursor), head.Position, room)
 	if err == nil {
 		err = share.Reserve(ctx, envelopeBytes)
 	}

@@ -11,13 +11,11 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
 // The gateway is distant, so the backlog takes over 8 s to reproduce on any machine. While the group is up, the poll takes 2 s.
 func TestAFilterWithALongBacklogGetsOnWhileItsGroupIsDown(t *testing.T) {
-	known.Bug(t, 254)
 	const senders, each = 200, 6
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 2, Replicas: 1, Gateways: 2}}, testnet.Distant("gateway-0", 150*time.Millisecond))
 	filter := n.client(1).Call("eth_newFilter", object{"address": emitter}).Str
@@ -36,11 +34,11 @@ func TestAFilterWithALongBacklogGetsOnWhileItsGroupIsDown(t *testing.T) {
 	sending.Wait()
 	n.Do(launch.Kill, n.Hosts(placement.ByHash(emitter, 2))...)
 
-	var err error
-	for range 2 {
-		if _, err = n.client(0).Try("eth_getFilterChanges", filter); err == nil {
-			return
-		}
+	changes, err := n.client(0).Try("eth_getFilterChanges", filter)
+	if err != nil {
+		changes, err = n.client(0).Try("eth_getFilterChanges", filter)
 	}
-	t.Error("the second poll got no further than the first:", err)
+	if got := len(changes.Array()); err != nil || got != senders*each {
+		t.Errorf("two polls gave %d events of %d: %v", got, senders*each, err)
+	}
 }

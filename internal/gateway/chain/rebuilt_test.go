@@ -1,0 +1,83 @@
+package chain_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+// A stalledGroup answers no search. Its entries are listed two at a time, and each has an event of the address 0 or 1, in turn.
+type stalledGroup struct {
+	*testing.T
+	reader  *chain.Chain
+	rebuilt atomic.Int32
+}
+
+func newStalledGroup(t *testing.T, dataBytes int) *stalledGroup {
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
+	protocol.Share.Handle(c.Start("sequencer-0", idle).Server, func(_ context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
+		reply := &protocol.ShareReply{Through: min(request.After+2, request.Last)}
+		for p := request.After + 1; p <= reply.Through; p++ {
+			reply.Entries = append(reply.Entries, protocol.Summary{Place: entry.Place{Position: p, Groups: []entry.Group{0}}})
+		}
+		return reply, nil
+	})
+	host := c.Start("host-0-0", idle).Server
+	protocol.Logs.Handle(host, func(ctx context.Context, _ *protocol.LogsRequest) (*protocol.LogsReply, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	protocol.Await.Handle(host, func(_ context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
+		log := entry.Log{Address: common.Address{byte(request.Position % 2)}, Data: make([]byte, dataBytes)}
+		return &entry.Outcome{Position: request.Position, Verdict: entry.Committed, Logs: []entry.Log{log}}, nil
+	})
+	return &stalledGroup{T: t, reader: chain.New(c.Dial("gateway-0"), share.NewWork(8))}
+}
+
+// poll checks the positions of an address's events, and how many entries were rebuilt for them.
+func (g *stalledGroup) poll(id string, address byte, after, last entry.Position, rebuilt int32, want ...entry.Position) {
+	g.Helper()
+	g.rebuilt.Store(0)
+	ctx, cancel := context.WithTimeout(chain.WithProgress(chain.ForFilter(g.Context(), id), func() { g.rebuilt.Add(1) }), time.Minute)
+	defer cancel()
+	events, through, err := g.reader.EventsAfter(ctx, protocol.Filter{Addresses: []common.Address{{address}}}, after, last, 4<<20)
+	var got []entry.Position
+	for _, e := range events {
+		got = append(got, e.Record.Position)
+	}
+	if err != nil || through != last || !slices.Equal(got, want) || g.rebuilt.Load() != rebuilt {
+		g.Fatalf("%s after %d: %v through %d, from %d entries: %v", id, after, got, through, g.rebuilt.Load(), err)
+	}
+}
+
+func TestAPollRebuildsOnlyWhatNoEarlierOneOfItsFilterHas(t *testing.T) {
+	g := newStalledGroup(t, 0)
+	g.poll("odd", 1, 0, 5, 5, 1, 3, 5)
+	g.poll("odd", 1, 0, 8, 3, 1, 3, 5, 7)
+	g.poll("even", 0, 0, 4, 4, 2, 4)
+	g.poll("even", 0, 0, 3, 1, 2) // what is kept goes too far
+	g.poll("", 1, 0, 2, 2, 1)
+	g.poll("", 0, 0, 2, 2, 2)
+}
+
+func TestWhatIsKeptForPollsIsBounded(t *testing.T) {
+	g := newStalledGroup(t, 1<<20)
+	for after := entry.Position(0); after < 64; after += 2 {
+		g.poll("odd", 1, after, after+2, 2, after+1)
+	}
+	g.poll("odd", 1, 62, 64, 0, 63)
+	g.poll("odd", 1, 0, 2, 2, 1)
+}
