@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -15,31 +16,75 @@ const stillAfter = 10 * time.Second
 // confirmEvery is how often a host that has yet to be ready asks the sequencers where the log ends.
 const confirmEvery = 250 * time.Millisecond
 
+// lapseAfter is how long a host may go without hearing a relay's end before it needs the leader's word again.
+const lapseAfter = 2 * currentFor
+
 // readiness is what an engine has to do, besides hearing the log's end, before the host says that it is ready.
 // To have the entries is not enough: callers need their results.
 type readiness struct {
 	changed signal
+	doubted signal // there has been a lapse
 
 	// The engine's lock guards these.
 	stuck entry.Position // an entry for which an input was nowhere to be had
 	why   error
-	// saved is the log's end by the leader's word, from after the engine first reached a relay's end. Until then it is entry.Forever.
+	// saved is the log's end by the leader's word, from after the engine first reached a relay's end, and after its last lapse. Until then it is entry.Forever.
 	// A relay may be cut off or catching up, so its word does not show that the store has all that a replica has.
-	saved entry.Position
+	saved  atomic.Uint64 // may be read without the lock
+	lapses uint64
 }
 
-// confirmEnd sets readiness.saved, once. Only the leader answers. All hosts may start together during an election, so they ask seldom.
+// A savedEnd is the leader's answer to a question that was put after so many lapses.
+type savedEnd struct {
+	position entry.Position
+	lapses   uint64
+}
+
+// lapsed reports whether the engine has not heard a relay's end for so long that the leader's last word counts no more.
+func (e *engine) lapsed() bool {
+	return time.Since(started)-time.Duration(e.follower.current.Load()) >= lapseAfter
+}
+
+// hearEnd notes that a request has reached a relay's end.
+func (e *engine) hearEnd(sent time.Time) {
+	if e.lapsed() {
+		e.mu.Lock()
+		e.readiness.lapses++
+		e.readiness.saved.Store(uint64(entry.Forever))
+		e.mu.Unlock()
+		e.readiness.changed.raise()
+		e.readiness.doubted.raise()
+	}
+	e.follower.current.Store(int64(sent.Sub(started)))
+}
+
+// unconfirmed is a condition of readiness. A host that goes on after a pause may be asked before showReadiness has looked again.
+func (h *host) unconfirmed() string {
+	if e := h.engine.Load(); e != nil && (e.lapsed() || entry.Position(e.readiness.saved.Load()) == entry.Forever) {
+		return "catching up with the log"
+	}
+	return ""
+}
+
+// confirmEnd sets readiness.saved, at first and after each lapse. Only the leader answers. All hosts may start together during an election, so they ask seldom.
 func (e *engine) confirmEnd() error {
-	answers := make(chan entry.Position, 1)
+	answers := make(chan savedEnd, 1)
 	for {
-		rest := storeEvery / 5
-		if e.current() {
-			rest = confirmEvery
+		e.mu.Lock()
+		lapses, saved := e.readiness.lapses, entry.Position(e.readiness.saved.Load())
+		e.mu.Unlock()
+		var again <-chan time.Time
+		switch {
+		case saved != entry.Forever:
+		case !e.current():
+			again = time.After(storeEvery / 5)
+		default:
+			again = time.After(confirmEvery)
 			for _, m := range e.env.Network.WithRole(cluster.Sequencer) {
 				protocol.Latest.Go(m.Peer, &protocol.None{}, func(head *protocol.Head, err error) {
 					if err == nil {
 						select {
-						case answers <- head.Position:
+						case answers <- savedEnd{head.Position, lapses}:
 						default:
 						}
 					}
@@ -47,14 +92,16 @@ func (e *engine) confirmEnd() error {
 			}
 		}
 		select {
-		case saved := <-answers:
+		case end := <-answers:
 			e.mu.Lock()
-			e.readiness.saved = saved
-			e.hurry(saved)
+			if end.lapses == e.readiness.lapses && entry.Position(e.readiness.saved.Load()) == entry.Forever {
+				e.readiness.saved.Store(uint64(end.position))
+				e.hurry(end.position)
+			}
 			e.mu.Unlock()
 			e.readiness.changed.raise()
-			return nil
-		case <-time.After(rest):
+		case <-again:
+		case <-e.readiness.doubted:
 		case <-e.ctx.Done():
 			return e.ctx.Err()
 		}
@@ -87,7 +134,7 @@ func (e *engine) showReadiness() error {
 		heard = current
 		e.mu.Lock()
 		_, executed := e.graph.Prefix()
-		stuck, why, saved := e.readiness.stuck, e.readiness.why, e.readiness.saved
+		stuck, why, saved := e.readiness.stuck, e.readiness.why, entry.Position(e.readiness.saved.Load())
 		if p, _ := e.store.Position(); p != stored || e.graph.Backlog() == 0 {
 			stored, still, fed = p, 0, 0
 		}

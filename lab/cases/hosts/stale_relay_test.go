@@ -29,3 +29,22 @@ func TestAHostBesideARelayThatIsCutOffIsNotReady(t *testing.T) {
 	mend()
 	n.AwaitReady(name)
 }
+
+// The leader's word from before the pause says nothing of what has been saved since.
+func TestAHostThatGoesOnAfterAPauseBesideARelayThatIsCutOffIsNotReady(t *testing.T) {
+	const name, relay = "host-0-1", "relay-0"
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 2, Sequencers: 1, Relays: 1}}, testnet.WithLinks)
+	n.deploy(counterCode)
+	n.AwaitReady(name)
+	n.Do(launch.Pause, name)
+	time.Sleep(2 * time.Second) // the request that it had open is answered
+	mend := n.Links.Part([]string{name, relay}, slices.Concat(n.Role(cluster.Sequencer), n.Role(cluster.Gateway), n.Role(cluster.History), []string{"host-0-0"}))
+	n.deploy(counterCode)
+	time.Sleep(5 * time.Second)
+	n.Do(launch.Resume, name)
+	if n.Ready(name, 5*time.Second) {
+		t.Errorf("%s is ready, though it lacks a saved transaction", name)
+	}
+	mend()
+	n.AwaitReady(name)
+}

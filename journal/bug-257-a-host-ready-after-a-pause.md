@@ -1,0 +1,23 @@
+# Bug 257: a host that went on after a pause, beside a cut-off relay, said that it was ready
+
+## How it showed
+A tester of the fix of [bug 248](bug-248-a-host-ready-beside-a-stale-relay.md) paused a host, cut it and a relay off from the rest, and let it go on 40 s later. For 2.5 s its `/readyz` said that it was ready.
+The disk of the group's other host was replaced on that word. The network had no history, and the group's state was lost for good, in both of two runs.
+
+## Cause
+A host asked the leader for the log's end only when it began to follow the log. From then on any relay's word was enough again, however long the host had heard none.
+
+## Fix
+A host that has not reached a relay's end for 5 s forgets the leader's word, and asks again (`hearEnd`, in `host/ready.go`). An answer to an earlier question does not count.
+That is checked whenever somebody asks whether it is ready, so a question that waited through the pause gets no old answer (`unconfirmed`).
+
+So **a host that is ready has had the leader's word, and has followed the log since without a break of 5 s.** It may still lag as far as a relay does that is slow but never stops.
+And a host does not notice a break during which its machine's clock stood still.
+
+## Tests
+`TestAHostThatGoesOnAfterAPauseBesideARelayThatIsCutOffIsNotReady`, in `lab/cases/hosts`, has real processes, and fails without the fix. The tester's script was run again, with a relay beside the host and with a sequencer.
+
+## Cost
+After such a break a host is ready a round trip later, and not until it reaches a leading sequencer itself. What it answers to other nodes is as before.
+
+## Review
