@@ -41,3 +41,5 @@ A second developer went through the three causes, and found the loss at an order
 - **Credit nobody when several teams have paid for a contract.** Then the teams together would be charged for state that does not exist, which is promised against.
 
 So the first two rows can be mended, at the price of the payer in the log, and the third at that of an owner for each slot. Neither was attempted: both change the formats that every transaction passes through, for accounts that decide no outcome.
+
+A tester then stopped a real gateway gently five times, each just after four transactions of a team, and all twenty were charged. No report was unanswered then: that case is the test's, which fails with only one last report.

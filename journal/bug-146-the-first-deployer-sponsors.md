@@ -36,3 +36,6 @@ And whoever is given a creation that was signed for this chain, and sends it fir
 - **To fall back on `anonymous` for every sponsor.** The operator could then not keep a popular dapp's users off the quota of all other wallets. Now one command does. [The page on wallets](wallets.md) has the first choice.
 
 ## Review
+A tester had a rival sponsor a factory's contract, on real processes, and then gave it no gas, one unit a second, no state, and no right to deploy. A wallet's calls ran each time, also with a gas limit of 16 million.
+So they did after the rival had asked to sponsor it again, after a restart of each sequencer and the gateway, and after a recovery from a backup. Once the operator had confirmed it, the wallet was refused.
+The test in `ops/teamadmin` fails without the fix. The lane's bounds, and creations that were signed for no chain, were only read.

@@ -31,3 +31,5 @@ A second developer attacked the argument. It did not cover a node that still hea
 - **Only keys expire, after a minute without the leader.** The operator is not shut out then. But while sequencers are down, gateways still give receipts, logs and the state of known blocks, and every team would lose those in each such outage.
   A revoked key would still work for that minute, unless each revocation waited it out, and so the promise would be no stronger. All that the key can do meanwhile is read, and leave transactions to wait.
 - **The command tells nodes of a new list, as it does of keys.** A list gives rights as well as taking them, and nodes pass it on. Whoever had the old operator's certificate could give a false one to the very node that has not heard of its revocation, and from there it would reach all.
+
+A tester then cut a real gateway off from the sequencers alone, and revoked a key. The command named that gateway, and it refused the key at once. After a restart within the cut it took no key, and afterwards it still refused that one. The second fix was only read.

@@ -28,3 +28,6 @@ An operator who changes a host's group by hand, before the network's first start
 - A checksum in the file would be made anew by each command that saves it, and operators edit the file by hand.
 
 ## Review
+A tester made hosts' certificates in each way that there is, on real processes: `weft init`, `node add` of a new group and of an archive host, `node replace` under a name that suggests another group and under the same name,
+`weft certs` for an emptied one, `weft dev` for a deleted one, and `weft recover` with and without `--machines`, each followed by another `node add`. Every host was ready, and outside `weft dev` each certificate was read, and named the right group.
+A name can't be given to another group, even after its removal. The test in `platform/node` fails without the check. The damaged file itself was left to the tests.

@@ -30,3 +30,5 @@ Protocol: one more field of the request, which an older leader ignores.
 `weft node`, `weft upgrade` and `weft operator replace` are refused until the damaged file is mended and, if it is the leader's, that node is restarted. So they are if an address was edited by hand in only one of the two files.
 
 ## Review
+A tester changed a host's group, address and name in the operator's file, on real processes, and each was refused with the node's name. No good file was refused: not after several changes of nodes, a new operator, two recoveries, or a dev network's resumption with other ports.
+Only those fields are compared. A file with another address for metrics, another archive flag, or a node left out was taken, and `weft node list` showed it as it was. The leader's damaged file was only read.

@@ -17,3 +17,5 @@ Before it resumes a network, `weft dev` takes the newest list in the labels of i
 None.
 
 ## Review
+A tester replaced a host and two of three sequencers, moved a gateway and added a group. Then `weft dev` was resumed on each of three older files, twice with another `--port`, and once with a certificate and the removed sequencers' folders deleted.
+It was ready each time, with the newest list. The first two then took another node and a checked load. The test was not run without the fix.

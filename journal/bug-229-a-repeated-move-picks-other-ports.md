@@ -17,3 +17,4 @@ A node that is on the named machine already keeps each address that the command 
 To give a node other ports on the same machine, name them, with `--addr`, `--ops` and `--rpc`.
 
 ## Review
+A tester ran the first script again, and repeated a host's move to another machine twice more, on real processes. The addresses stayed, and the node was ready throughout. The test fails without the fix.

@@ -21,3 +21,5 @@ Both fail without the fix. The tester's script was run again. The two deletions 
 `weft init` makes about ten syncs for each node. With 1,200 nodes it took 6 s on a busy machine, and `weft certs` 1 s.
 
 ## Review
+A tester ran the script again, which cuts the power of an ext4 disk after `weft init` and after `weft node add`: no file was empty. With a host's and the operator's certificates emptied, `weft certs` made both again, and both worked.
+The test in `platform/certs` fails without the fix. The order of the syncs and the two deletions were only read.

@@ -18,3 +18,4 @@ A client that vanishes without closing is charged as before.
 One system call for each handshake.
 
 ## Review
+A tester left 2,000 handshakes at a real gateway in each of three ways: closed, reset, and closed for writing only. The address's next handshake took 0.01 s each time. That was not compared with the old program. The test fails without the fix.

@@ -17,3 +17,4 @@ A removed node's ports are still given out again, so `weft node` now says to sto
 None.
 
 ## Review
+A tester ran the script again: the removed node was stopped, and the next one started on its ports. The test fails without the fix. A node that has moved to another machine was only read.

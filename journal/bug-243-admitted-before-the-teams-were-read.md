@@ -16,3 +16,5 @@ Until then every client's transaction is postponed, like one whose client has to
 A transaction that reaches a gateway before that is ready may wait a moment longer. It needed the leader anyway.
 
 ## Review
+A tester looked for a way in which this could stop a gateway for good, and found none. Under load, the only gateway was killed and started twelve times while one, two or all three sequencers were paused, and those then went on or were killed and started.
+No transaction failed, and the longest took 2.8 s, with the quorum away for 2 s. By reading, a postponed transaction is tried again at each tick, and a gateway that can't read the teams was never ready anyway. The test fails without the fix.
