@@ -20,6 +20,10 @@ func (s *sequencer) serveMoves() {
 			reply(nil, rpc.Errorf(rpc.Invalid, "there is no group %d", request.To))
 			return
 		}
+		if why := s.full(); why != "" && request.Page != nil { // a follower that drives the move may not know
+			reply(&protocol.MoveReply{Refusal: "the log is full: " + why}, nil)
+			return
+		}
 		s.submit(&protocol.SubmitRequest{Move: request}, func(applied *protocol.SubmitReply, err error) {
 			if err != nil {
 				reply(nil, err)
@@ -30,9 +34,9 @@ func (s *sequencer) serveMoves() {
 	})
 }
 
-// driveMoves has the leader see each move to its end, whatever becomes of the operator who began it.
+// driveMoves has the sequencers see each move to its end, whatever becomes of the operator who began it.
 // While the log is full, moves wait: their pages would use up the disks' reserve, even if they were refused.
 func (s *sequencer) driveMoves() error {
-	mover.Run(s.ctx, s.env.Network, s.env.Log, func() bool { return s.leads.Load() && s.applier.moving.Load() && s.full() == "" })
+	mover.Run(s.ctx, s.env.Network, s.env.Log, func() bool { return s.applier.moving.Load() && s.full() == "" }, s.leads.Load)
 	return nil
 }

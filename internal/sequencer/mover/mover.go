@@ -32,8 +32,8 @@ const (
 	maxPageCodes = 32
 )
 
-// Run drives all moves whenever it is on duty, until the context ends.
-func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty func() bool) {
+// Run drives all moves whenever it is on duty, until the context ends. Every sequencer runs it: see turn.
+func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty, leads func() bool) {
 	var driven sync.Map // by name
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
@@ -49,9 +49,7 @@ func Run(ctx context.Context, n *peers.Network, log *slog.Logger, onDuty func() 
 			}
 			drivers.Go(func() {
 				defer driven.Delete(id)
-				if err := drive(ctx, n, id, onDuty); err != nil && ctx.Err() == nil {
-					log.Warn("a move is held up", "range", move.Range, "why", err)
-				}
+				drive(ctx, n, log, id, onDuty, leads)
 			})
 		}
 	}
@@ -63,18 +61,27 @@ type name struct {
 	to entry.Group
 }
 
-func drive(ctx context.Context, n *peers.Network, id name, onDuty func() bool) error {
-	for onDuty() {
-		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-		move, err := find(ctx, n, func(move *protocol.MoveState) bool { return id == name{move.Range, move.To} })
-		if move != nil {
-			err = advance(ctx, n, move)
+// drive takes a move further whenever it is this sequencer's turn, until the move ends.
+func drive(ctx context.Context, n *peers.Network, log *slog.Logger, id name, onDuty, leads func() bool) {
+	turn := turn{isMine: leads()}
+	for onDuty() && ctx.Err() == nil {
+		try, cancel := context.WithTimeout(ctx, pageTimeout)
+		move, err := find(try, n, func(move *protocol.MoveState) bool { return id == name{move.Range, move.To} })
+		pause := standbyInterval
+		if move != nil && turn.hasCome(move, leads(), time.Now()) {
+			err = advance(try, n, move)
+			turn.tried(err == nil, leads(), time.Now())
+			if pause = 0; err != nil {
+				pause = lookInterval
+			}
 		}
-		if cancel(); move == nil || err != nil {
-			return err
+		if cancel(); err != nil && ctx.Err() == nil {
+			log.Warn("a move is held up", "range", id.Range, "why", err)
+		}
+		if move == nil || pause > 0 && !wait.For(ctx, pause) {
+			return
 		}
 	}
-	return nil
 }
 
 // Find returns the move of exactly that range, or nil if none is under way. One that is superseded does not count.

@@ -10,13 +10,11 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
 // The other sequencers reach the hosts, and the move would end if the leader died.
 func TestAMoveEndsThoughTheLeaderIsCutOffFromTheHosts(t *testing.T) {
-	known.Bug(t, 249)
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Relays: 1, Groups: 1, Replicas: 1}}, testnet.WithLinks)
 	n.Operate("node", "add", "host-1-0", "--role", "host", "--group", "1")
 	n.mustSend(counterCall(0, 0))
