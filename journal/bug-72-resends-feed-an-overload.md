@@ -84,7 +84,11 @@ These runs are of the fix of the tail: 24,000 offered, on four cores that the ge
 | Shed ones go first | Resends | Receipts a second, 50 to 59 s after the overload | The backlog, of about 300,000 at its peak |
 |---|---|---|---|
 | no | after 2 s | 1,300 | 52,000 were left when the run was ended, 94 s after the overload |
-| yes | after 2 s | 8,100 | was gone in 62.5 s, at 5,970 a second. All 419,100 receipts were checked |
+| yes | after 2 s | 8,000 | was gone in 62.5 s, at 5,970 a second. All 419,100 receipts were checked |
+| yes | no | 1,000, which is the load | was gone in 43.8 s, at 7,860 a second |
+
+Each is one run. With resends the network carried 78% as much during the overload, and 76% as much after it, so the first aim is met. The second was missed by 2.5 s, with the cores busy to the end.
+It was set for five cores and five more for the generator, and that run has not been repeated since this fix.
 
 ## Attempts that failed
 
@@ -97,7 +101,7 @@ These runs are of the fix of the tail: 24,000 offered, on four cores that the ge
 
 `jsonrpc/resends_test.go` counts the resends that are served, and `TestResendsBeyondTheirAllowanceAreNotServed` fails if none is put off. The four tests in `jsonrpc/shed_test.go` fail without the fix of the tail. On the scripted network, in `internal/gateway/txpool`: `dropped_test.go`, `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
 
-`TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` is expected to fail, and is near the edge: it passed in its last run. That took 104 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
+`TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` is expected to fail, and is near the edge: it passed in its last run, in which the backlog was gone 20 s after the overload. A run takes about 100 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
 
 ## Cost
 
