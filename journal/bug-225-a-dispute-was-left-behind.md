@@ -22,4 +22,5 @@ The notes have other names, and `SegmentsReply` has a new field. To end a disput
 ## Review
 A tester put notes into stores by hand, on separate processes, since only a faulty node makes one. A note in the writer's store reached the other node. One in that other node reached a refilled store whose node was killed five times meanwhile.
 Those, and one that only a survivor had, outlasted a repeated recovery, and then one from a new backup. No disputed receipt was given, and the others were. The two tests fail without the copying.
-Only read: a node copies only from one that has something it lacks, so the writer does not get a later note from another node.
+A node copies only from one that has something it lacks, so the writer does not get a later note from another node. A second tester saw that with a note made by hand: the receipt was given 20 times of 20, and never once the other node had written.
+Only read: a real note is made by a writer, which then stops. The next writer meets the same settlement and makes its own, and a node that copies from either gets one. So the receipt is given until a node has done one of those.

@@ -21,4 +21,4 @@ If the disk is lost, the operator has to delete the empty directory first, or le
 
 ## Review
 A tester gave the real command a machine's folder with an empty `nodes`, sequencer, `raft`, `relay` or host, and each was refused. An empty `table` lost nothing, and a host's empty `state` gave a warning. A folder that was restored but never started is accepted.
-If `nodes` is itself the root of a disk, its empty `lost+found` is refused too, by whoever can read it. The test fails without the fix.
+If `nodes` is itself the root of a disk, its empty `lost+found` was refused too: that is [bug 267](bug-267-lost-and-found.md). The test fails without the fix.

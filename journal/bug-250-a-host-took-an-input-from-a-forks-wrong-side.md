@@ -18,3 +18,5 @@ In that of bug 228 the groups came back in 0.4 to 2.7 s.
 A field that only `Find` filled in is now filled in by `Entries` too. While pruning is held up, a host recomputes a chain back to the pruned blocks.
 
 ## Review
+A second tester ran the first case once more on separate processes: the host recomputed five entries, and gave the right value. The host's test fails if it asks history for any entry.
+That `PrunedThrough` is read before the entries, so that it can only be too low, was only read.

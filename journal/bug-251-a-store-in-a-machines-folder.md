@@ -17,4 +17,5 @@ The recovery reads through what it takes from those stores.
 
 ## Review
 A tester gave the real command a dev network's folder that had only a host and one history node's own store left. The recovered network had all 136 events, also those from after the backup.
-With that store an empty mount point, it warned and went on. Only read: a store with [a fork's wrong side](bug-108-history-keeps-what-it-sealed.md) is now taken in with its machine's folder, so name that machine's other nodes one by one then.
+With that store an empty mount point, it warned and went on.
+A store with another side of the log is taken in with its machine's folder too. A second tester tried that, and found [bug 266](bug-266-a-recovery-spliced-two-sides.md).

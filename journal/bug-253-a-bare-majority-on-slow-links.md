@@ -21,4 +21,7 @@ A record that makes a follower ask for votes in vain counts its term again, as b
 With a bare majority on links of 25 kB a second, such a transaction takes up to 28 s, against 6 s with all up. It did without the taking back too.
 
 ## Review
-The tester who found it wrote this fix.
+The tester who found it wrote this fix. A second one ran six cases on separate processes, with links of 100 kB a second, six transactions of 120 kB each, and a counter whose receipts and reads were checked.
+The leader was killed, a follower paused, or one cut off; two of five were killed; the other follower was paused for 2 s as well; and a paused one returned before the other was killed.
+All answers were right, and 35 of those transactions took 1.3 to 4.5 s. The first after that last change took 21 s. The follower that had returned may still have been catching up, which was not checked.
+The test with the fake clock fails without the fix.

@@ -17,3 +17,8 @@ Such a store still stays, since the link may be the operator's own. But the clus
 None.
 
 ## Review
+A second tester, on separate processes, killed a recovery once its link was there, and put the backup's cluster file back. The repeat named the killed run's folder as the one to keep.
+One more repeat moved the store into its own folder, and that network had all events, also after the old folder was deleted. The test fails without the fix.
+
+A recovery was also killed between the move and the link, as it asked for the link. A repeat warns that it goes by the backup's copy alone, which has everything by then. Into another folder, all went well.
+Into the same folder, the restore refuses the store that was moved, and says to move it away. After that all events were there. So this costs one step, and was left.

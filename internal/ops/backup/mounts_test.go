@@ -32,3 +32,15 @@ func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
 		mustSucceed(t, err)
 	}
 }
+
+func TestADisksLostAndFoundIsNotTakenForANode(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b, machine := newBackup(t, r), vfs.NewMem()
+	_, err := vfs.Clone(outrunHistory(t, r, b)[0].FS, machine, nodetest.Dir, "/machine/nodes/sequencer-0")
+	mustSucceed(t, err)
+	mustSucceed(t, machine.MkdirAll("/machine/nodes/lost+found", 0o700))
+	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}})
+	if mustSucceed(t, err); recovery.Position < r.Last() {
+		t.Errorf("that machine has position %d, but the recovery ends at %d", r.Last(), recovery.Position)
+	}
+}

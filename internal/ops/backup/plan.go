@@ -59,6 +59,9 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	if _, err := p.all.readThrough(ctx, func(o *replica) bool { return o.store != r.own || r.copiesHistory() }); err != nil {
 		return nil, err
 	}
+	if err := p.all.checkOneSide(ctx); err != nil { // before a splice is taken for a gap
+		return nil, err
+	}
 	for changed := true; changed; {
 		start, err := p.findEnd(ctx)
 		if err != nil {
@@ -68,6 +71,13 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 			return nil, err
 		}
 	}
+	if err := p.all.checkOneSide(ctx); err != nil { // now with the drafts, and a bucket's end
+		return nil, err
+	}
+	if err := p.checkSnapshotsSide(ctx); err != nil {
+		return nil, err
+	}
+	p.warnOfOtherSides(ctx)
 	switch end := p.sealed.End().LastBlock; {
 	case end < reached && !r.UntilGap:
 		return nil, fmt.Errorf("history's blocks %d to %d are damaged: %s", end+1, reached, giveUpAdvice)

@@ -48,12 +48,7 @@ func nodeFolders(f folder) (found []folder, _ error) {
 	isNodes := func(f folder) bool { return holdsLog(f) || f.in(host.StateFolder).exists() }
 	candidates := []folder{f}
 	if !isNodes(f) {
-		names, _ := f.fs.List(f.in("nodes").path) // without any, the error below says what is wrong
-		slices.Sort(names)
-		candidates = nil
-		for _, name := range names {
-			candidates = append(candidates, f.in("nodes").in(name))
-		}
+		candidates = nodesOf(f) // without any, the error below says what is wrong
 	}
 	for _, own := range candidates {
 		if err := checkMounted(own, own.in(archiveFolder), own.in(sequencer.RaftFolders[0])); err != nil {
@@ -69,12 +64,22 @@ func nodeFolders(f folder) (found []folder, _ error) {
 	return found, nil
 }
 
-// addStoresOf takes in the stores of a machine's history nodes. Nobody has named those, so one of another log is no error.
-func (r *recovery) addStoresOf(ctx context.Context, id identity, machine folder) {
-	names, _ := machine.in("nodes").list() // a node's own folder has none
+// nodesOf returns the folders of a machine's nodes. They may lie in the root of a disk.
+func nodesOf(machine folder) (found []folder) {
+	names, _ := machine.in("nodes").list()
 	slices.Sort(names)
 	for _, name := range names {
-		own := machine.in("nodes").in(name).in(history.OwnStore)
+		if name != "lost+found" {
+			found = append(found, machine.in("nodes").in(name))
+		}
+	}
+	return found
+}
+
+// addStoresOf takes in the stores of a machine's history nodes. Nobody has named those, so one of another log is no error.
+func (r *recovery) addStoresOf(ctx context.Context, id identity, machine folder) {
+	for _, f := range nodesOf(machine) { // a node's own folder has none
+		own := f.in(history.OwnStore)
 		if !own.exists() {
 			continue
 		}
