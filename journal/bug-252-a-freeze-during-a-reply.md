@@ -21,3 +21,7 @@ A pause of under 2 s is not noticed. A freeze after the last check, in the momen
 Availability. A reply that takes over 9 s in all, and during which its gateway pauses, now ends in a closed connection, also for a client that would have waited. The next poll has its events. No format or message changed.
 
 ## Review
+A tester ran both first cases again on real processes, once each. viem got all 1,500 events, and none twice, after a freeze of 13 s during the reply, and after one of 3 s. Of 1,000 polls that lay through two freezes in quick succession, none took events.
+Nor did any of 2,000 over HTTP that lay through a freeze of 11 s, or of 200 behind 18,000 cheap calls on their WebSocket. After a freeze of 3 s those 200 got their events in time. Both tests fail without the fix, and no test was loosened.
+
+Behind 18,000 costly calls, polls did take their events too late: [bug 268](bug-268-a-poll-behind-a-pile.md). This fix did not cause that.

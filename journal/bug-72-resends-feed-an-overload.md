@@ -1,6 +1,6 @@
 # Bug 72: resends feed an overload
 
-**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off at full speed. But resends still have to be read, so a large enough backlog makes the rate collapse.
+**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off at full speed, except for long chains of nonces out of order that are several times `waiting` (see the review). But resends still have to be read, so a large enough backlog makes the rate collapse.
 
 ## How it showed
 
@@ -107,7 +107,7 @@ It was set for five cores and five more for the generator, and that run has not 
 
 Up to 64 MiB at a gateway, and a lock for each answer. The words of refusals have changed, so a client that looked for "is down" has to look for "is not answering in time".
 
-A resend that is put off can't get its receipt, or a refusal: the next one does, a time-out later. A transaction that the pool had no room for gets in again only within the allowance, and while such ones use it all, the resends of those that the pool has are all put off.
+A resend that is put off can't get its receipt, or a refusal. The next one gets the receipt, a time-out later, but waits for a refusal afresh. A transaction that the pool had no room for gets in again only within the allowance, and while such ones use it all, the resends of those that the pool has are all put off.
 With the default limits the hashes take up to about 64 MiB, and the calls that wait as much again. Each send on a WebSocket takes two more locks and a few allocations.
 
 ## Review
@@ -132,3 +132,19 @@ A second developer asked whether the bug is still there, since its test had pass
 
 So the first aim is met and the second is not. That tail is no lack of cores: new transactions meanwhile took a few milliseconds. By reading only, it comes from the allowance. A sender's next nonce that the pool had no room for gets in only within that,
 and the resends of its later nonces, which the pool has and which wait for it, use the allowance up. That proved right, and is [fixed](#the-tail-of-a-backlog).
+
+A tester tried the fix of the tail on real processes, with four cores that the client shared. The hosts were paused for 3 to 6 s while one client sent chains of nonces on WebSockets. It sent again at once after "unknown", and a second after a refusal.
+Each row is one run. No receipt was for another transaction or out of its sender's order, and nothing behind a gap ran. The four tests in `shed_test.go` fail with the fix taken out.
+
+| Senders × nonces | Order | Gateways | Time-out | `waiting` | After the pause |
+|---|---|---|---|---|---|
+| 100 × 400 | shuffled | 1 | 0.5 s | default | all had receipts within 5 s |
+| 20 × 2,000 | shuffled | 3 | 0.2 s | default | within 5 s |
+| 200 × 1,000 | in order | 1 | 2 s | default | in 14 s |
+| 200 × 1,000 | shuffled | 1 | 2 s | default | in 22 s |
+| 100 × 1,000 | in order | 2 | 1 s | 20,000 | in 8 s |
+| 100 × 1,000 | shuffled | 1 | 1 s | 20,000 | **8 to 14 receipts a second**, in two runs, and no more after 85 s. It was 3 a second before the fix, and 19 with a time-out of 30 s |
+| 100 × 1,000 | shuffled | 3, any for a resend | 1 s | 20,000 | **160 a second** |
+
+So shuffled chains of five times the room still stand nearly still. The cause was not traced. Most calls were put off, and most refusals were for want of room behind an earlier nonce.
+The first two runs also had 4,000 transactions behind real gaps. It took 24 s until each had been told "nonce too high", as it did before the fix, since a refusal that falls while its resend is put off reaches nobody.
