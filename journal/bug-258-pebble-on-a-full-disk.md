@@ -28,3 +28,8 @@ Letting such writes wait for room was rejected: closing the database would then 
 One more write at each opening, which needs up to a catalog more room than before. A few calls of `fallocate` for each blob file, which may take 3% and 4 KiB more room. Speed was not measured.
 
 ## Review
+A tester gave each node of a real network a small file system, and under load filled those of the leading sequencer, a host and a relay: eight times, four of them with a relay, with 0 to 900 KiB left.
+Each was stopped and started again on the full disk, and some were then killed. None panicked, and each was ready about a second after there was room. In the run with a relay, receipts, logs and old reads of 1,352 transactions were right, also after a kill of every node, and `weft verify` found no mismatch on either host.
+The three tests panic with the fix taken out. Only tmpfs was tried.
+
+What is left breaks no promise: it is a crash of a node whose disk is full or failing, and [the guide](../docs/operators.md) says that such a node stops.

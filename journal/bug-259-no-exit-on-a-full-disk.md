@@ -16,3 +16,6 @@ Every 3 s after the signal, `weft run` looks whether a database has just failed 
 At its next start, the node fetches again what it had not saved.
 
 ## Review
+In the runs of [bug 258](bug-258-pebble-on-a-full-disk.md), each host and relay was gone within about 3 s of SIGTERM, and caught up later with nothing lost.
+A leading sequencer on a full disk ended by itself before the signal, as it could not write the Raft log, or else exited at once on it. One whose archive waits for room while its Raft log can be written was not brought about.
+The first test fails with the fix taken out.

@@ -16,3 +16,4 @@ Without `ca.key`, a missing file in that step is no failure: the command says th
 None.
 
 ## Review
+A tester removed a gateway of a real network from such a folder. The command succeeded, and said which files it could not update. The test fails with the fix taken out. An interrupted removal was not tried.

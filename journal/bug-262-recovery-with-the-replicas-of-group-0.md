@@ -10,9 +10,10 @@ The layout was made from a shape, which has one count of replicas.
 `deploy.PlaceAgain` counts each group. One that has only archive hosts gets one ordinary host.
 
 ## Tests
-`TestARecoveryOnOtherMachinesKeepsEachGroupsReplicas` fails without the fix. It was not run on separate processes.
+`TestARecoveryOnOtherMachinesKeepsEachGroupsReplicas` fails without the fix.
 
 ## Cost
 The list needs as many machines for hosts as the largest group has.
 
 ## Review
+A tester added a third host to one of two groups of a real network, took a backup, and recovered it for other machines. The new cluster file had two hosts and three. That network was not started, and archive hosts were only read about in the code. The test fails with the fix taken out.

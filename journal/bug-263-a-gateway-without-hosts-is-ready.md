@@ -16,3 +16,8 @@ A gateway pings the host that last answered once a second, or else all hosts. Af
 One ping a second. While all hosts of several groups are down, no gateway is ready, though each could still give blocks. `HealthReply` has a new field, `ReachesHosts`, which the release before ignores.
 
 ## Review
+A tester watched two gateways of a real network with two groups. They stayed ready with three of four hosts paused, with all hosts running only 50 ms in every 2.5 s, and for 20 s under 400 senders who never rested.
+With all hosts paused they failed the check, and passed it again within a second of their return. A network whose hosts started last came up, and so did the gateway after `weft dev` had killed and started all hosts.
+Both tests fail with the fix taken out. A mix of releases was only read: an older gateway never says that it reaches a host, which can only keep another ready.
+
+What is left breaks no promise, and the guide says it. The only gateway of a network with one group stays ready, but a load balancer has no other to turn to. A gateway that starts while it is cut off is ready for up to 6 s.

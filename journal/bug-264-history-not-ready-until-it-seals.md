@@ -16,3 +16,4 @@ That one failure now names the batch that was awaited, and ends as soon as a rel
 One call to each relay in each round, while the failure lasts.
 
 ## Review
+A tester paused all sequencers of a real network until history said that no relay gives the log. All three history nodes were ready 1.2 s after the sequencers went on. The test fails with the fix taken out. That other failures still last was only read.

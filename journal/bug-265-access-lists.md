@@ -16,3 +16,4 @@ Precompiles are left out. As in go-ethereum, the call is repeated until a run wi
 Up to 16 runs instead of two, for such contracts only.
 
 ## Review
+On a real network, a tester got an empty list for a call of a precompile, and a prompt answer for code that reads another slot in every run. Both tests fail with the old code. The lists were not compared with go-ethereum's.

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/lab/known"
 )
 
 func TestALostCertificateIsRevokedWhateverTheClockSays(t *testing.T) {
@@ -27,6 +28,23 @@ func TestALostCertificateIsRevokedWhateverTheClockSays(t *testing.T) {
 		if _, err := protocol.Health.Call(t.Context(), thief.Member("sequencer-0").Peer, &protocol.None{}); rpc.CodeOf(err) != rpc.Denied {
 			t.Errorf("with a clock that is off by %v, the lost certificate gave %v", wrong, err)
 		}
+	}
+}
+
+// "weft certs" makes such a certificate if the folder has none, and the log never hears of it.
+func TestALostCertificateFromAClockThatWasAheadIsRevoked(t *testing.T) {
+	known.Bug(t, 260)
+	c := rolestest.Start(t, cluster.Shape{})
+	dir := certs.Beside(c.Path)
+	if err := certs.IssueOperator(dir, uint64(time.Now().Add(24*time.Hour).UnixNano())); err != nil {
+		t.Fatal(err)
+	}
+	thief := c.Dial(certs.Operator)
+	if err := cmp.Or(os.Remove(filepath.Join(dir, "operator.crt")), membership.ReplaceOperator(t.Context(), c.Path, t.Output())); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := protocol.Health.Call(t.Context(), thief.Member("sequencer-0").Peer, &protocol.None{}); rpc.CodeOf(err) != rpc.Denied {
+		t.Errorf("the lost certificate gave %v", err)
 	}
 }
 
