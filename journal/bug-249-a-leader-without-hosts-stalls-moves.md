@@ -26,3 +26,9 @@ During a move each follower asks the leader about it 10 times a second, and 4 mo
 A page that takes over 3 s, or a follower's that takes over 1 s, may be in the log once for each sequencer. No format or message changed.
 
 ## Review
+A tester began 30 moves on real processes, of a contract with 100,000 or 300,000 slots, or of all addresses at once. Four clients set and cleared its slots meanwhile, in about 30,000 transactions.
+Each move began with the leader cut off from the hosts, so that both followers drove it. Then came 125 random steps: cuts between sequencers and hosts or among sequencers, pauses of either, kills of sequencers, and cancels.
+93 pages lost a race with another's. Every move ended or was undone, and after each every slot matched the tester's own record. `weft verify` found no mismatch.
+
+With the disks of the leader and of one follower nearly full, and the leader cut off from the hosts, the other follower's pages were turned away every 3 s. With all three nearly full the move waited too.
+Both ended once there was room, with every slot right. Those disks were simulated. The test with real processes fails if followers don't drive, and was not loosened. Slow links and five sequencers were not tried.

@@ -24,3 +24,7 @@ The first case was run again. A client that gives up after 10 s got all 1,800 ev
 Up to 32 MiB at a gateway, and a copy of each event that a poll rebuilds. No format or message changed.
 
 ## Review
+A tester polled five filters with different criteria on real processes, in four rounds, with one or two of three groups down. In each round every filter's first three polls were given up half-way.
+Three filters were then left behind while their groups returned and more events came. Some events had 120 KB, one contract was moved, and two gateways were polled.
+Every filter gave exactly the events of the receipts, in order and once: 3,840 for the widest. The test with real processes fails if nothing is kept.
+That a kept page can't be stale beside a relay that lags was only read: a relay answers only once it has the last position asked for. Filters that push each other out were not tried.

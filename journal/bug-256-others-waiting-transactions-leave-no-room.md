@@ -24,3 +24,5 @@ During an outage the spare room is in use more often, so a gateway may hold more
 Many addresses can still fill the spare room too, but only by an overload of their own ([known issue 157](../README.md#known-issues)).
 
 ## Review
+Another tester ran the first case twice on real processes. All of the newcomer's heavy calls committed, as did those of the first and the last address that had filled the room. The test fails without the fix.
+The counting of what waits for a group was only read. Nobody tried to fill the spare room.

@@ -21,3 +21,8 @@ And a host does not notice a break during which its machine's clock stood still.
 After such a break a host is ready a round trip later, and not until it reaches a leading sequencer itself. What it answers to other nodes is as before.
 
 ## Review
+A tester ran the first script again: the host was not ready, and nothing was lost. The test fails without the fix.
+Paused for 7 s and cut off together with a relay, or with the leader, a host was never ready. Cut off with a relay and no pause, it stopped being ready within 3 s, and stayed so.
+It stayed ready in a healthy network, idle or under light load, and was ready within about a second of the end of each fault.
+
+A shorter break is not noticed, as said above. After a pause of 3 s beside a cut-off relay, the host was ready for 3.3 s more. So "ready" may be over 6 s out of date. A pause of the whole machine was not tried.
