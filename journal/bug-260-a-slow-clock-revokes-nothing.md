@@ -1,23 +1,35 @@
-# Bug 260: `weft operator replace` on a slow clock left a lost certificate working, and said that it was revoked (still open for a clock that was ahead)
+# Bug 260: `weft operator replace` on a slow clock left a lost certificate working, and said that it was revoked
 
 ## How it showed
 A tester suspected it, and a test showed it: with `operator.crt` deleted and a clock an hour behind, the command succeeded and the lost certificate still worked. If an earlier replacement had a higher number, the new certificate was itself refused, and running the command again did not help.
 
+The tester who reviewed the first fix showed that a certificate from a clock that was ahead survived too.
+
 ## Cause
-A serial number is the time, and only lower ones are revoked. Nothing but the old certificate guarded against a clock that is behind.
+A serial number was the time, and only lower ones are revoked. Nothing but the old certificate guarded against a wrong clock.
 
 ## Fix
-`nextSerial` first asks the leader, with a certificate that has the highest number and exists only in memory. The new number is above that of the last revocation and that of the old certificate. If the clock is behind the time of the log or the making of the authority, it is a minute after those.
+A replacement reads no clock. It asks the leader for the log's number, with a certificate that has the highest number and exists only in memory, and counts on from there. It starts at 2^63, above every number that a clock has given.
 
-One certificate stays unknown to all of these: one that was made on a clock that is ahead, after the founding, was never used for a revocation, and is then lost. A replacement revokes it only once its time has come, but says that it has. `weft certs` makes such a certificate in a folder that has none, and so does a replacement that is interrupted.
+The invariant is that no certificate is written with a number above `NextSerial` of the log's. An interrupted replacement may leave one with just that number, so the command takes two steps, and the second passes them all. Each step writes its certificate before it revokes the lower ones, so the log never gets ahead of the folder. After a kill between the writing of the key and that of the certificate, the command is run again: it needs neither.
+
+`weft certs` does not ask the log. It takes the number of the folder's last replacement from `certs/operator.serial`, or else the time. Both keep the invariant.
 
 ## Tests
-`TestALostCertificateIsRevokedWhateverTheClockSays` fails in both ways without the fix.
-`TestALostCertificateFromAClockThatWasAheadIsRevoked` shows what is left, and is expected to fail.
+`TestALostCertificateFromAClockThatWasAheadIsRevoked` fails without the fix.
+`TestALostCertificateIsRevokedHoweverItWasMade` has certificates from interrupted replacements and from `weft certs`, and fails if the command takes only one step. It replaces a test that gave the command a wrong clock, which it no longer reads.
+`TestTheOperatorIsAdmittedAfterAReplacementAndARecovery` shows that the high number does not outlive its authority.
 
 ## Cost
-Two more calls. Without a quorum the command now changes nothing, where it used to write a new certificate.
+Two changes of the roster and not one, and one more file. The protocol is the same. Without a quorum the command changes nothing, where it used to write a new certificate.
+After a replacement, `weft certs` makes a revoked certificate in a folder that lacks both the operator's certificate and the latest `operator.serial`. A replacement mends that, but needs a quorum.
+The same holds if a whole folder of certificates is made anew for nodes that keep their disks.
+Two replacements that run at once, in two folders, may end with the same number. Both certificates then work until the next.
+
+## Failed attempts
+The first fix kept the time as the number, but raised it above the last revocation, the log's time and the making of the authority. None of those knows of a certificate that was made on a clock that was ahead, and then lost.
+Admitting only the certificate that the log names was considered. It changes the protocol, and a node that lags would refuse the new one.
 
 ## Review
-A tester deleted the operator's certificate on a real network and replaced it. A copy of the old one then got no answer from any sequencer. Wrong clocks were tried only in tests, and the first fails with the fix taken out.
-The case that is left makes the command say something untrue, so the tester made it a known issue, with a test. No fix of it was tried. One would have nodes admit only the certificate that the log names, and not every higher number, which changes the protocol.
+This is of the first fix. The second has not been reviewed.
+A tester deleted the operator's certificate on a real network and replaced it. A copy of the old one then got no answer from any sequencer. Wrong clocks were tried only in tests, and the tester added the one for a clock that was ahead.

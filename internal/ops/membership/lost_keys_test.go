@@ -13,27 +13,51 @@ import (
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/lab/known"
 )
 
-func TestALostCertificateIsRevokedWhateverTheClockSays(t *testing.T) {
+// A replacement reads no clock. Each certificate here is made, copied and lost, and must work until it is replaced.
+func TestALostCertificateIsRevokedHoweverItWasMade(t *testing.T) {
 	t.Parallel()
 	c := rolestest.Start(t, cluster.Shape{})
-	for _, wrong := range []time.Duration{-time.Hour, 24 * time.Hour, 0} {
-		thief := c.Dial(certs.Operator)
-		err := os.Remove(filepath.Join(certs.Beside(c.Path), "operator.crt"))
-		if err := cmp.Or(err, membership.ReplaceOperatorAt(t.Context(), c.Path, func() time.Time { return time.Now().Add(wrong) }, t.Output())); err != nil {
-			t.Fatalf("with a clock that is off by %v: %v", wrong, err)
+	dir := certs.Beside(c.Path)
+	lose := func() error { return os.Remove(filepath.Join(dir, "operator.crt")) }
+	interrupt := func() error {
+		serial, err := certs.OperatorSerial(dir)
+		return cmp.Or(err, certs.IssueOperator(dir, certs.NextSerial(serial)))
+	}
+	for _, made := range []struct {
+		by   string
+		make func() error
+	}{
+		{"a first replacement that was interrupted", interrupt},
+		{"a replacement", func() error { return nil }},
+		{"a later replacement that was interrupted", interrupt},
+		{"weft certs after a replacement", func() error { return cmp.Or(lose(), certs.Make(dir, nil)) }},
+		{"weft certs after an interruption", func() error { return cmp.Or(interrupt(), lose(), certs.Make(dir, nil)) }},
+	} {
+		if err := made.make(); err != nil {
+			t.Fatal(err)
 		}
-		if _, err := protocol.Health.Call(t.Context(), thief.Member("sequencer-0").Peer, &protocol.None{}); rpc.CodeOf(err) != rpc.Denied {
-			t.Errorf("with a clock that is off by %v, the lost certificate gave %v", wrong, err)
+		holder := c.Dial(certs.Operator)
+		call := func() error {
+			_, err := protocol.Health.Call(t.Context(), holder.Member("sequencer-0").Peer, &protocol.None{})
+			return err
+		}
+		if err := call(); err != nil {
+			t.Fatalf("the certificate made by %s does not work: %v", made.by, err)
+		}
+		if err := cmp.Or(lose(), membership.ReplaceOperator(t.Context(), c.Path, t.Output())); err != nil {
+			t.Fatal(err)
+		}
+		if err := call(); rpc.CodeOf(err) != rpc.Denied {
+			t.Errorf("the lost certificate made by %s gave %v", made.by, err)
 		}
 	}
 }
 
 // "weft certs" makes such a certificate if the folder has none, and the log never hears of it.
 func TestALostCertificateFromAClockThatWasAheadIsRevoked(t *testing.T) {
-	known.Bug(t, 260)
+	t.Parallel()
 	c := rolestest.Start(t, cluster.Shape{})
 	dir := certs.Beside(c.Path)
 	if err := certs.IssueOperator(dir, uint64(time.Now().Add(24*time.Hour).UnixNano())); err != nil {

@@ -23,45 +23,42 @@ const confirmTime = 3 * time.Second
 // ReplaceOperator makes a new certificate for the operator beside a cluster file, and revokes all the earlier ones.
 // It needs the authority's key, but not the old certificate.
 func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
-	return replaceOperator(ctx, path, time.Now, out)
-}
-
-func replaceOperator(ctx context.Context, path string, clock func() time.Time, out io.Writer) error {
 	dir := certs.Beside(path)
-	serial, err := nextSerial(ctx, path, clock, out)
+	oldest, err := oldestOperator(ctx, path, out)
 	if err != nil {
 		return fmt.Errorf("nothing is changed, and the old certificates still work: %w", err)
 	}
-	if err := certs.IssueOperator(dir, serial); err != nil {
-		return err
-	}
-	notRevoked := func(err error) error {
-		return fmt.Errorf("%s has a new certificate, but the old ones may still work: run this again. %w", dir, err)
-	}
-	e, err := Open(ctx, path, out)
-	if err != nil {
-		return notRevoked(err)
-	}
-	defer e.Close()
-	roster, err := ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{RevokeOperators: true})
-	if err != nil {
-		return notRevoked(err)
+	// No certificate is ever written with a number above NextSerial of the log's. An interrupted replacement may have left one
+	// with just that number, so it takes two steps to pass them all. Each writes its certificate before it revokes the others.
+	var e *Editor
+	for range 2 {
+		if err := certs.IssueOperator(dir, certs.NextSerial(oldest)); err != nil {
+			return err
+		}
+		var roster *protocol.Roster
+		if e, err = Open(ctx, path, out); err == nil {
+			defer e.Close()
+			roster, err = ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{RevokeOperators: true})
+		}
+		if err != nil {
+			return fmt.Errorf("%s has a new certificate, but the old ones may still work: run this again. %w", dir, err)
+		}
+		oldest = roster.OldestOperator
 	}
 	fmt.Fprintf(out, "%s has the operator's new certificate, and all earlier ones are revoked. Restart any tool that keeps running, such as \"weft backup\".\n", dir)
-	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.OldestOperator >= roster.OldestOperator }); len(late) > 0 {
+	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.OldestOperator >= oldest }); len(late) > 0 {
 		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
 	}
 	return nil
 }
 
-// nextSerial returns a serial number above those of all earlier certificates, since only lower ones are revoked. Those are
-// the times of their making. The last may be lost and this clock behind, so the log and the authority are asked too.
-func nextSerial(ctx context.Context, path string, clock func() time.Time, out io.Writer) (uint64, error) {
+// oldestOperator asks the leader for the lowest serial number that is not revoked.
+func oldestOperator(ctx context.Context, path string, out io.Writer) (uint64, error) {
 	file, err := cluster.Load(path)
 	if err != nil {
 		return 0, err
 	}
-	identity, founded, err := certs.AsAuthority(certs.Beside(path))
+	identity, err := certs.AsAuthority(certs.Beside(path))
 	if err != nil {
 		return 0, err
 	}
@@ -71,20 +68,7 @@ func nextSerial(ctx context.Context, path string, clock func() time.Time, out io
 	if err != nil {
 		return 0, err
 	}
-	asking, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	head, err := e.network.Latest(asking)
-	if err != nil {
-		return 0, err
-	}
-	now := clock()
-	for _, past := range []time.Time{founded, time.Unix(int64(head.Time), 0)} {
-		if now.Before(past) {
-			now = past.Add(time.Minute) // both are rounded down, and the first certificate is made a moment after the authority
-		}
-	}
-	old, _ := certs.OperatorSerial(certs.Beside(path)) // it may be lost
-	return max(uint64(now.UnixNano()), old+1, roster.OldestOperator+1), nil
+	return roster.OldestOperator, nil
 }
 
 // unaware returns the nodes that do not confirm in time that their roster has a change.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"testing"
@@ -90,7 +91,7 @@ func TestAStolenAuthorityCanBeShutOut(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	stolen := t.TempDir()
-	if err := cmp.Or(os.CopyFS(stolen, os.DirFS(certs.Beside(c.Path))), membership.ReplaceOperator(ctx, c.Path, io.Discard), certs.RenewOperator(stolen, 0)); err != nil {
+	if err := cmp.Or(os.CopyFS(stolen, os.DirFS(certs.Beside(c.Path))), membership.ReplaceOperator(ctx, c.Path, io.Discard), certs.RenewOperator(stolen, math.MaxUint64-1)); err != nil {
 		t.Fatal(err)
 	}
 	identity, err := certs.Load(stolen, certs.Operator, cluster.Operator)

@@ -6,6 +6,7 @@
 // ca.key is needed only to make more.
 //
 // An operator's certificates have serial numbers that grow, so that one number in the log revokes all the earlier ones.
+// A replacement counts on from that number, and reads no clock.
 package certs
 
 import (
@@ -22,6 +23,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -35,6 +37,8 @@ const (
 	// Certificates are valid this long on both sides of their making, so that a
 	// wrong clock cannot cut a node off.
 	validYears = 20
+	// serialFile has the number of the last replacement, so that Make can renew a lost certificate while there is no quorum.
+	serialFile = Operator + ".serial"
 )
 
 // Beside returns the folder of certificates that belongs to a cluster file.
@@ -50,6 +54,9 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 		return err
 	}
 	if !exists(dir, authority) {
+		if err := os.Remove(filepath.Join(dir, serialFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		ca := template(pkix.Name{CommonName: "Weft " + rand.Text()})
 		ca.IsCA, ca.BasicConstraintsValid, ca.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := issue(dir, authority, ca, nil); err != nil {
@@ -94,10 +101,19 @@ func CheckGroup(own *tls.Config, self cluster.Node) error {
 	return nil
 }
 
-// RenewOperator replaces the operator's key and certificate. The new serial number is the time, or if a
-// clock has gone back, the next after the given one. The old certificate works until the log has revoked it.
+// NextSerial returns the serial number that a replacement uses while the log has revoked those below oldest.
+// It is above every number that has come from a clock.
+func NextSerial(oldest uint64) uint64 { return max(oldest, math.MaxInt64) + 1 }
+
+// RenewOperator replaces the operator's key and certificate without asking the log. The new serial number is above the given one,
+// and no lower than the time or the last that was issued in this folder. The old certificate works until the log has revoked it.
 func RenewOperator(dir string, after uint64) error {
-	return IssueOperator(dir, max(uint64(time.Now().UnixNano()), after+1))
+	noted, _ := os.ReadFile(filepath.Join(dir, serialFile)) // without it the certificate may be revoked from the start, and a replacement mends that
+	last, err := strconv.ParseUint(string(noted), 10, 64)
+	if err != nil {
+		last = 0
+	}
+	return IssueOperator(dir, max(uint64(max(time.Now().UnixNano(), 0)), after+1, last))
 }
 
 // IssueOperator is RenewOperator with a serial number of the caller's choice.
@@ -105,6 +121,11 @@ func IssueOperator(dir string, serial uint64) error {
 	ca, err := loadAuthority(dir, Operator)
 	if err != nil {
 		return err
+	}
+	if serial > math.MaxInt64 {
+		if err := durable.WriteFile(filepath.Join(dir, serialFile), strconv.AppendUint(nil, serial, 10), 0o644); err != nil {
+			return err
+		}
 	}
 	return issue(dir, Operator, operatorLeaf(serial), &ca)
 }
@@ -115,24 +136,24 @@ func operatorLeaf(serial uint64) *x509.Certificate {
 	return certificate
 }
 
-// AsAuthority returns the configuration of an operator who can't have been revoked, and the second in which the authority
-// was made. It needs the authority's key. The certificate's own key can't be revoked either, so it is never written.
-func AsAuthority(dir string) (*tls.Config, time.Time, error) {
+// AsAuthority returns the configuration of an operator who can't have been revoked.
+// It needs the authority's key. The certificate's own key can't be revoked either, so it is never written.
+func AsAuthority(dir string) (*tls.Config, error) {
 	ca, err := loadAuthority(dir, Operator)
 	if err != nil {
-		return nil, time.Time{}, err
+		return nil, err
 	}
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return nil, time.Time{}, err
+		return nil, err
 	}
 	signed, err := x509.CreateCertificate(rand.Reader, operatorLeaf(math.MaxUint64), ca.Leaf, public, ca.PrivateKey)
 	if err != nil {
-		return nil, time.Time{}, err
+		return nil, err
 	}
 	pool := x509.NewCertPool()
 	pool.AddCert(ca.Leaf)
-	return configOf(tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}, pool), ca.Leaf.NotBefore.AddDate(validYears, 0, 0), nil
+	return configOf(tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}, pool), nil
 }
 
 // HasAuthority reports whether a folder has the key that signs certificates.

@@ -1,4 +1,0 @@
-package membership
-
-// ReplaceOperatorAt is ReplaceOperator with another clock.
-var ReplaceOperatorAt = replaceOperator
