@@ -17,4 +17,5 @@ That name is passed over (`nodesOf`, in `ops/backup/remains.go`).
 None.
 
 ## Review
-The tester who showed it wrote this fix.
+The tester who showed it wrote this fix. A second tester gave the real `weft recover --log` twelve machines' folders with an empty `nodes/lost+found`. All passed, and kept every receipt.
+That the test fails without the fix was only read.

@@ -91,7 +91,9 @@ func (p *plan) checkSnapshotsSide(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if differs, err := p.contradicts(ctx, seen); err != nil {
+		if differs, err := p.contradicts(ctx, seen); isDamage(err) { // all that a restore needs has been read through
+			p.Log.Warn("can't tell whether a snapshot is of history's side of the log", "snapshot", snapshot.path, "error", err)
+		} else if err != nil {
 			return err
 		} else if differs {
 			return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
