@@ -10,7 +10,7 @@ import (
 
 const (
 	pulseEvery = 250 * time.Millisecond
-	// A longer gap between two pulses than shortestPause is a pause of the process. What piled up in its sockets is read within afterPause.
+	// A longer gap between two pulses than shortestPause is a pause of the process. What piled up in its sockets is read within afterPause, but see pile.
 	shortestPause = 2 * time.Second
 	afterPause    = time.Second
 )
@@ -60,6 +60,16 @@ func (p *pauses) unreadSince(t time.Time) time.Time {
 		return p.began
 	}
 	return t
+}
+
+// last returns when the last pause began and ended, or zeros.
+func (p *pauses) last(now time.Time) (began, ended time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isWaking(now) {
+		return p.unreadSince(p.pulsed), now
+	}
+	return p.began, p.ended
 }
 
 // between reports whether the gateway has paused since some time.

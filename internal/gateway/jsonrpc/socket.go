@@ -85,7 +85,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			continue
 		}
 		e := s.newExchange(name, from, k).of(request)
-		e.text = text
+		e.text, e.pledges.arrived = text, wire.pile.arrival(time.Now())
 		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
 			e.endTurn()
 			e.held.release()

@@ -12,13 +12,11 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
-// It shows only if the gateway needs over a second to read the pile, as on busy cores.
+// It puts the gateway to the test only if that needs over a second to read the pile, as on busy cores.
 func TestAPollBehindAPileOfCallsAtAFrozenGatewayTakesNoEvents(t *testing.T) {
-	known.Bug(t, 268)
 	const ahead, polls = 18_000, 200
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 1}})
 	c, socket := n.client(0), n.Socket(0, 1)
