@@ -31,5 +31,12 @@ The first fix kept the time as the number, but raised it above the last revocati
 Admitting only the certificate that the log names was considered. It changes the protocol, and a node that lags would refuse the new one.
 
 ## Review
-This is of the first fix. The second has not been reviewed.
-A tester deleted the operator's certificate on a real network and replaced it. A copy of the old one then got no answer from any sequencer. Wrong clocks were tried only in tests, and the tester added the one for a clock that was ahead.
+For the first fix, a tester deleted the operator's certificate on a real network and replaced it. A copy of the old one then got no answer from any sequencer. Wrong clocks were tried only in tests, and the tester added the one for a clock that was ahead.
+
+Another tester tried the second on real networks of three sequencers.
+
+- The command was killed 16 times, within 7 ms of writing its first or its second certificate. The folder's certificate worked each time. It was then deleted, and in 8 cases made again by `weft certs`. The next replacement revoked every copy.
+- The leader was killed 4 times and paused twice, just as a certificate had been written. The command finished each time, and the old certificate was refused.
+- Two ran at once 16 times, half of them in one folder. There, one of the two failed in 3 cases, over a file that the other was writing, and the folder's certificate worked. In two folders both always reported success: twice they ended with one number, and otherwise only the higher worked. A further replacement revoked both.
+
+Nothing locked the operator out. But the fix caused [bug 270](bug-270-an-authority-from-an-earlier-log.md). No clock was set wrong, and no kill was aimed between the key and its certificate. [The changed tests](../docs/review.md#the-tests-that-changed-with-bug-260) are as strict.

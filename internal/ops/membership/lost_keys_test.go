@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/lab/known"
 )
 
 // A replacement reads no clock. Each certificate here is made, copied and lost, and must work until it is replaced.
@@ -94,4 +95,37 @@ func TestANodeIsRemovedWithTheOperatorsCertificateAlone(t *testing.T) {
 	if saved, err := cluster.Load(path); err != nil || len(saved.WithRole(cluster.Relay)) > 0 {
 		t.Errorf("the cluster file was not brought up to date: %v", err)
 	}
+}
+
+// The folder has served an earlier log, so its certificate has a number that this log has never heard of.
+func TestACertificateFromAnEarlierLogIsRevoked(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"operator.crt", "operator.serial"} {
+		if err := replaceAfterAnEarlierLog(t, lost); rpc.CodeOf(err) != rpc.Denied {
+			t.Errorf("without %s, the old certificate gave %v", lost, err)
+		}
+	}
+}
+
+func TestACertificateFromAnEarlierLogIsRevokedThoughTheFolderHasForgottenIt(t *testing.T) {
+	known.Bug(t, 270)
+	if err := replaceAfterAnEarlierLog(t, "operator.crt", "operator.serial"); rpc.CodeOf(err) != rpc.Denied {
+		t.Errorf("the old certificate gave %v", err)
+	}
+}
+
+// replaceAfterAnEarlierLog returns what the old certificate gets after the loss of some files and a replacement.
+func replaceAfterAnEarlierLog(t *testing.T, lost ...string) error {
+	c := rolestest.Start(t, cluster.Shape{})
+	dir := certs.Beside(c.Path)
+	err := certs.IssueOperator(dir, certs.NextSerial(0)+3)
+	holder := c.Dial(certs.Operator)
+	for _, name := range lost {
+		err = cmp.Or(err, os.Remove(filepath.Join(dir, name)))
+	}
+	if err := cmp.Or(err, membership.ReplaceOperator(t.Context(), c.Path, t.Output())); err != nil {
+		t.Fatal(err)
+	}
+	_, err = protocol.Health.Call(t.Context(), holder.Member("sequencer-0").Peer, &protocol.None{})
+	return err
 }

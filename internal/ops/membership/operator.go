@@ -28,8 +28,12 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("nothing is changed, and the old certificates still work: %w", err)
 	}
-	// No certificate is ever written with a number above NextSerial of the log's. An interrupted replacement may have left one
-	// with just that number, so it takes two steps to pass them all. Each writes its certificate before it revokes the others.
+	// The folder is further ahead than one step only if its authority has served an earlier log.
+	if last := certs.LastSerial(dir); last > certs.NextSerial(oldest) {
+		oldest = last - 1
+	}
+	// Otherwise no certificate is ever written with a number above NextSerial of the log's. An interrupted replacement may have
+	// left one with just that number, so it takes two steps to pass them all. Each writes its certificate before it revokes the others.
 	var e *Editor
 	for range 2 {
 		if err := certs.IssueOperator(dir, certs.NextSerial(oldest)); err != nil {

@@ -108,12 +108,18 @@ func NextSerial(oldest uint64) uint64 { return max(oldest, math.MaxInt64) + 1 }
 // RenewOperator replaces the operator's key and certificate without asking the log. The new serial number is above the given one,
 // and no lower than the time or the last that was issued in this folder. The old certificate works until the log has revoked it.
 func RenewOperator(dir string, after uint64) error {
-	noted, _ := os.ReadFile(filepath.Join(dir, serialFile)) // without it the certificate may be revoked from the start, and a replacement mends that
+	return IssueOperator(dir, max(uint64(max(time.Now().UnixNano(), 0)), after+1, LastSerial(dir)))
+}
+
+// LastSerial returns the highest number of an operator's certificate that a folder knows of, or 0. Either of its sources may be lost.
+func LastSerial(dir string) uint64 {
+	present, _ := OperatorSerial(dir)
+	noted, _ := os.ReadFile(filepath.Join(dir, serialFile))
 	last, err := strconv.ParseUint(string(noted), 10, 64)
 	if err != nil {
-		last = 0
+		return present
 	}
-	return IssueOperator(dir, max(uint64(max(time.Now().UnixNano(), 0)), after+1, last))
+	return max(present, last)
 }
 
 // IssueOperator is RenewOperator with a serial number of the caller's choice.
