@@ -32,3 +32,6 @@ Availability. After a pause of 2 s or more, polls that have events may fail with
 Each read of a WebSocket and each of its requests takes a shared lock once more; that was not measured. No format or message changed.
 
 ## Review
+A tester froze a real gateway for 11 s, with 100 polls behind 18,000 costly calls. On busy cores it answered them 3.5 s after it went on. No poll took its events, and the next poll of each filter had its one event, all within 1.5 s.
+So it was with a second freeze of 3 s amid the pile, and on idle cores. On a socket that sent a call about every millisecond, polls worked again 1.3 s after a freeze.
+The tester did not run the build without the fix, a pile of over 20 s, TLS or several gateways. The changed test only lost its mark as expected to fail.
