@@ -17,4 +17,12 @@ Damage there gives a warning (`checkSnapshotsSide`, in `ops/backup/sides.go`). E
 That snapshot's side is not compared, just as when the segment is missing.
 
 ## Review
-The tester who found it wrote this fix. Nobody else has checked it yet.
+The tester who found it wrote this fix. A second developer tried to break it **by reading only**, and ran nothing. The fix only turns one refusal into a warning, and the checks that a restore has all its positions are untouched.
+A bucket that does not answer, or a folder that is not mounted, gives no error that counts as damage, so it still fails the recovery. Three things are left, of which none was tried.
+
+- **The cost is a little wider than it says.** The block is read only from the copy in use, so the sides go uncompared even if a survivor has a good copy of that segment. So they do after an `EIO` that would have passed, in a segment that has just been read through.
+  That matters only if the snapshot is of another side too, which is [bug 266](bug-266-a-recovery-spliced-two-sides.md#what-is-not-compared).
+- **Not quite every segment that is needed has been read through.** That goes by positions, but `advanceLedger` reads every segment after the ledger's *block*.
+  So if the network has been idle since the backup, a damaged segment of empty blocks in a bucket should still stop the recovery, with "reading the nonces from". Neither `--until-gap` nor a survivor's good copy would help, but moving that segment out of the bucket would.
+  That is older than this fix, and changes and loses nothing. The test avoids it by its second backup. A fix would also read through the segments that end after the ledger's block.
+- The test does not look for the warning, so it would also pass if the check no longer read that block.

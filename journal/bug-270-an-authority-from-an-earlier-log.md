@@ -12,7 +12,7 @@ That fix caused it. A replacement counted on from the log's number alone, and a 
 If the folder's certificate or `operator.serial` is more than a step ahead of the log, the replacement counts on from there (`certs.LastSerial`). With one log that never happens, so nothing else changes.
 
 ## What is left
-If the folder has lost both, nothing knows the old number. A clock can't stand in for it: that was bug 260. A new log also admits the certificates that the old one had revoked, until its first replacement.
+If the folder has lost both, or has only older copies of them, nothing knows the old number. The certificate counts only together with its key. A clock can't stand in for it: that was bug 260. A new log also admits the certificates that the old one had revoked, until its first replacement.
 So give a new log a new authority. To refuse an old one at the founding was not tried, for lack of time.
 
 ## Tests
@@ -23,4 +23,13 @@ So give a new log a new authority. To refuse an old one at the founding was not 
 None.
 
 ## Review
-The tester who found it made the fix. Nobody else has checked it.
+The tester who found it made the fix. A second developer tried to break it **by reading only**, and ran nothing.
+
+- If the folder knows the highest number, the first step issues that number again and the second passes it. A kill in either step leaves the folder ahead of the log or level with it, and the next run passes that too.
+- On one log the new branch is taken only if the log has gone back, and there it helps. `weft certs` is as before, since it renews only a certificate that is missing or empty.
+- A wrong digit in `operator.serial` can at worst skip numbers, or count as an old or lost file. The numbers wrap around only from the very last few, which have one digit more.
+
+What is left was described too narrowly, and the README now has both of these. In each the command still says that all are revoked.
+
+- **Older copies do not help.** A folder that was put back from before the earlier log's last replacement is two numbers behind or more, and the command ends only one beyond the folder's.
+- **To lose `operator.key` is as bad as to lose `operator.crt`,** since `OperatorSerial` loads the pair. Reading the certificate alone would mend that.

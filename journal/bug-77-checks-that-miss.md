@@ -42,7 +42,7 @@ So on real hosts the rounds neither slow a backlog down nor spare the others. Al
 Seeds 1 to 10,000 passed, seed 144 among them: the first 4,797 just before the fix of bug 103 and the last change for bug 60, and the rest with those. Seeds 1 to 4,455 had also passed before the brake and the scouts.
 
 **One seed fails.** Seeds 1 to 4,109 were then run again at `d3b9ff4`, and seed 2864 reported a time-out without a fault. A job waited for a write under way, and gave up after 52 ms; the lane's attempts that were then in the log had their outcomes 2 ms later.
-The first of them was void, and seems to have had its outcome from a host that was resting. No answer was wrong or missing. That is [bug 128](bug-128-a-wait-for-a-write-gives-up.md), which is open.
+The first of them was void, and seems to have had its outcome from a host that was resting. No answer was wrong or missing. That is [bug 128](bug-128-a-wait-for-a-write-gives-up.md), which has since been fixed.
 
 ## Cost
 
