@@ -57,3 +57,11 @@ The reproducer of bug 48, `TestALeaderWithAGapDoesNotStrandItsFollower`, failed 
 Run alone under the detector it needed 20 of those seconds, and the profile was mostly the detector's own work. So there its limit measures the detector.
 It now skips with `-short`, which is how that script runs. `go test ./...` runs it as before, with the same limit and load.
 A reviewer noted that this is less strict than before: nothing replaces it under the detector, where only bug 48's bound on memory is still tested. A quicker install of snapshots there would let it return.
+
+## Two tests of `rpc`, stalled by their neighbour
+
+`TestPartitionIsNoticedAndHeals` and `TestNothingUnderNewRulesReachesAnOldCaller` failed together once in `scripts/race.sh`. The first call of each used up the 2 s that a dial has.
+They ran in parallel with `TestErrorsKeepTheirCodeAndTheConnection`, which makes messages of 64 MiB. Under the detector such a copy is slow and can't be interrupted, so a garbage collection waits for it, and other goroutines wait for that.
+With `GODEBUG=gctrace=1`, six runs of nine had a collection of 1.8 to 2.3 s. Those nine passed, so the failure itself was not seen again: the stall has to begin during a handshake.
+
+That test now runs alone, with the same messages and checks, and no limit has changed. In nine more runs the longest collection took 1 s, and `TestConcurrentCallsGetTheirOwnReplies` always took under 1 s, where it had taken up to 3.8.

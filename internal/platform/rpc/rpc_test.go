@@ -47,6 +47,11 @@ type fixture struct {
 
 func start(t *testing.T) *fixture {
 	t.Parallel()
+	return startAlone(t)
+}
+
+// startAlone is start for a test that no other may run beside.
+func startAlone(t *testing.T) *fixture {
 	f := &fixture{Authority: rpctest.NewAuthority(t), t: t, hanging: make(chan struct{}, 1)}
 	server := new(rpc.Server)
 	echo.Handle(server, func(_ context.Context, b *blob) (*blob, error) {
@@ -97,8 +102,10 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	calls.Wait()
 }
 
+// Under the race detector a copy of 64 MiB can take seconds, and can't be interrupted. The garbage collector waits for it,
+// and so does every goroutine that allocates. That would use up the time that another test has for its handshake.
 func TestErrorsKeepTheirCodeAndTheConnection(t *testing.T) {
-	f := start(t)
+	f := startAlone(t)
 	p := f.peer(f.addr)
 	f.expect(rpc.Pruned, echo, p, "pruned")
 	f.expect(rpc.Invalid, echo, p, "huge")
