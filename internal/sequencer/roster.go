@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -139,7 +140,7 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 	}
 	var c *change
 	if request.RevokeOperators {
-		c = planRevocation(now.roster, rpc.OperatorSerial(ctx))
+		c, err = planRevocation(now.roster, rpc.OperatorSerial(ctx))
 	} else {
 		c, err = plan(s.env.Cluster, now.roster, request)
 	}
@@ -208,13 +209,16 @@ type change struct {
 }
 
 // planRevocation returns nil if the certificates before that with the serial number are revoked already.
-func planRevocation(old protocol.Roster, serial uint64) *change {
+func planRevocation(old protocol.Roster, serial uint64) (*change, error) {
 	if serial <= old.OldestOperator {
-		return nil
+		return nil, nil
+	}
+	if !certs.MayRevoke(serial, old.Log, old.OldestOperator) {
+		return nil, errors.New("this certificate was not made for this log, so it can revoke no other")
 	}
 	c := &change{roster: old, kind: pb.ConfChangeUpdateNode}
 	c.roster.OldestOperator = serial
-	return c
+	return c, nil
 }
 
 // plan returns nil if the request is in effect already.

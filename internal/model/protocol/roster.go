@@ -30,7 +30,8 @@ type Roster struct {
 	Version uint64 // counts the changes; see cluster.File
 	Nodes   []cluster.Node
 	Retired []string // former nodes, whose names may not be used again
-	// OldestOperator revokes the operator's certificates with lower serial numbers. It only grows, and Version does not count it.
+	// OldestOperator revokes the operator's certificates with lower serial numbers, and those that were counted on another log.
+	// It only grows, and Version does not count it.
 	OldestOperator uint64
 
 	Quarantines Quarantines

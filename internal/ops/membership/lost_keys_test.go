@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"cmp"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,8 +13,8 @@ import (
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/lab/known"
 )
 
 // A replacement reads no clock. Each certificate here is made, copied and lost, and must work until it is replaced.
@@ -23,8 +24,11 @@ func TestALostCertificateIsRevokedHoweverItWasMade(t *testing.T) {
 	dir := certs.Beside(c.Path)
 	lose := func() error { return os.Remove(filepath.Join(dir, "operator.crt")) }
 	interrupt := func() error {
-		serial, err := certs.OperatorSerial(dir)
-		return cmp.Or(err, certs.IssueOperator(dir, certs.NextSerial(serial)))
+		roster, _, err := peers.AskLeader(t.Context(), c.Dial(certs.Operator), protocol.ChangeNodes, &protocol.ChangeRequest{})
+		if err != nil {
+			return err
+		}
+		return certs.IssueOperator(dir, certs.NextSerial(roster.Log, roster.OldestOperator))
 	}
 	for _, made := range []struct {
 		by   string
@@ -101,31 +105,51 @@ func TestANodeIsRemovedWithTheOperatorsCertificateAlone(t *testing.T) {
 func TestACertificateFromAnEarlierLogIsRevoked(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []string{"operator.crt", "operator.serial"} {
-		if err := replaceAfterAnEarlierLog(t, lost); rpc.CodeOf(err) != rpc.Denied {
-			t.Errorf("without %s, the old certificate gave %v", lost, err)
-		}
+		replaceAfterAnEarlierLog(t, lost)
 	}
 }
 
 func TestACertificateFromAnEarlierLogIsRevokedThoughTheFolderHasForgottenIt(t *testing.T) {
-	known.Bug(t, 270)
-	if err := replaceAfterAnEarlierLog(t, "operator.crt", "operator.serial"); rpc.CodeOf(err) != rpc.Denied {
-		t.Errorf("the old certificate gave %v", err)
-	}
+	t.Parallel()
+	replaceAfterAnEarlierLog(t, "operator.crt", "operator.serial")
+	replaceAfterAnEarlierLog(t, "operator.key", "operator.serial")
 }
 
-// replaceAfterAnEarlierLog returns what the old certificate gets after the loss of some files and a replacement.
-func replaceAfterAnEarlierLog(t *testing.T, lost ...string) error {
+// replaceAfterAnEarlierLog loses some files, and replaces the certificates of two earlier logs, whose numbers lie on either side of this one's.
+func replaceAfterAnEarlierLog(t *testing.T, lost ...string) {
 	c := rolestest.Start(t, cluster.Shape{})
 	dir := certs.Beside(c.Path)
-	err := certs.IssueOperator(dir, certs.NextSerial(0)+3)
-	holder := c.Dial(certs.Operator)
-	for _, name := range lost {
-		err = cmp.Or(err, os.Remove(filepath.Join(dir, name)))
+	var holders []*peers.Network
+	for _, log := range []uint64{1, math.MaxUint64 - 1<<32} {
+		for _, count := range []uint64{1, 9} {
+			if err := certs.IssueOperator(dir, certs.NextSerial(log, 0)+count); err != nil {
+				t.Fatal(err)
+			}
+			holders = append(holders, c.Dial(certs.Operator))
+		}
 	}
-	if err := cmp.Or(err, membership.ReplaceOperator(t.Context(), c.Path, t.Output())); err != nil {
+	// If this log took up that number, a replacement would count on from it, and stay below the same holder's next.
+	if _, _, err := peers.AskLeader(t.Context(), holders[2], protocol.ChangeNodes, &protocol.ChangeRequest{RevokeOperators: true}); rpc.CodeOf(err) != rpc.Invalid {
+		t.Errorf("a revocation by a certificate of another log gave %v", err)
+	}
+	for _, name := range lost {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := membership.ReplaceOperator(t.Context(), c.Path, t.Output()); err != nil {
 		t.Fatal(err)
 	}
-	_, err = protocol.Health.Call(t.Context(), holder.Member("sequencer-0").Peer, &protocol.None{})
-	return err
+	call := func(n *peers.Network) error {
+		_, err := protocol.Health.Call(t.Context(), n.Member("sequencer-0").Peer, &protocol.None{})
+		return err
+	}
+	for i, holder := range holders {
+		if err := call(holder); rpc.CodeOf(err) != rpc.Denied {
+			t.Errorf("without %v, old certificate %d gave %v", lost, i, err)
+		}
+	}
+	if err := call(c.Dial(certs.Operator)); err != nil {
+		t.Errorf("without %v, the new certificate gave %v", lost, err)
+	}
 }

@@ -24,22 +24,22 @@ const confirmTime = 3 * time.Second
 // It needs the authority's key, but not the old certificate.
 func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 	dir := certs.Beside(path)
-	oldest, err := oldestOperator(ctx, path, out)
+	roster, err := rosterAsAuthority(ctx, path, out)
 	if err != nil {
 		return fmt.Errorf("nothing is changed, and the old certificates still work: %w", err)
 	}
-	// The folder is further ahead than one step only if its authority has served an earlier log.
-	if last := certs.LastSerial(dir); last > certs.NextSerial(oldest) {
-		oldest = last - 1
+	next := certs.NextSerial(roster.Log, roster.OldestOperator)
+	if last := certs.LastSerial(dir); certs.SameSeries(last, next) {
+		next = max(next, last) // the folder is ahead only if the log has gone back
 	}
-	// Otherwise no certificate is ever written with a number above NextSerial of the log's. An interrupted replacement may have
-	// left one with just that number, so it takes two steps to pass them all. Each writes its certificate before it revokes the others.
+	// Otherwise no certificate of this series is ever written with a number above NextSerial of the log's.
+	// An interrupted replacement may have left one with just that number, so it takes two steps to pass them all.
+	// Each writes its certificate before it revokes the others.
 	var e *Editor
 	for range 2 {
-		if err := certs.IssueOperator(dir, certs.NextSerial(oldest)); err != nil {
+		if err := certs.IssueOperator(dir, next); err != nil {
 			return err
 		}
-		var roster *protocol.Roster
 		if e, err = Open(ctx, path, out); err == nil {
 			defer e.Close()
 			roster, err = ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{RevokeOperators: true})
@@ -47,32 +47,28 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 		if err != nil {
 			return fmt.Errorf("%s has a new certificate, but the old ones may still work: run this again. %w", dir, err)
 		}
-		oldest = roster.OldestOperator
+		next = certs.NextSerial(roster.Log, roster.OldestOperator)
 	}
 	fmt.Fprintf(out, "%s has the operator's new certificate, and all earlier ones are revoked. Restart any tool that keeps running, such as \"weft backup\".\n", dir)
-	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.OldestOperator >= oldest }); len(late) > 0 {
+	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.OldestOperator >= roster.OldestOperator }); len(late) > 0 {
 		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
 	}
 	return nil
 }
 
-// oldestOperator asks the leader for the lowest serial number that is not revoked.
-func oldestOperator(ctx context.Context, path string, out io.Writer) (uint64, error) {
+// rosterAsAuthority asks the leader for the roster, though every certificate in the folder may be revoked.
+func rosterAsAuthority(ctx context.Context, path string, out io.Writer) (*protocol.Roster, error) {
 	file, err := cluster.Load(path)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	identity, err := certs.AsAuthority(certs.Beside(path))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	e := &Editor{File: file, out: out, network: peers.NewStrict(file, certs.Operator, identity)}
 	defer e.Close()
-	roster, err := ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{})
-	if err != nil {
-		return 0, err
-	}
-	return roster.OldestOperator, nil
+	return ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{})
 }
 
 // unaware returns the nodes that do not confirm in time that their roster has a change.

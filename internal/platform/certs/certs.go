@@ -6,7 +6,7 @@
 // ca.key is needed only to make more.
 //
 // An operator's certificates have serial numbers that grow, so that one number in the log revokes all the earlier ones.
-// A replacement counts on from that number, and reads no clock.
+// A replacement counts on from that number, and reads no clock. See Revoked.
 package certs
 
 import (
@@ -19,7 +19,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -101,10 +100,6 @@ func CheckGroup(own *tls.Config, self cluster.Node) error {
 	return nil
 }
 
-// NextSerial returns the serial number that a replacement uses while the log has revoked those below oldest.
-// It is above every number that has come from a clock.
-func NextSerial(oldest uint64) uint64 { return max(oldest, math.MaxInt64) + 1 }
-
 // RenewOperator replaces the operator's key and certificate without asking the log. The new serial number is above the given one,
 // and no lower than the time or the last that was issued in this folder. The old certificate works until the log has revoked it.
 func RenewOperator(dir string, after uint64) error {
@@ -128,7 +123,7 @@ func IssueOperator(dir string, serial uint64) error {
 	if err != nil {
 		return err
 	}
-	if serial > math.MaxInt64 {
+	if serial >= firstCounted {
 		if err := durable.WriteFile(filepath.Join(dir, serialFile), strconv.AppendUint(nil, serial, 10), 0o644); err != nil {
 			return err
 		}
@@ -153,7 +148,7 @@ func AsAuthority(dir string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	signed, err := x509.CreateCertificate(rand.Reader, operatorLeaf(math.MaxUint64), ca.Leaf, public, ca.PrivateKey)
+	signed, err := x509.CreateCertificate(rand.Reader, operatorLeaf(authoritySerial), ca.Leaf, public, ca.PrivateKey)
 	if err != nil {
 		return nil, err
 	}

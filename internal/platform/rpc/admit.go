@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/platform/certs"
 )
 
 // A hello is the first frame that each end of a connection sends: the versions that its binary knows, and its terms.
@@ -66,7 +67,7 @@ func checkHellos(caller, server hello) error {
 type admission struct {
 	// Log names the log that the node follows. Unless it is 0, callers that name another are refused.
 	Log atomic.Uint64
-	// OldestOperator is the lowest serial number of an operator's certificate that has not been revoked.
+	// OldestOperator is the lowest serial number of an operator's certificate that has not been revoked: see certs.Revoked.
 	OldestOperator atomic.Uint64
 
 	members atomic.Pointer[map[string]cluster.Role]
@@ -95,7 +96,7 @@ func (a *admission) admit(c *caller, anyCertificate bool) error {
 	if members := a.members.Load(); members != nil && !anyCertificate && c.role != cluster.Operator && (*members)[c.name] != c.role {
 		return Errorf(NotMember, "%s %s is not on this node's list of nodes, or is in quarantine", c.role, c.name)
 	}
-	if c.role == cluster.Operator && c.serial < a.OldestOperator.Load() {
+	if c.role == cluster.Operator && certs.Revoked(c.serial, a.OldestOperator.Load()) {
 		return Errorf(Denied, "this operator's certificate has been revoked")
 	}
 	if theirs, ours := c.log.Load(), a.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
