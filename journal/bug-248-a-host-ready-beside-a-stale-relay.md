@@ -23,3 +23,5 @@ A tester ran the script with a relay beside the host, and with a sequencer: the 
 When the other host's disk was replaced within those seconds, the group came back after a cut of 45 s. But a host that was *paused* through the cut was ready again, and the group was lost: that is [bug 257](bug-257-a-host-ready-after-a-pause.md).
 
 A history node beside a cut-off relay also says that it is ready. Replacing all history's disks in turn lost nothing, with two nodes or three, since relays prune only what two of them have. That a relay asks the leader itself was only read.
+
+The fix of [bug 271](bug-271-a-node-far-behind-says-ready.md) has since replaced this mechanism by one for all roles.

@@ -26,3 +26,5 @@ Paused for 7 s and cut off together with a relay, or with the leader, a host was
 It stayed ready in a healthy network, idle or under light load, and was ready within about a second of the end of each fault.
 
 A shorter break is not noticed, as said above. After a pause of 3 s beside a cut-off relay, the host was ready for 3.3 s more. So "ready" may be over 6 s out of date. A pause of the whole machine was not tried.
+
+The fix of [bug 271](bug-271-a-node-far-behind-says-ready.md) has since replaced this mechanism by one for all roles.

@@ -110,13 +110,26 @@ func (h *historian) claim() *protocol.SealedReply {
 	return reply
 }
 
-// askRelays learns how much of the log only history has. A relay that is not ready and has pruned nothing may be on a new disk.
+// askRelays learns how much of the log only history has.
 func (h *historian) askRelays() {
+	begin, _ := h.surveyRelays()
+	h.relaysBegin = max(h.relaysBegin, begin)
+}
+
+// surveyRelays returns the latest blocks at which a relay's log begins and ends. One that is not ready and has pruned nothing may be on a new disk.
+func (h *historian) surveyRelays() (begin, end uint64) {
 	for _, reply := range health.AskAll(h.env.Network.Relays(), protocol.Health, &protocol.None{}) {
 		if reply.NotReady == "" || reply.OldestBlock > 1 {
-			h.relaysBegin = max(h.relaysBegin, reply.OldestBlock)
+			begin, end = max(begin, reply.OldestBlock), max(end, reply.Block)
 		}
 	}
+	return begin, end
+}
+
+// hasWhatIsPruned is for a node.Lag. A relay that is cut off does not know what the others have pruned, so one must have reached the head.
+func (h *historian) hasWhatIsPruned(head *protocol.Head) bool {
+	begin, end := h.surveyRelays()
+	return end >= head.Block && begin <= max(h.catalog.End().LastBlock+1, h.env.Cluster.History.DroppedBeforeBlock)
 }
 
 // lacks says why the store may not be whole, though it shows no gap: one that is empty, or ends too early, has none.

@@ -132,6 +132,9 @@ func Run(ctx context.Context, env *node.Env) error {
 	upkeep.Go(func() { h.scrub(ctx) })
 	upkeep.Go(func() { h.keepProof(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
+	var lag node.Lag
+	env.ReadyUnless(lag.NotReady)
+	upkeep.Go(func() { lag.Watch(ctx, env, h.hasWhatIsPruned) })
 	checked := make(chan struct{}, 1)
 	upkeep.Go(func() { h.watchStore(ctx, checked) })
 	for {

@@ -88,14 +88,13 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		host: h, store: s,
 		code:      lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		follower:  follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
-		readiness: readiness{changed: make(signal, 1), doubted: make(signal, 1)},
+		readiness: readiness{changed: make(signal, 1)},
 		longRuns:  make(longRuns, longRunsAtOnce),
 		unstored:  make(signal, 1), storeNow: make(signal, 1),
 		fetcher:  fetcher{wake: make(signal, 1), old: make(chan struct{}, oldAtOnce), wanted: map[entry.Position]*want{}, entries: map[entry.Position]*fetched{}},
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: schedule.Watchers{},
 	}
-	e.readiness.saved.Store(uint64(entry.Forever))
 	e.settlements.Comparer = compare.New(h.env.Self.Group)
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
@@ -111,7 +110,7 @@ func (e *engine) run() error {
 	e.loops.Go(e.storeResults)
 	e.loops.Go(e.forget)
 	e.loops.Go(e.showReadiness)
-	e.loops.Go(e.confirmEnd)
+	e.loops.Go(e.watchLag)
 	defer e.dismissWatchers(func(entry.Position, time.Time) bool { return true })
 	return e.loops.Wait()
 }

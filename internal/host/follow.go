@@ -249,7 +249,7 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 	e.metrics.watermark.Set(float64(reply.Watermark))
 	e.follower.last.Store(uint64(reply.Last))
 	if reply.Watermark >= reply.Last {
-		e.hearEnd(sent)
+		e.follower.current.Store(int64(sent.Sub(started)))
 	}
 	return got, nil
 }

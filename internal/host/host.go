@@ -47,7 +47,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.serve()
 	env.OnHealth(h.describe)
 	env.ReadyUnless(h.notWhole)
-	env.ReadyUnless(h.unconfirmed)
+	env.ReadyUnless(h.lagging)
 	snapshot.OnDoubt(env, h.doubtStore)
 	h.reportLargest()
 	h.servePeers()

@@ -101,6 +101,9 @@ func (r *Relay) notWhole() string {
 	return ""
 }
 
+// Has reports whether the log has arrived up to a head.
+func (r *Relay) Has(head *protocol.Head) bool { return r.recent.end().Seq >= head.Seq }
+
 // Durable returns the Seq up to which the log would survive a crash. It may go back when the archive is replaced.
 func (r *Relay) Durable() uint64 { return r.durable.Load() }
 
@@ -155,6 +158,10 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 		return nil, err
 	}
 	env.ReadyUnless(r.notWhole)
+	var lag node.Lag
+	if standalone {
+		env.ReadyUnless(lag.NotReady)
+	}
 	snapshot.OnDoubt(env, func() { r.scrubber.Load().Hurry() })
 	r.serve()
 	r.measure()
@@ -165,6 +172,9 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 		servers.Go(func() { r.recent.deliver(ctx) })
 		servers.Go(func() { r.watchHistory(ctx) })
 		servers.Go(func() { snapshot.Serve(ctx, env, r.checkpoint) })
+		if standalone {
+			servers.Go(func() { lag.Watch(ctx, env, r.Has) })
+		}
 		r.failure = r.run(ctx)
 		cancel()
 		servers.Wait()

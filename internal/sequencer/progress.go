@@ -57,7 +57,12 @@ var causes = []cause{
 		}
 		return ""
 	}},
-	{"not ready", func(s *sequencer) string { return s.env.NotReady() }},
+	{"not ready", func(s *sequencer) string {
+		if why := s.env.NotReady(); why != s.lag.NotReady() { // that is an effect
+			return why
+		}
+		return ""
+	}},
 }
 
 func (s *sequencer) watchProgress() {

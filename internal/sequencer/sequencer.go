@@ -58,6 +58,7 @@ type sequencer struct {
 	notes    notebook
 	proofs   proofs
 	fitness  fitness
+	lag      node.Lag
 
 	// The rest belongs to the loop.
 	raft        *consensus.Node
@@ -113,6 +114,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.applier = newApplier(s, embedded, c)
 	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
+	env.ReadyUnless(s.lag.NotReady)
 	s.reportTable()
 	s.watchProgress()
 	s.serveClients()
@@ -129,6 +131,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		workers.Go(work)
 	}
 	workers.Go(func() error { return table.Merge(ctx) })
+	workers.Go(func() error { s.lag.Watch(ctx, env, embedded.Has); return nil })
 	workers.Go(func() error { env.SeekRoster(ctx, s.learnInSurvey); return nil })
 	return workers.Wait()
 }

@@ -75,6 +75,11 @@ func (l *Links) Narrow(callers, callees []string, bytesPerSecond int) {
 	})
 }
 
+// Delay holds up each way of the connections that a node makes from now on.
+func (l *Links) Delay(caller string, delay time.Duration) {
+	l.change(func() { l.delays[caller] = delay })
+}
+
 // A narrowed reader gives bytes in packets, and no faster than its rate, unless that is 0.
 type narrowed struct {
 	io.Reader

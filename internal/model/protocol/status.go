@@ -20,6 +20,9 @@ var (
 	Timeline = rpc.Define[FindRequest, TimelineReply](112, "Timeline", gateway, operator)
 )
 
+// Behind is why a node is not ready that works, but is too far behind the leader.
+const Behind = "catching up with the log: it lacks some of what was saved 5 s ago"
+
 // A HealthReply is a node's own account of itself. Each role fills in what it has.
 type HealthReply struct {
 	NotReady    string  // why, or empty

@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -101,6 +102,8 @@ func (s *survey) node(member *peers.Member, block uint64) Node {
 	switch {
 	case n.Progress > 0:
 		n.State = Rebuilding
+	case n.Why == protocol.Behind:
+		n.State = Lagging
 	case n.Why != "":
 		n.State = NotReady
 	case n.LagMs > LagLimitMs:
