@@ -19,4 +19,4 @@ That widens [bug 155](bug-155-a-filter-waits-for-a-silent-gateway.md) to narrow 
 
 ## Review
 A tester killed a gateway while another was frozen, ten times among the faults of [bug 212's review](bug-212-a-slow-gateway-holds-up-polls.md#review), and no event came twice. Those kills were not aimed at a reply's last bytes, so only the test shows that moment. It fails without the fix.
-Only read: the inquiry asks the filter's present keepers. If gateways are added just after the holder's death, a former keeper that heard of the write is not asked.
+Only read: the inquiry asks the filter's present keepers. If gateways are added just after the holder's death, a former keeper that heard of the write is not asked. That was real: [bug 273](bug-273-a-former-keeper-knew-of-the-write.md).

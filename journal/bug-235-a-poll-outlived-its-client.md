@@ -10,7 +10,7 @@ A poll could wait for 30 s. viem gives up after 10 s and polls again, and neithe
 A poll moves its filter only if its reply is begun within 8 s of its request's arrival, and the gateway has kept its client waiting for no more than 9 s in all (`API.Patience`). Otherwise it fails with -32603, or its connection is closed, and the next poll has the events.
 That goes by the whole request, so it holds in a batch too. The time that a client takes to read a reply does not count, unless the gateway pauses meanwhile.
 
-A request may also lie in a socket while the gateway is frozen. So a gateway notices its own pauses, and takes what it reads in the second after one to be as old as that pause (`jsonrpc/pauses.go`). On a WebSocket that is behind, that lasts longer: see [bug 268](bug-268-a-poll-behind-a-pile.md).
+A request may also lie in a socket while the gateway is frozen. So a gateway notices its own pauses, and takes what it reads in the second after one to be as old as that pause (`jsonrpc/pauses.go`). For a request that lies in its socket for longer, see [bug 268](bug-268-a-poll-behind-a-pile.md).
 
 What a gateway can't see remains [bug 86](bug-86-a-reply-that-is-lost.md): a client with a shorter time-out, or a request or reply that is held up on its way.
 

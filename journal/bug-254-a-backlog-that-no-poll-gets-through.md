@@ -28,3 +28,6 @@ A tester polled five filters with different criteria on real processes, in four 
 Three filters were then left behind while their groups returned and more events came. Some events had 120 KB, one contract was moved, and two gateways were polled.
 Every filter gave exactly the events of the receipts, in order and once: 3,840 for the widest. The test with real processes fails if nothing is kept.
 That a kept page can't be stale beside a relay that lags was only read: a relay answers only once it has the last position asked for. Filters that push each other out were not tried.
+
+A developer tried that later, in `TestFiltersThatPushEachOtherOutMissNothing`. There 24 filters need over four times what is kept, and every other poll is given up half-way. Each got exactly its events.
+A page is kept only whole, and under the position at which it begins, so one that is gone is rebuilt and never passed over.

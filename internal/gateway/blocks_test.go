@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"math/big"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -126,4 +127,25 @@ func TestAFilledTransactionCanBeSignedAndSent(t *testing.T) {
 	u.equal("what was given", u.call("eth_fillTransaction", tooMuch).Get("tx.[gas,nonce,maxFeePerGas]"), `["0x10000","0x63","0x0"]`)
 	u.fails(-32602, "chainId", "eth_fillTransaction", object{"chainId": "0x1"})
 	u.fails(-32000, "not supported", "eth_fillTransaction", object{"type": "0x4"})
+}
+
+// The latest block takes transactions until it is sealed. Each round's first transaction makes the open block the latest.
+func TestATransactionAfterAGrantIsInABlockThatIsAnnounced(t *testing.T) {
+	u := newUser(t)
+	for range 10 {
+		u.send(&u.address, nil)
+		heads := make(chan *types.Header, 10_000)
+		subscription, err := u.reads.EthSubscribe(t.Context(), heads, "newHeads")
+		u.equal("subscribing", err, nil)
+		filter := u.call("eth_newBlockFilter").Str
+		receipt := u.send(&u.address, nil)
+		if first := receive(t, heads).Number.Uint64(); first > number(receipt.Get("blockNumber")) {
+			t.Errorf("the first header is %d, after the receipt's block %s", first, receipt.Get("blockNumber"))
+		}
+		subscription.Unsubscribe()
+		if hashes := u.call("eth_getFilterChanges", filter).Raw; !strings.Contains(hashes, receipt.Get("blockHash").Str) {
+			t.Errorf("the filter gives %s, without the receipt's block", hashes)
+		}
+		u.call("eth_uninstallFilter", filter)
+	}
 }

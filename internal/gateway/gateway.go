@@ -28,6 +28,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
 	defer listener.Close()
+	listener = jsonrpc.Watch(listener)
 	if files := env.Cluster.GatewayTLS; files != nil {
 		if listener, err = listenTLS(ctx, listener, *files, env.Cluster.Limits.TrustedProxies, env.Log); err != nil {
 			return err

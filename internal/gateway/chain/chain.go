@@ -79,6 +79,9 @@ func (h Head) Number() uint64 {
 	return h.Block - 1
 }
 
+// LastSealed is the last block that takes no more transactions. A feed of blocks begins after it, so that it has all that is sent later.
+func (h Head) LastSealed() uint64 { return max(h.Block, 1) - 1 }
+
 // Has returns an error unless the position is saved.
 func (h Head) Has(p entry.Position) error {
 	if p > h.Position {

@@ -3,6 +3,8 @@ package chain_test
 import (
 	"context"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,4 +82,41 @@ func TestWhatIsKeptForPollsIsBounded(t *testing.T) {
 	}
 	g.poll("odd", 1, 62, 64, 0, 63)
 	g.poll("odd", 1, 0, 2, 2, 1)
+}
+
+// Together they need several times what is kept, and each has polls that are given up half-way.
+func TestFiltersThatPushEachOtherOutMissNothing(t *testing.T) {
+	const filters, last = 24, 24
+	g := newStalledGroup(t, 512<<10)
+	var polling sync.WaitGroup
+	for f := range filters {
+		polling.Go(func() {
+			var got, want []entry.Position
+			for p := entry.Position(2 - f%2); p <= last; p += 2 {
+				want = append(want, p)
+			}
+			for after, polls := entry.Position(0), 0; after < last; polls++ {
+				ctx, cancel := context.WithTimeout(chain.ForFilter(t.Context(), strconv.Itoa(f)), time.Minute)
+				var rebuilt atomic.Int32
+				ctx = chain.WithProgress(ctx, func() {
+					if polls%2 == 0 && rebuilt.Add(1) > 6 {
+						cancel()
+					}
+				})
+				events, through, err := g.reader.EventsAfter(ctx, protocol.Filter{Addresses: []common.Address{{byte(f % 2)}}}, after, last, 2<<20)
+				if cancel(); err != nil && polls%2 == 1 {
+					t.Error(err)
+					return
+				}
+				for _, e := range events {
+					got = append(got, e.Record.Position)
+				}
+				after = through
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("filter %d got %v", f, got)
+			}
+		})
+	}
+	polling.Wait()
 }

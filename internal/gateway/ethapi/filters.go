@@ -49,7 +49,7 @@ func (e eth) NewBlockFilter(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return e.install(ctx, nil, head.Number())
+	return e.install(ctx, nil, head.LastSealed())
 }
 
 func (b *backend) install(ctx context.Context, logs *protocol.LogQuery, cursor uint64) (string, error) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -134,7 +135,8 @@ func (r *Registry) inquire(ctx context.Context, held *protocol.FilterCursor, cla
 	}
 	if word == nil || word.Cursor < held.LeaseTo {
 		// The holder may have reached only one keeper with the news of its write. So a lease is taken for unwritten only if each has answered, or is dead.
-		keepers := r.keepersOf(claim.ID)
+		// Any gateway may have been a keeper then, before others were added.
+		keepers := r.network.WithRole(cluster.Gateway)
 		replies, _ := r.askUntil(keepers, &protocol.KeepFilterRequest{ID: claim.ID}, hasEnded)
 		if ended {
 			return false, nil

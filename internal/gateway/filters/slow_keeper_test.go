@@ -174,3 +174,27 @@ func TestAnUninstalledFilterLeavesNoCopyAtAFormerKeeper(t *testing.T) {
 		return !slices.ContainsFunc(all, func(r *Registry) bool { return r.own.size() > 0 })
 	})
 }
+
+// The holder wrote its reply, told the keepers of that time, and died. Gateways that were added since have taken their place.
+func TestNoPollRepeatsAReplyThatOnlyAFormerKeeperKnowsOf(t *testing.T) {
+	c, all := several(t, Copies+2, 8)
+	var keepers, former []*Registry
+	for _, r := range all {
+		if slices.Contains(r.keepersOf("f"), r.network.Member(r.self)) {
+			keepers = append(keepers, r)
+		} else {
+			former = append(former, r)
+		}
+		r.own.apply(&protocol.KeepFilterRequest{ID: "f", Install: &protocol.InstalledFilter{ID: "f", Cursor: 10}})
+	}
+	b, dead, told := keepers[0], former[0], former[1]
+	if err := b.Install(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}); err != nil {
+		t.Fatal(err)
+	}
+	finishing(t, dead)
+	told.own.apply(&protocol.KeepFilterRequest{ID: "f", AdvanceTo: 20})
+	for _, r := range []*Registry{keepers[1], keepers[2], told} {
+		serveAfter(c, r, b, func(context.Context) {})
+	}
+	pollAgain(t, b, 30, 20)
+}

@@ -43,9 +43,7 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c := newCoalescer(conn, w.server.heldReplyBytes, w.client, w.server.stall)
-	c.pile = newPile(&w.server.pauses, time.Now())
-	return c, buffers, nil
+	return newCoalescer(conn, w.server.heldReplyBytes, w.client, w.server.stall), buffers, nil
 }
 
 // A coalescer is a connection on which everything written during one system
@@ -58,8 +56,6 @@ type coalescer struct {
 	stall  time.Duration
 	// messageDue is when the message being read must be complete; zero between messages. Only the reader uses it.
 	messageDue time.Time
-	// pile is told of each read, unless it is nil. Only the reader uses it.
-	pile *pile
 	// lastWrite is when the last system call ended. Only drain uses it.
 	lastWrite time.Time
 
@@ -136,11 +132,7 @@ func (c *coalescer) Read(b []byte) (int, error) {
 	if err := c.Conn.SetReadDeadline(due); err != nil {
 		return 0, err
 	}
-	n, err := c.Conn.Read(b)
-	if c.pile != nil {
-		c.pile.read(now, time.Now())
-	}
-	return n, err
+	return c.Conn.Read(b)
 }
 
 // Write does not wait. It fails once the client is owed more than its share of memory.

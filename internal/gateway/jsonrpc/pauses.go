@@ -10,7 +10,7 @@ import (
 
 const (
 	pulseEvery = 250 * time.Millisecond
-	// A longer gap between two pulses than shortestPause is a pause of the process. What piled up in its sockets is read within afterPause, but see pile.
+	// A longer gap between two pulses than shortestPause is a pause of the process. What was held back meanwhile reaches its sockets within afterPause. See Watch for what lies there longer.
 	shortestPause = 2 * time.Second
 	afterPause    = time.Second
 )

@@ -2,48 +2,76 @@ package jsonrpc
 
 import "time"
 
-// longestPile bounds how long after a pause a socket's requests count as old, or one that is never idle would get no poll through.
-const longestPile = 20 * time.Second
-
-// A pile is what has gathered in one WebSocket while the gateway did not run. It may take long to read, since requests are begun in order.
-// It is gone once the socket's reader has waited for more for afterPause in all. Only that reader uses it.
+// A pile is what lies unread in one WebSocket. It may take any time to read, since requests are begun in order. Only the socket's reader uses it.
+//
+// A byte that is not in the socket at some time was sent later, unless a full socket or a pause has held it back at its client.
+// So a pile's age goes by which bytes had come by then, but only at times when the socket has had room for a while.
 type pile struct {
-	pauses       *pauses
-	began, ended time.Time     // the pauses did during which it gathered
-	waited       time.Duration // in reads, since then
+	pauses *pauses
+	since  time.Time // no byte of the last read, or after it, was sent earlier
+
+	mark  time.Time // becomes since once the bytes ahead have been read
+	ahead int
+
+	// room grows while the socket has room, up to afterPause, and shrinks while it is crowded. A pause ends it.
+	room   time.Duration
+	noted  time.Time // what happened until then has been counted
+	paused time.Time // when the last pause that has been counted ended
+}
+
+// unread is what the kernel holds for a socket.
+type unread struct {
+	bytes   int
+	crowded bool // its client may have had to keep more back
 }
 
 // newPile is for a socket that has just been opened, so it is empty.
 func newPile(p *pauses, now time.Time) *pile {
 	_, ended := p.last(now)
-	return &pile{pauses: p, ended: ended, waited: afterPause}
+	return &pile{pauses: p, since: now, mark: now, room: afterPause, noted: now, paused: ended}
 }
 
-// read notes a read of the socket. The time in which the gateway did not run is no wait.
-func (p *pile) read(from, to time.Time) {
-	if began, ended := p.pauses.last(to); ended.After(p.ended) {
-		if p.wait(from, began); !p.remains(began) {
-			p.began = began
+// read notes a read of n bytes, and what the socket held just before it. That was the most that it held since the last.
+func (p *pile) read(from, to time.Time, held unread, n int) {
+	known := from // the socket held no more until then
+	if held.bytes == 0 {
+		known = to
+	}
+	began, ended := p.pauses.last(to)
+	if ended.After(p.paused) {
+		if began.After(p.noted) {
+			p.pass(earlier(began, known), held)
 		}
-		p.ended, p.waited = ended, 0
+		if p.room, p.paused = 0, ended; ended.After(p.noted) {
+			p.noted = ended
+		}
 	}
-	p.wait(from, to)
-}
-
-func (p *pile) wait(from, to time.Time) {
-	p.waited += max(0, min(to.Sub(from), to.Sub(p.ended)))
-}
-
-func (p *pile) remains(t time.Time) bool {
-	return p.waited < afterPause && t.Sub(p.ended) < longestPile
-}
-
-// arrival is like pauses.arrival, for a request of this socket, and never later.
-func (p *pile) arrival(now time.Time) time.Time {
-	p.read(now, now) // there may have been a pause since the last
-	at := p.pauses.arrival(now)
-	if p.remains(now) && p.began.Before(at) {
-		return p.began
+	if !ended.After(from) { // a reader that waited through a pause may wake long after its bytes came
+		p.pass(known, held)
 	}
-	return at
+	p.ahead, p.noted = p.ahead-n, to
+}
+
+// pass counts the time up to t, in which the gateway ran and the socket held no more than that.
+func (p *pile) pass(t time.Time, held unread) {
+	if took := max(t.Sub(p.noted), 0); held.crowded {
+		p.room = max(p.room-took, 0)
+	} else {
+		p.room = min(p.room+took, afterPause)
+	}
+	if p.noted = t; p.ahead > 0 {
+		return
+	}
+	if p.since = p.mark; p.room == afterPause && !held.crowded {
+		if p.mark, p.ahead = t, held.bytes; held.bytes == 0 {
+			p.since = t
+		}
+	}
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }

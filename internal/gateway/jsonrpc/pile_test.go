@@ -3,75 +3,87 @@ package jsonrpc
 import (
 	"testing"
 	"time"
-
-	"weft.dev/weft/lab/known"
 )
 
+// A pileBench has one socket, on a fake clock.
+type pileBench struct {
+	pauses pauses
+	now    time.Time
+	*pile
+}
+
+func newPileBench() *pileBench {
+	b := &pileBench{now: time.Unix(1e6, 0)}
+	b.pauses.pulse(b.now)
+	b.pile = newPile(&b.pauses, b.now)
+	return b
+}
+
+func (b *pileBench) run(ms int) {
+	for end := b.now.Add(time.Duration(ms) * time.Millisecond); b.now.Before(end); b.pauses.pulse(b.now) {
+		b.now = b.now.Add(min(pulseEvery, end.Sub(b.now)))
+	}
+}
+
+func (b *pileBench) freeze(ms int) {
+	b.now = b.now.Add(time.Duration(ms) * time.Millisecond)
+	b.pauses.pulse(b.now)
+}
+
+func (b *pileBench) age() int { return int(b.now.Sub(b.since).Milliseconds()) }
+
 func TestASocketsRequestsAreAsOldAsAPauseUntilItsPileIsRead(t *testing.T) {
+	// The gateway is frozen, between reads or in one. Or it runs, and its reader waits in one read, or reads every 250 ms:
+	// from a crowded socket, all that the socket holds, or a quarter of that.
 	type step struct {
-		what string // the gateway is frozen; or it runs, and the socket's reader is busy or idle; or the socket is opened
+		what string
 		ms   int
 	}
 	for name, c := range map[string]struct {
 		steps []step
-		age   int // of the request that is read next, in ms
+		age   int // of the request that was read last, in ms
 	}{
-		"no pause":                   {[]step{{"busy", 5000}}, 0},
-		"a pile":                     {[]step{{"frozen", 11_000}, {"busy", 4000}}, 15_000},
-		"a pile that comes in parts": {[]step{{"frozen", 11_000}, {"busy", 2000}, {"idle", 250}, {"busy", 2000}}, 15_250},
-		"a pile that has been read":  {[]step{{"frozen", 11_000}, {"busy", 4000}, {"idle", 1000}}, 0},
-		"an idle socket":             {[]step{{"frozen", 11_000}, {"idle", 1000}}, 0},
-		"a steady client":            {[]step{{"frozen", 11_000}, {"idle", 500}, {"busy", 250}, {"idle", 500}}, 0},
-		"a socket that is never dry": {[]step{{"frozen", 11_000}, {"busy", 20_000}}, 0},
-		"a new socket":               {[]step{{"frozen", 11_000}, {"busy", 2000}, {"opened", 0}}, 0},
-		"a second pause in a pile":   {[]step{{"frozen", 11_000}, {"busy", 2000}, {"frozen", 3000}, {"busy", 2000}}, 18_000},
-		"a second pause after one":   {[]step{{"frozen", 11_000}, {"busy", 2000}, {"idle", 2000}, {"frozen", 3000}, {"busy", 2000}}, 5000},
+		"no pause":                      {[]step{{"idle", 30_000}}, 0},
+		"a pile with no pause":          {[]step{{"idle", 30_000}, {"crowded", 12_000}}, 12_000},
+		"a pile":                        {[]step{{"frozen", 11_000}, {"crowded", 4000}}, 15_000},
+		"a pile that takes an hour":     {[]step{{"frozen", 11_000}, {"crowded", 3_600_000}}, 3_611_000},
+		"a pile that comes in parts":    {[]step{{"frozen", 11_000}, {"crowded", 2000}, {"idle", 750}, {"crowded", 2000}, {"idle", 750}}, 16_500},
+		"a pile that has been read":     {[]step{{"frozen", 11_000}, {"crowded", 4000}, {"idle", 1000}}, 0},
+		"the end of a pile":             {[]step{{"frozen", 11_000}, {"crowded", 4000}, {"quarter", 1750}}, 16_750},
+		"an idle socket":                {[]step{{"frozen", 11_000}, {"idle", 1000}}, 0},
+		"a reader that wakes late":      {[]step{{"idle", 5000}, {"frozen in a read", 11_000}}, 13_000},
+		"the request after that":        {[]step{{"frozen in a read", 11_000}, {"idle", 1000}}, 0},
+		"a steady client":               {[]step{{"frozen", 11_000}, {"idle", 500}, {"all", 250}, {"idle", 500}}, 0},
+		"a client that sends in bursts": {[]step{{"crowded", 250}, {"idle", 500}, {"crowded", 250}, {"idle", 500}}, 0},
+		"a socket that is never dry":    {[]step{{"frozen", 11_000}, {"all", 20_000}}, 250},
+		"one that is a second behind":   {[]step{{"frozen", 11_000}, {"quarter", 20_750}}, 1750},
+		"a new socket":                  {[]step{{"frozen", 11_000}, {"crowded", 2000}, {"opened", 0}}, 0},
+		"a second pause in a pile":      {[]step{{"frozen", 11_000}, {"crowded", 2000}, {"frozen", 3000}, {"crowded", 2000}}, 18_000},
+		"a second pause after one":      {[]step{{"frozen", 11_000}, {"crowded", 2000}, {"idle", 2000}, {"frozen", 3000}, {"crowded", 2000}}, 5000},
 	} {
-		var p pauses
-		now := time.Unix(1e6, 0)
-		p.pulse(now)
-		socket, reading := newPile(&p, now), time.Time{}
-		endRead := func() {
-			if !reading.IsZero() {
-				socket.read(reading, now)
-			}
-			reading = time.Time{}
-		}
+		b := newPileBench()
 		for _, s := range c.steps {
-			end, gap := now.Add(time.Duration(s.ms)*time.Millisecond), pulseEvery
-			if s.what == "frozen" {
-				gap = end.Sub(now)
-			}
-			switch {
-			case s.what == "opened":
-				socket = newPile(&p, now)
-			case s.what == "busy":
-				endRead()
-			case reading.IsZero():
-				reading = now
-			}
-			for now.Before(end) {
-				now = now.Add(gap)
-				p.pulse(now)
+			switch from := b.now; s.what {
+			case "opened":
+				b.pile = newPile(&b.pauses, b.now)
+			case "frozen":
+				b.freeze(s.ms)
+			case "frozen in a read":
+				b.freeze(s.ms)
+				b.run(2000)
+				b.read(from, b.now, unread{}, 100)
+			case "idle":
+				b.run(s.ms)
+				b.read(from, b.now, unread{}, 100)
+			default:
+				for range s.ms / 250 {
+					b.run(250)
+					b.read(b.now, b.now, map[string]unread{"crowded": {1 << 20, true}, "all": {100, false}, "quarter": {400, false}}[s.what], 100)
+				}
 			}
 		}
-		endRead()
-		if got := now.Sub(socket.arrival(now)).Milliseconds(); got != int64(c.age) {
+		if got := b.age(); got != c.age {
 			t.Errorf("%s: a request is taken to be %d ms old, want %d", name, got, c.age)
 		}
-	}
-}
-
-func TestAPileThatTakesVeryLongToReadIsStillAsOldAsItsPause(t *testing.T) {
-	known.Bug(t, 268)
-	var p pauses
-	frozen := time.Unix(1e6, 0)
-	p.pulse(frozen)
-	socket, now := newPile(&p, frozen), frozen.Add(11*time.Second)
-	for end := now.Add(longestPile); now.Before(end); now = now.Add(pulseEvery) {
-		p.pulse(now)
-	}
-	if got := socket.arrival(now); !got.Equal(frozen) {
-		t.Errorf("its last request is taken to have come %v after the pause began", got.Sub(frozen))
 	}
 }

@@ -228,6 +228,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 	}
 	setDeadline(w, time.Time{})
 	e := s.newExchange(name, from, nil).of(request)
+	e.pledges.arrived = watchedOf(r).arrival(e.pledges.arrived)
 	defer e.held.release()
 	if err := e.awaitTurn(r.Context()); err != nil {
 		respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))

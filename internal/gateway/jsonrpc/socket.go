@@ -48,9 +48,14 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 		return
 	}
 	defer s.openSockets.end()
+	opened := time.Now() // its client sends nothing before it has the answer
 	conn, err := upgrader.Upgrade(coalescing{w, s, name}, r, nil)
 	if err != nil {
 		return // the upgrader has told the client
+	}
+	watched := watchedOf(r)
+	if watched != nil {
+		watched.pile = newPile(&s.pauses, opened)
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
@@ -85,7 +90,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			continue
 		}
 		e := s.newExchange(name, from, k).of(request)
-		e.text, e.pledges.arrived = text, wire.pile.arrival(time.Now())
+		e.text, e.pledges.arrived = text, watched.arrival(e.pledges.arrived)
 		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
 			e.endTurn()
 			e.held.release()

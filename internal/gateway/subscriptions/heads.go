@@ -15,7 +15,7 @@ type headFollower struct {
 	subscribers map[*Subscription]uint64
 }
 
-// Heads subscribes to the headers of the blocks after the head's.
+// Heads subscribes to the headers of the blocks that the head has not sealed.
 func (h *Hub) Heads(client string, head chain.Head) (*Subscription, error) {
 	s, err := h.newSubscription(client, 0)
 	if err != nil {
@@ -27,10 +27,10 @@ func (h *Hub) Heads(client string, head chain.Head) (*Subscription, error) {
 	if h.heads == nil {
 		ctx, stop := context.WithCancel(context.Background())
 		h.heads = &headFollower{hub: h, stop: stop, subscribers: map[*Subscription]uint64{}}
-		go h.heads.follow(ctx, head.Number()+1)
+		go h.heads.follow(ctx, head.LastSealed()+1)
 	}
 	f, active := h.heads, h.active.WithLabelValues("newHeads")
-	f.subscribers[s] = head.Number()
+	f.subscribers[s] = head.LastSealed()
 	active.Inc()
 	s.leave = func() {
 		active.Dec()

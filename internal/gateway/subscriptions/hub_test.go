@@ -23,7 +23,7 @@ import (
 
 const groups = 4
 
-// A fakeLog is a Source with a transaction in each block. The tests run it on a simulated clock.
+// A fakeLog is a Source with a transaction in each block, which is sealed at once. The tests run it on a simulated clock.
 type fakeLog struct {
 	mu        sync.Mutex
 	placement *placement.Map
@@ -76,7 +76,7 @@ func (l *fakeLog) breakGroup(g entry.Group, err error) {
 func (l *fakeLog) head() chain.Head {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return chain.Head{Head: protocol.Head{Position: l.position, Block: uint64(l.position), Placements: len(l.placement.Placements())}}
+	return chain.Head{Head: protocol.Head{Position: l.position, Sealed: l.position, Block: uint64(l.position) + 1, Placements: len(l.placement.Placements())}}
 }
 
 // travel stands for a question's way over the network.

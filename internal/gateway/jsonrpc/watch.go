@@ -1,0 +1,61 @@
+package jsonrpc
+
+import (
+	"net"
+	"net/http"
+	"time"
+)
+
+// Watch lets a Server see how long its requests have lain unread: see API.Patience. It must lie beneath TLS, which reads ahead.
+func Watch(tcp net.Listener) net.Listener { return watchedListener{tcp} }
+
+type watchedListener struct{ net.Listener }
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return &watchedConn{TCPConn: tcp}, nil
+	}
+	return conn, err
+}
+
+type watchedConn struct {
+	*net.TCPConn
+	pile *pile // nil until it is a WebSocket
+}
+
+// A watchedAddr leads a handler to its connection, through whatever wraps that.
+type watchedAddr struct {
+	net.Addr
+	conn *watchedConn
+}
+
+func (c *watchedConn) LocalAddr() net.Addr { return watchedAddr{c.TCPConn.LocalAddr(), c} }
+
+// watchedOf returns nil if a request's listener is not watched.
+func watchedOf(r *http.Request) *watchedConn {
+	addr, _ := r.Context().Value(http.LocalAddrContextKey).(watchedAddr)
+	return addr.conn
+}
+
+func (c *watchedConn) Read(b []byte) (int, error) {
+	if c.pile == nil {
+		return c.TCPConn.Read(b)
+	}
+	from := time.Now()
+	held := unreadOf(c.TCPConn)
+	n, err := c.TCPConn.Read(b)
+	c.pile.read(from, time.Now(), held, n)
+	return n, err
+}
+
+// arrival returns when the request that has just been read came, at the earliest. t is that time as far as pauses know.
+func (c *watchedConn) arrival(t time.Time) time.Time {
+	switch {
+	case c == nil:
+		return t
+	case c.pile != nil:
+		return earlier(t, c.pile.since)
+	}
+	return earlier(t, time.Now().Add(-silenceOf(c.TCPConn))) // over HTTP, nothing follows a request until it has been answered
+}

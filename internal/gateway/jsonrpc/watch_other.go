@@ -1,0 +1,12 @@
+//go:build !linux
+
+package jsonrpc
+
+import (
+	"net"
+	"time"
+)
+
+func unreadOf(*net.TCPConn) unread { return unread{} }
+
+func silenceOf(*net.TCPConn) time.Duration { return 0 }
