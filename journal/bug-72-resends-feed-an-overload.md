@@ -1,6 +1,6 @@
 # Bug 72: resends feed an overload
 
-**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off at full speed, except for long chains of nonces out of order that are several times `waiting` (see the review). But resends still have to be read, so a large enough backlog makes the rate collapse.
+**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse, or takes more than a minute to get back in.
 
 ## How it showed
 
@@ -17,6 +17,7 @@ Clients give up after 2 s and send again. Once the backlog is large, receipts st
 | Each call registered with its context on the pool's loop, and a step's time-outs were encoded ahead of its questions to hosts | A connection registers once, and answers have goroutines of their own (`submit/callers.go`) |
 | Each resend was parsed, hashed, taken through the pool's loop and timed out there. One that the pool had no room for became a new job each time | Beyond its client's allowance it is put off, at a fifth of that cost: see below |
 | Resends of transactions that the pool had used up the allowance, and kept out the earlier nonces that those waited for | Those that the pool has shed go first: see below |
+| Far nonces kept the room, and their resends the cores, so the next ones could not get in | A sender's room goes to its lowest nonces, and such a resend needs no core: see below |
 | **Each call has to be read and answered** | About 5 µs. **This is what is left** |
 
 Clients with a fixed time-out call at a rate that goes with the number in flight, whatever they are told. Once the gateway reads more slowly than that, calls queue in front of it for longer than the time-out.
@@ -41,10 +42,33 @@ The gateway now knows whether the pool has a transaction: from its last answer, 
 
 The allowance grows no faster than before, so resends cost an overloaded pool the same.
 
+### Chains that come out of order
+
+A tester found that shuffled chains of five times `waiting` drained at about ten a second (see the review). There were two causes.
+
+1. **The backlog's room went to whoever came first,** so it filled with far nonces, which could neither run nor leave. Any other was refused after a second, and ran only if its turn fell in that second. So a round of resends moved each sender by a nonce or two.
+   Now a transaction without room takes that of its sender's furthest nonce, if the same client sent that and it is not saved (`displaceLaterNonces`). That one is refused in its place. A round of resends brings in a roomful.
+   One that waits for a group displaces none: the later nonces are kept for a rival that avoids the group.
+2. **Each resend of a refused nonce had its signature checked again.** Those took all the cores, so the nonces that were needed were shed unchecked, again and again, and each time waited for the allowance.
+   The pool now remembers the senders of the last 262,144 transactions that it refused behind a nonce (`txpool/signers.go`). Their resends take no core.
+
+These are single runs on real processes, on four cores that the client shared. The hosts were paused for the first 4 s. The client sent again at once after "unknown", and a second after a refusal.
+
+| Senders × nonces | `waiting` | Gateways | Time-out | Before, by the tester | With the first half alone | Now, all had receipts in |
+|---|---|---|---|---|---|---|
+| 100 × 1,000 | 20,000 | 1 | 1 s | 8 to 14 a second | 763 receipts in 52 s | 45 s; 49 s |
+| The same, each to another address | 20,000 | 1 | 1 s | | 55 in 72 s | 46 s |
+| 100 × 1,000 | 20,000 | 1 | 30 s | 19 a second | | 48 s |
+| 100 × 1,000 | 20,000 | 3 | 1 s | 160 a second | | 25 s |
+| 200 × 1,000 | 40,000 | 1 | 2 s | | | **4,376 receipts in 114 s** |
+
 ### What is left
 
 No gateway can make a call free, and none can slow down a client that ignores what it is told. So for any gateway some backlog is too large. Resends over HTTP or in batches are not put off.
 Lone ones over HTTP are bounded by `connections`, to an eighth of the sends that a client may have in flight.
+
+The last row above shows both limits. Transactions that were shed unchecked get back in at the allowance's 2,000 a second, and shuffled chains can hardly run until nearly all are back. That took over a minute.
+By then the gateway could not keep up with the calls of the 150,000 that it refused in each round.
 
 ## Measurements
 
@@ -94,6 +118,7 @@ It was set for five cores and five more for the generator, and that run has not 
 
 - **Starting a send on its socket's own goroutine.** That took a call to 15 µs. One run gave 2,700 receipts a second, and another collapsed while other work had a third of the cores.
   It only moves the point of collapse, and lets a socket keep a core from the pool's loop, so it was left out.
+- **Giving room to the lowest nonces, and nothing else.** That drained the chains on the scripted network, which had cores to spare, but not on real processes: see the table.
 - **A smaller backlog** was not built. Those who are refused come back too, so the calls do not become fewer.
 - **Reading the socket more slowly** was not built either. Every answer on that connection is then later than its client's time-out.
 
@@ -101,7 +126,10 @@ It was set for five cores and five more for the generator, and that run has not 
 
 `jsonrpc/resends_test.go` counts the resends that are served, and `TestResendsBeyondTheirAllowanceAreNotServed` fails if none is put off. The four tests in `jsonrpc/shed_test.go` fail without the fix of the tail. On the scripted network, in `internal/gateway/txpool`: `dropped_test.go`, `reasons_test.go`, `TestAResendOfWhatHasJustEndedCostsNothing` and `TestResendsAddNoWorkToABacklog`.
 
-`TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` is expected to fail, and is near the edge: it passed in its last run, in which the backlog was gone 20 s after the overload. A run takes about 100 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
+The three tests in `txpool/shuffled_test.go` are for the chains. Without the first half, 1,514 to 1,961 of 2,000 transactions are left after 30 s, and with it none. The last test fails without the second half.
+
+`TestABacklogThatWasShedGetsBackInWithinAMinute`, in `jsonrpc/shed_test.go`, is expected to fail, and always does: 64,000 of 200,000 are still outside after a minute.
+`TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` keeps its mark too, though it passed in its last runs: whether it does depends on the speed of the machine. A run takes about 100 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
 
 ## Cost
 
@@ -109,6 +137,8 @@ Up to 64 MiB at a gateway, and a lock for each answer. The words of refusals hav
 
 A resend that is put off can't get its receipt, or a refusal. The next one gets the receipt, a time-out later, but waits for a refusal afresh. A transaction that the pool had no room for gets in again only within the allowance, and while such ones use it all, the resends of those that the pool has are all put off.
 With the default limits the hashes take up to about 64 MiB, and the calls that wait as much again. Each send on a WebSocket takes two more locks and a few allocations.
+
+The senders that are remembered take up to about 40 MiB. A transaction that has had room to wait can now lose it to an earlier nonce of its sender, and is then told to try again.
 
 ## Review
 
@@ -146,5 +176,5 @@ Each row is one run. No receipt was for another transaction or out of its sender
 | 100 × 1,000 | shuffled | 1 | 1 s | 20,000 | **8 to 14 receipts a second**, in two runs, and no more after 85 s. It was 3 a second before the fix, and 19 with a time-out of 30 s |
 | 100 × 1,000 | shuffled | 3, any for a resend | 1 s | 20,000 | **160 a second** |
 
-So shuffled chains of five times the room still stand nearly still. The cause was not traced. Most calls were put off, and most refusals were for want of room behind an earlier nonce.
+So shuffled chains of five times the room stood nearly still. That has been [traced since](#chains-that-come-out-of-order). Most calls were put off, and most refusals were for want of room behind an earlier nonce.
 The first two runs also had 4,000 transactions behind real gaps. It took 24 s until each had been told "nonce too high", as it did before the fix, since a refusal that falls while its resend is put off reaches nobody.

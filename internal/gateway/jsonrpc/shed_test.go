@@ -7,6 +7,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/lab/known"
 )
 
 // A resender is one client with an allowance of two, which does not grow. A transaction's number is its key.
@@ -75,4 +77,29 @@ func TestACopyThatIsDroppedHidesNoOutcome(t *testing.T) {
 	r.server.Ended(common.Hash{1})
 	r.server.Dropped(common.Hash{1}, true)
 	r.resend(1, true)
+}
+
+// The pool is idle, and has shed long chains of nonces that came out of order. So hardly any can run until nearly all are back,
+// and no receipt adds to the allowance. Their client sends each again every two seconds.
+func TestABacklogThatWasShedGetsBackInWithinAMinute(t *testing.T) {
+	known.Bug(t, 72)
+	const backlog = 200_000
+	r, left := newResends(2*backlog), map[uint64]bool{}
+	now := time.Now()
+	r.age(now)
+	for key := range uint64(backlog) {
+		r.young.sends[key], left[key] = unknownSend{patience: 2 * time.Second, isShed: true}, true
+	}
+	for range 30 {
+		now = now.Add(2 * time.Second)
+		for key := range left {
+			if _, isExcess := r.isExcess("a", key, now); !isExcess {
+				r.forget(key)
+				delete(left, key)
+			}
+		}
+	}
+	if len(left) > 0 {
+		t.Errorf("after a minute, %d of %d have not reached the pool again", len(left), backlog)
+	}
 }

@@ -224,7 +224,7 @@ func (p *Pool) taskDone(t *Task, q *fair.Queue[*job]) {
 	}
 	if t.checks {
 		j.tx = t.tx
-		if p.hasTooManyRivals(j) {
+		if p.hasTooManyRivals(j.tx) {
 			p.end(j, errRivals)
 			return
 		}

@@ -127,6 +127,8 @@ type Pool struct {
 	witnesses []entry.Witness
 	// unanswered has the transactions whose jobs have ended while a lane or a leader may still have them.
 	unanswered lru.BasicLRU[common.Hash, struct{}]
+	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
+	signers lru.BasicLRU[common.Hash, common.Address]
 
 	deadlines deadlines
 	late      lateResults
@@ -149,6 +151,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
+	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
 	p.deadlines.due = map[time.Duration][]*Request{}
 	p.room.init(config.Waiting)
 	p.senders.byTag = map[uint64]*sender{}

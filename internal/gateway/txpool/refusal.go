@@ -20,6 +20,9 @@ const mostUnanswered = 1 << 16
 // about the nonce after the requests have come, and a job that may have reached the log gets an error that promises nothing.
 // So does a later job for the same bytes, if its client is to send them again in any case.
 func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
+	if j.state == awaitingNonce {
+		p.rememberSigner(j)
+	}
 	p.setState(j, checking)
 	for _, r := range j.requests {
 		r.asked = true

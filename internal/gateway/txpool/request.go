@@ -62,6 +62,8 @@ func (p *Pool) Receive(r *Request) {
 		}
 		if r.Checked {
 			p.joinSender(j)
+		} else {
+			p.recallSigner(j)
 		}
 		p.wake(j)
 	}

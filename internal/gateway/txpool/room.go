@@ -3,6 +3,7 @@ package txpool
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
@@ -109,13 +110,18 @@ func (p *Pool) freeRoom(j *job) {
 	r, c := &p.room, j.client
 	c.footprint.all, r.all.total = c.footprint.all-j.footprint.all, r.all.total-j.footprint.all
 	c.void -= j.voidBytes
-	if j.footprint.staying > 0 {
-		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
-		c.footprint.stranded, r.stranded = c.footprint.stranded-j.footprint.stranded, r.stranded-j.footprint.stranded
-		r.backlog--
-	}
+	r.leaveBacklog(j)
 	r.setSpare(j, 0)
 	p.forgetClient(c)
+}
+
+func (r *room) leaveBacklog(j *job) {
+	if c := j.client; j.footprint.staying > 0 {
+		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
+		c.footprint.stranded, r.stranded = c.footprint.stranded-j.footprint.stranded, r.stranded-j.footprint.stranded
+		j.footprint.staying, j.footprint.stranded = 0, 0
+		r.backlog--
+	}
 }
 
 func (r *room) setSpare(j *job, bytes int) {
@@ -213,6 +219,7 @@ func (p *Pool) keepOrShed(j *job) {
 	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
 		p.end(j, errFull)
 		return
+	case j.state != awaitingGroup && p.displaceLaterNonces(j): // the later ones are kept for a rival that avoids the group
 	default:
 		p.refuse(j, &protocol.Refusal{Message: why + ": try again later", Retry: true})
 		return
@@ -225,6 +232,48 @@ func (p *Pool) keepOrShed(j *job) {
 	}
 	r.setSpare(j, 0)
 	r.backlog++
+	j.noteDisplaceable()
+}
+
+func (j *job) isDisplaceable() bool {
+	return j.footprint.staying > 0 && j.state == awaitingNonce && j.exposure != saved
+}
+
+func (j *job) noteDisplaceable() {
+	if j.isDisplaceable() {
+		j.sender.furthest = max(j.sender.furthest, j.tx.Nonce)
+	}
+}
+
+// displaceLaterNonces refuses the sender's furthest nonces in the backlog, and reports whether that has made room for the job.
+//
+// They can't run before it. If they kept their room, it could get in only by coming again within backlogAge of its turn,
+// and so would each nonce after it. So a sender's room goes to its lowest nonces, in whatever order they come.
+func (p *Pool) displaceLaterNonces(j *job) bool {
+	r, s, c := &p.room, j.sender, j.client
+	for needed := j.footprint.all; needed > 0 && !r.staying.admits(c.footprint.staying); {
+		later := s.furthestBehind(j)
+		if later == nil {
+			return false
+		}
+		needed -= later.footprint.staying
+		r.leaveBacklog(later)
+		p.refuse(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
+		p.lookAgainLater(later) // it goes on if the log turns out to have its nonce
+	}
+	return true
+}
+
+// furthestBehind returns the last job of the same client that waits in the backlog for this one's nonce and can be refused, or nil.
+func (s *sender) furthestBehind(j *job) *job {
+	for _, later := range slices.Backward(s.jobs.Between(j.tx.Nonce+1, s.furthest+1)) {
+		if later.isDisplaceable() && later.client == j.client {
+			s.furthest = later.tx.Nonce
+			return later
+		}
+	}
+	s.furthest = min(s.furthest, j.tx.Nonce)
+	return nil
 }
 
 // isStranded reports whether a job waits for a group, or for a nonce that does, here or perhaps at another gateway.

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/nonces"
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
 )
@@ -51,6 +52,7 @@ type sender struct {
 	reach    float64 // as of movedAt. See isTooEarly
 	isStuck  bool    // the lane has waited in vain for one of its nonces, and next has not grown since
 	earliest uint64  // no job that waits for its nonce has one between next and this
+	furthest uint64  // the search for a job to displace begins here, so that it does not pass the same ones again and again
 
 	movedAt   time.Duration // when its first job came, or next last grew once it was known
 	isWaiting bool          // it is in senders.waiting
@@ -70,12 +72,12 @@ func (p *Pool) findSender(address common.Address) (*sender, uint64) {
 	}
 }
 
-func (p *Pool) hasTooManyRivals(j *job) bool {
-	s, _ := p.findSender(j.tx.From)
+func (p *Pool) hasTooManyRivals(tx *evm.Tx) bool {
+	s, _ := p.findSender(tx.From)
 	if s == nil {
 		return false
 	}
-	rivals := s.jobs.At(j.tx.Nonce)
+	rivals := s.jobs.At(tx.Nonce)
 	return len(rivals) >= 2*maxRivals || len(rivals) >= maxRivals && !slices.ContainsFunc(rivals, (*job).hasWaitedForGroup)
 }
 
@@ -187,6 +189,7 @@ func (p *Pool) reach(s *sender) float64 {
 func (p *Pool) awaitNonce(j *job) {
 	p.setState(j, awaitingNonce)
 	j.sender.earliest = min(j.sender.earliest, j.tx.Nonce)
+	j.noteDisplaceable()
 	p.watchSender(j.sender)
 }
 
