@@ -13,7 +13,7 @@ With history down during the second side, the backup took a snapshot of it. The 
 Both sides have the same log's name, so the lineage takes both. A recovery put all stores into one catalog, which chains segments by their blocks' numbers alone, and took any snapshot whose position history had.
 Only a relay or sequencer that reached beyond history was compared. This is older than the fix of bug 251, which takes in more stores.
 
-## Fix
+## The first fix
 **A recovery refuses to join two sides,** before it changes anything (`ops/backup/sides.go`). It does not choose, since both may have had receipts.
 - Each segment that it reads through must agree with the one before it: in a block's last batch where they overlap, and in the parent's hash where they meet.
 - The proof in a snapshot that a restore would begin from must fit history: in its block's time and last batch or, if that block is beyond history, in its position.
@@ -26,27 +26,42 @@ The tester's five cases with two sides in the stores or the snapshot are now ref
 ## Cost
 A few more small reads for each segment. The operator has to choose a side.
 
+## The second fix
+The first left four ways in, and each showed on real processes.
+- When a node returned with the longer side, other history nodes and backups copied its end.
+- A recovery joined sides with a gap between them. A counter was at 90, and some of its receipts were null.
+- A snapshot whose proof lay beyond history's end passed, since an honest one often does. The restored group had seven calls of the other side.
+- `weft restore` checked nothing without a recovery. It also left a host with its snapshot's proof, which both sides share, so the host took the first side's state into the second side's log.
+
+The cause is the same: blocks were put together by their numbers. Now **whatever joins two parts of history asks the later one about the earlier one's last block** (`Compare`, in `history/segment/sides.go`).
+Segments that overlap or meet compare a batch's hash, for which each block now has its parent's. Across a gap of up to 257 blocks, the later one's ancestry has the block's hash. An index has the hash of every block that it covers, so it speaks for dropped ones.
+
+- **A store holds one side.** A writer and a copy add segments through `Catalog.Add`, which compares each with its neighbours. Before a copy, each of the two stores also looks the other's last block up.
+- **A recovery** goes back from the end, and compares indexes too. Where nothing links two objects, it takes the word of a store that has both. If none has, it refuses, and `--join-gaps` gives it the operator's word. So an honest network can always be recovered.
+- **A snapshot is judged by what its host has run.** A host's store keeps the block of its last result for good. History must have that block, and no later entry of the group up to the snapshot's position. The ledger's block is looked up in the same way.
+- **`weft restore`** makes those checks too, and gives the host the proof of the history that it has replayed.
+
+These fail without it, on real processes: `TestAHistoryNodeDoesNotCopyTheOtherSide`, `TestABackupDoesNotCopyTheOtherSide`, `TestARecoveryDoesNotJoinTwoSidesAcrossAGap`, `TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord`,
+`TestARecoveryDoesNotTakeASnapshotOfTheOtherSideWhoseProofIsBeyondHistory`, `TestARestoreDoesNotReplayOneSideOntoASnapshotOfTheOther` and `TestARestoredHostDoesNotFollowTheOtherSide`.
+`TestACopyTakesOnlyItsOwnSideOfTheLog` and `TestStoresAreJoinedOnlyIfTheyAreOfOneSide` try each kind of seam, with two sides and with one. The check of the ledger has no test of its own.
+
+**Cost.** Three formats change: a segment's blocks, a host's store, and the listing of segments. Each seal, copy and listing makes a few more small reads, and a listing waits up to a second for each of two if a disk hangs.
+An honest recovery needs `--join-gaps` if over 257 blocks and their index are lost, and no store has both ends. A host that is restored from the lost side of a log that has gone back now stops that log, as any witness does.
+
 ## What is not compared
-Two cases show on real processes, and have tests that are expected to fail. No fix has been tried for either.
-- **A history node copies the other side** (`TestAHistoryNodeDoesNotCopyTheOtherSide`). When a node returns with the longer side, the others fetch its segments beyond their own end, since `catalog.Copy` checks no continuity.
-  A recovery refuses such a store, but it is no longer enough to leave out the node that returned: the copied segments must be moved out of the other stores. A backup copies with the same code.
-  A fix would compare the first new segment with the store's last, as `fits` does.
-- **Two sides with a gap between their segments** (`TestARecoveryDoesNotJoinTwoSidesAcrossAGap`), if a snapshot lies beyond the gap. The recovery says that no state is lost. Then a counter is at 90, and some of its receipts are null.
-  Nothing that is left links the two ends, so a fix might refuse segments before a gap that no store has together with those after it.
-
-History keeps only the last batch of each block, so these pass too. They were reasoned about, and not tried.
-- A bucket's old segments, which are not read, and a snapshot whose proof's block is [damaged there](bug-269-damage-that-no-restore-needs.md).
-- Sides whose blocks have the same times, as when a release forks the log, if their segments only meet, or a snapshot's proof is in the middle of a block.
-- A snapshot whose host had seen a block beyond history's end and at least as many positions, but had run no more than history has.
-
-`weft restore` without a recovery makes none of these checks.
+Each of these takes two sides, and also the loss of what would show them. `TestACopyTakesNoOtherSideAcrossAnyGap` shows the first two, and is expected to fail. The others were reasoned about.
+- **A gap of over 257 blocks, of which neither store has an index.** A node or a backup copies across it, and a recovery then takes that store's word.
+  To refuse such a copy would leave the newest segments with one copy after every honest loss of that size, just when history is known to lose things. To link across any gap, each segment would have to list every leader's tenure since the genesis. Neither was built.
+- **Sides whose blocks have the same times,** as when a release forks the log, which is outside the fault model. They are told apart only where segments overlap or meet, or a snapshot's proof ends a block.
+- A snapshot or a ledger whose last block is in such a long gap, or is [damaged](bug-269-damage-that-no-restore-needs.md).
+- Two sides that somebody has merged by hand among a bucket's old segments, which are not read.
 
 ## Review
-The tester who found it wrote this fix. A second tester tried it on real processes.
+The tester who found it wrote the first fix. A second tester tried that on real processes.
 - Three networks, with two groups and two stores of history, were each killed and recovered four times in a row: with and without a new backup, with a history node that lagged, and with the recovery repeated.
   None of the 18 runs was refused, and every receipt and counter was right.
 - One rightful recovery was refused: [bug 269](bug-269-damage-that-no-restore-needs.md).
 - A history node copied the other side in four runs of four, in one of them with the sequencer down. Each of the three recoveries that followed was refused. No backup was seen to copy it: the one run that was tried did not end in the 8 s that it was given.
 - Sides with a gap were joined in three runs of three. Without the other side's store, no receipt was null.
 
-A lagging host's snapshot and `weft restore` without a recovery were not tried, and the two tests of the fix were run only with it.
+A developer wrote the second fix.

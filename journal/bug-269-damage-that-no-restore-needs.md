@@ -8,7 +8,7 @@ A tester of the fix of [bug 266](bug-266-a-recovery-spliced-two-sides.md) backed
 That check reads the block of a snapshot's proof, and failed at any error. If that block's segment has no position beyond the snapshots, a restore does not need it. In a bucket it is then not read through, and so not left out as damaged.
 
 ## Fix
-Damage there gives a warning (`checkSnapshotsSide`, in `ops/backup/sides.go`). Every segment that a restore needs has been read through by then. A store that is away still fails the recovery.
+Damage there gives a warning (`checkSnapshot`, in `ops/backup/sides.go`). Every segment that a restore needs has been read through by then. A store that is away still fails the recovery.
 
 ## Tests
 `TestDamageInABucketThatNoRestoreNeedsDoesNotStopARecovery`, on real processes, is the first case. It fails without the fix.

@@ -47,7 +47,7 @@ type assembler struct {
 func (a *assembler) add(b *entry.Batch) {
 	if n := len(a.open); n == 0 || a.open[n-1].Number != b.Block {
 		first := b.Last + 1 - entry.Position(len(b.Entries))
-		a.open = append(a.open, &block{Block: segment.Block{Number: b.Block, Time: b.Time, Ancestry: b.Ancestry, First: first}})
+		a.open = append(a.open, &block{Block: segment.Block{Number: b.Block, Time: b.Time, Ancestry: b.Ancestry, First: first, Parent: b.Parent}})
 	}
 	last := a.open[len(a.open)-1]
 	last.Last, last.Seq, last.Hash, last.unsettled = b.Last, b.Seq, b.Hash, last.unsettled+len(b.Entries)

@@ -194,7 +194,7 @@ func (w *writer) store(ctx context.Context) error {
 			ref, data := full.Finish()
 			ref.Log = w.logName
 			putting, cancel := context.WithTimeout(ctx, putTimeout)
-			err := w.catalog.Put(putting, ref, data)
+			err := w.catalog.Add(putting, ref, data)
 			if cancel(); err != nil {
 				return err
 			}

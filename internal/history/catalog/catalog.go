@@ -49,6 +49,8 @@ type Catalog struct {
 
 	listed atomic.Bool // until then, to have no segments says nothing about the store
 
+	adding chan struct{} // a lock, so that a writer and a copy can't each add a side at once
+
 	update   sync.Mutex
 	current  atomic.Pointer[contents]
 	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
@@ -65,6 +67,7 @@ type Catalog struct {
 func New(store objects.Store, file *cluster.File) *Catalog {
 	c := &Catalog{
 		store: store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
+		adding:  make(chan struct{}, 1),
 		wholeAt: lru.NewCache[segment.Ref, time.Time](cachedFiles),
 		files:   lru.NewCache[segment.Ref, *segment.File](cachedFiles),
 		pages:   lru.NewSizeConstrainedCache[pageKey, []byte](cachedPageBytes),
@@ -210,7 +213,7 @@ func (c *Catalog) explain(err error) error {
 	return nil
 }
 
-// Put stores a segment, or mends a damaged one.
+// Put stores a segment, or mends a damaged one. The caller vouches for its side of the log; otherwise see Add.
 func (c *Catalog) Put(ctx context.Context, ref segment.Ref, data []byte) error {
 	return c.put(ctx, ref, bytes.NewReader(data))
 }

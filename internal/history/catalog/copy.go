@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -33,11 +34,15 @@ var ErrSource = errors.New("the source fails")
 
 // ServeCopies lets others copy the store's segments and indexes.
 func (c *Catalog) ServeCopies(s *rpc.Server) {
-	protocol.ListSegments.Handle(s, func(_ context.Context, request *protocol.SegmentsRequest) (*protocol.SegmentsReply, error) {
+	protocol.ListSegments.Handle(s, func(ctx context.Context, request *protocol.SegmentsRequest) (*protocol.SegmentsReply, error) {
 		if !c.listed.Load() {
 			return nil, rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
 		}
+		if c.contradictsTip(ctx, request.EndBlock, request.EndHash) {
+			return &protocol.SegmentsReply{OtherSide: true}, nil
+		}
 		reply, refs := &protocol.SegmentsReply{Disputes: c.Disputes()}, c.Segments(request.AfterBlock)
+		reply.EndBlock, reply.EndHash = c.tip(ctx)
 		if request.Indexes {
 			refs = slices.DeleteFunc(slices.Clone(c.current.Load().indexes), func(r segment.Ref) bool { return r.LastBlock <= request.AfterBlock })
 		}
@@ -58,11 +63,12 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 
 // Copy fetches from a history node what this store lacks: the segments after its end, those in its gaps,
 // the indexes of blocks whose segments are gone, and good copies of damaged segments. It calls progress before each.
+// It takes nothing from a node that has another side of the log. That error is both ErrSource and entry.ErrFork.
 func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segment.Ref)) error {
 	// What the source can't give must not keep the rest from being copied.
 	var failure error
 	stops := func(err error) bool {
-		if errors.Is(err, ErrSource) {
+		if errors.Is(err, ErrSource) && !errors.Is(err, entry.ErrFork) {
 			failure = cmp.Or(failure, err)
 			return ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded)
 		}
@@ -130,7 +136,9 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 		}
 		return c.copyIndex(ctx, from, ref)
 	}
-	mayPass := func(err error) bool { return errors.Is(err, ErrSource) && !errors.Is(err, context.DeadlineExceeded) }
+	mayPass := func(err error) bool {
+		return errors.Is(err, ErrSource) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, entry.ErrFork)
+	}
 	for reached := gap.First - 1; reached < gap.Last; {
 		offered, err := c.listObjects(ctx, from, reached, indexes)
 		if offered = slices.DeleteFunc(offered, func(r segment.Ref) bool { return r.FirstBlock > gap.Last }); len(offered) == 0 {
@@ -167,10 +175,17 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 }
 
 // listObjects returns some of a node's. It takes that node's disputes, so that those are in this store before the objects are.
+//
+// Each of the two looks the other's last block up, since a gap may keep their segments from being compared.
 func (c *Catalog) listObjects(ctx context.Context, from *rpc.Peer, afterBlock uint64, indexes bool) (refs []segment.Ref, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	reply, err := protocol.ListSegments.Call(ctx, from, &protocol.SegmentsRequest{AfterBlock: afterBlock, Indexes: indexes})
+	request := &protocol.SegmentsRequest{AfterBlock: afterBlock, Indexes: indexes}
+	request.EndBlock, request.EndHash = c.tip(ctx)
+	reply, err := protocol.ListSegments.Call(ctx, from, request)
+	if err == nil && (reply.OtherSide || c.contradictsTip(ctx, reply.EndBlock, reply.EndHash)) {
+		err = fmt.Errorf("%w: that node has another side than %v", entry.ErrFork, c.store)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("listing the segments of %s: %w: %w", from.Name, ErrSource, err)
 	}
@@ -222,7 +237,10 @@ func (c *Catalog) copySegment(ctx context.Context, from *rpc.Peer, ref segment.R
 	if err != nil {
 		return object.explain(err)
 	}
-	return c.Put(ctx, ref, data)
+	if err = c.Add(ctx, ref, data); errors.Is(err, entry.ErrFork) {
+		return object.explain(err)
+	}
+	return err
 }
 
 // copyIndex reads the index twice, because a damaged one must not replace this store's own copy.

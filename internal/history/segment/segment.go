@@ -40,6 +40,7 @@ type Block struct {
 	First, Last entry.Position
 	Seq, Hash   uint64         // of its last batch
 	Rules       compat.Version // likewise
+	Parent      uint64         // the Hash of the block before
 }
 
 // A Record is an entry with what went into it and what a client sees of its outcome.

@@ -101,6 +101,7 @@ func (h *head) advance(results []protocol.Result, through entry.Position) error 
 			return fmt.Errorf("store: a result at %d is not between %d and %d", p, h.position, through)
 		}
 		h.position, h.lastResult, h.started = p, p, true
+		h.lastBlock, h.lastBlockHash = results[i].Record.Block, results[i].Record.BlockHash
 	}
 	if through < h.position {
 		return fmt.Errorf("store: the prefix can't shrink from %d to %d", h.position, through)

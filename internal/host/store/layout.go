@@ -90,6 +90,10 @@ type head struct {
 	tally      protocol.Tally
 	epochs     []entry.Position // ascending, never empty
 
+	// The last result's block says which side of the log the state is of, also once the result is pruned.
+	lastBlock     uint64
+	lastBlockHash common.Hash
+
 	// The database is as of position spilled. The results since are in memory.
 	spilled entry.Position
 	packs   []pack
@@ -115,7 +119,7 @@ func (h *head) epochsFrom(p entry.Position) []entry.Position {
 }
 
 func (h *head) encode() []byte {
-	b := appendTally(nil, h.tally)
+	b := append(binary.BigEndian.AppendUint64(appendTally(nil, h.tally), h.lastBlock), h.lastBlockHash[:]...)
 	for _, p := range append([]entry.Position{h.position, h.oldest, h.lastResult}, h.epochs...) {
 		b = appendPosition(b, p)
 	}
@@ -123,11 +127,12 @@ func (h *head) encode() []byte {
 }
 
 func (h *head) decode(b []byte) error {
-	ps, err := parsePositions(nil, b[min(len(b), tallyBytes):])
+	ps, err := parsePositions(nil, b[min(len(b), tallyBytes+8+common.HashLength):])
 	if err != nil || len(ps) < 4 {
 		return errMalformed
 	}
 	*h = head{started: true, position: ps[0], oldest: ps[1], lastResult: ps[2], tally: parseTally(b), epochs: ps[3:], spilled: ps[0]}
+	h.lastBlock, h.lastBlockHash = binary.BigEndian.Uint64(b[tallyBytes:]), common.Hash(b[tallyBytes+8:])
 	return nil
 }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 )
@@ -21,17 +23,32 @@ func (s *Store) Reach(p protocol.Proof) {
 // Reached returns the newest proof that was given to Reach.
 func (s *Store) Reached() protocol.Proof { return *s.reached.Load() }
 
-// ReachedBy returns what Reached would for a closed store, without changing that.
-func ReachedBy(fs vfs.FS, dir string) (protocol.Proof, error) {
+// ReplaceProof is Reach for results that come from elsewhere than the earlier ones did. A further proof might not cover them.
+func (s *Store) ReplaceProof(p protocol.Proof) { s.reached.Store(&p) }
+
+// An Origin is what a store shows of the log that it stems from.
+type Origin struct {
+	Reached  protocol.Proof
+	Position entry.Position
+	// The last result is at LastResult, in LastBlock. All are zero if that is the genesis.
+	LastResult    entry.Position
+	LastBlock     uint64
+	LastBlockHash common.Hash
+}
+
+// OriginOf reads that of a closed store, without changing it.
+func OriginOf(fs vfs.FS, dir string) (Origin, error) {
 	db, err := database.OpenToRead(fs, dir)
 	if err != nil {
-		return protocol.Proof{}, err
+		return Origin{}, err
 	}
-	s := &Store{db: db}
+	s, h := &Store{db: db}, new(head)
 	s.broken, s.fail = context.WithCancelCause(context.Background())
 	s.reached.Store(new(protocol.Proof))
-	_, err = s.lookup(proofKey, s.decodeProof)
-	return s.Reached(), errors.Join(err, db.Close())
+	if _, err = s.lookup(proofKey, s.decodeProof); err == nil {
+		_, err = s.lookup(headKey, h.decode)
+	}
+	return Origin{s.Reached(), h.position, h.lastResult, h.lastBlock, h.lastBlockHash}, errors.Join(err, db.Close())
 }
 
 func (s *Store) encodeProof() []byte {

@@ -100,6 +100,9 @@ type SegmentsRequest struct {
 	AfterBlock uint64
 	// Indexes asks instead for the objects that a search reads: merged indexes, and the segments that are in none.
 	Indexes bool
+	// EndBlock and EndHash name the last block in the caller's store, or are zero.
+	EndBlock uint64
+	EndHash  common.Hash
 }
 
 // A SegmentsReply names segments.
@@ -107,4 +110,9 @@ type SegmentsReply struct {
 	Segments []SnapshotFile
 	// Disputes name the receipts in them, or in any other, that must be given to no client. A store that takes the segments needs these too.
 	Disputes []string `msg:",omitempty"`
+	// EndBlock and EndHash name the last block in the node's store, or are zero.
+	EndBlock uint64
+	EndHash  common.Hash
+	// OtherSide says that the node has another block in the place of the caller's last. It then offers nothing.
+	OtherSide bool
 }

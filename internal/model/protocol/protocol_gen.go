@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0048, za0049 := range z.StateByIP {
-		o = msgp.AppendString(o, za0048)
-		o = msgp.AppendInt64(o, za0049)
+	for za0050, za0051 := range z.StateByIP {
+		o = msgp.AppendString(o, za0050)
+		o = msgp.AppendInt64(o, za0051)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0049 int64
+		var za0051 int64
 		zb0002--
-		var za0048 string
-		za0048, bts, err = msgp.ReadStringBytes(bts)
+		var za0050 string
+		za0050, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0049, bts, err = msgp.ReadInt64Bytes(bts)
+		za0051, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0048)
+			err = msgp.WrapError(err, "StateByIP", za0050)
 			return
 		}
-		z.StateByIP[za0048] = za0049
+		z.StateByIP[za0050] = za0051
 	}
 	o = bts
 	return
@@ -108,9 +108,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0048, za0049 := range z.StateByIP {
-			_ = za0049
-			s += msgp.StringPrefixSize + len(za0048) + msgp.Int64Size
+		for za0050, za0051 := range z.StateByIP {
+			_ = za0051
+			s += msgp.StringPrefixSize + len(za0050) + msgp.Int64Size
 		}
 	}
 	return
@@ -11736,8 +11736,8 @@ func (z *SealedReply) Msgsize() (s int) {
 func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Disputes == nil {
 		zb0001Len--
@@ -11768,6 +11768,15 @@ func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Disputes[za0002])
 			}
 		}
+		// string "EndBlock"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.EndBlock)
+		// string "EndHash"
+		o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x48, 0x61, 0x73, 0x68)
+		o = msgp.AppendBytes(o, (z.EndHash)[:])
+		// string "OtherSide"
+		o = append(o, 0xa9, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x53, 0x69, 0x64, 0x65)
+		o = msgp.AppendBool(o, z.OtherSide)
 	}
 	return
 }
@@ -11857,6 +11866,24 @@ func (z *SegmentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "EndBlock":
+			z.EndBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndBlock")
+				return
+			}
+		case "EndHash":
+			bts, err = msgp.ReadExactBytes(bts, (z.EndHash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "EndHash")
+				return
+			}
+		case "OtherSide":
+			z.OtherSide, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OtherSide")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11879,19 +11906,26 @@ func (z *SegmentsReply) Msgsize() (s int) {
 	for za0002 := range z.Disputes {
 		s += msgp.StringPrefixSize + len(z.Disputes[za0002])
 	}
+	s += 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 10 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z SegmentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SegmentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "AfterBlock"
-	o = append(o, 0x82, 0xaa, 0x41, 0x66, 0x74, 0x65, 0x72, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = append(o, 0x84, 0xaa, 0x41, 0x66, 0x74, 0x65, 0x72, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.AfterBlock)
 	// string "Indexes"
 	o = append(o, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x73)
 	o = msgp.AppendBool(o, z.Indexes)
+	// string "EndBlock"
+	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.EndBlock)
+	// string "EndHash"
+	o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.EndHash)[:])
 	return
 }
 
@@ -11925,6 +11959,18 @@ func (z *SegmentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Indexes")
 				return
 			}
+		case "EndBlock":
+			z.EndBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndBlock")
+				return
+			}
+		case "EndHash":
+			bts, err = msgp.ReadExactBytes(bts, (z.EndHash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "EndHash")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11938,8 +11984,8 @@ func (z *SegmentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SegmentsRequest) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 8 + msgp.BoolSize
+func (z *SegmentsRequest) Msgsize() (s int) {
+	s = 1 + 11 + msgp.Uint64Size + 8 + msgp.BoolSize + 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 

@@ -256,6 +256,9 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 	}
 	l := k.loadLedger()
 	defer func() { k.ledgerHead = l.Head }()
+	if err := k.checkLedgerSide(ctx, k.sealed, l); err != nil {
+		return err
+	}
 	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
 	if _, isGap := errors.AsType[*gapError](err); !isGap {
 		return err
@@ -278,6 +281,9 @@ func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error
 				shown = time.Now()
 			}
 		})
+		if errors.Is(err, entry.ErrFork) { // even if another node gives all that is lacking
+			k.Log.Error("a history node has another side of the log than the backup", "error", err)
+		}
 		if errors.Is(err, catalog.ErrSource) {
 			failures = append(failures, err)
 		} else if err != nil {

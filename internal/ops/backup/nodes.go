@@ -79,6 +79,7 @@ func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Fold
 	if !b.copiesHistory() {
 		return result, nil
 	}
+	source, _ := b.openStore() // a folder always opens
 	store, err := history.OpenStore(own.Env)
 	if err != nil {
 		return "", err
@@ -93,10 +94,13 @@ func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Fold
 	if slices.ContainsFunc(logs, func(log uint64) bool { return log != id.Log }) {
 		return "", fmt.Errorf("history's store, %v, holds another log than the backup's: move it away first", store)
 	}
+	if err := checkStoresOneSide(ctx, id, 0, source, store); err != nil {
+		return "", err
+	}
 	if err := id.takeOver(ctx, store); err != nil {
 		return "", err
 	}
-	copied, _ := b.segments(id) // a folder always opens
+	copied := id.lineage().In(source)
 	if err := catalog.CopyDisputes(ctx, copied, store); err != nil {
 		return "", err
 	}

@@ -59,7 +59,8 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	if _, err := p.all.readThrough(ctx, func(o *replica) bool { return o.store != r.own || r.copiesHistory() }); err != nil {
 		return nil, err
 	}
-	if err := p.all.checkOneSide(ctx); err != nil { // before a splice is taken for a gap
+	isWhole := func(o *replica) bool { return o.whole }
+	if err := p.all.checkOneSide(ctx, isWhole, true); err != nil { // before a splice is taken for a gap
 		return nil, err
 	}
 	for changed := true; changed; {
@@ -71,10 +72,10 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 			return nil, err
 		}
 	}
-	if err := p.all.checkOneSide(ctx); err != nil { // now with the drafts, and a bucket's end
+	if err := p.all.checkOneSide(ctx, isWhole, r.JoinGaps); err != nil { // now with the drafts, and a bucket's end
 		return nil, err
 	}
-	if err := p.checkSnapshotsSide(ctx); err != nil {
+	if err := p.checkStartsSide(ctx); err != nil {
 		return nil, err
 	}
 	p.warnOfOtherSides(ctx)

@@ -64,6 +64,9 @@ type RecoverOptions struct {
 	// stay down; there is no gain to measure. It is off because it loses saved transactions. Turn it on only once every
 	// surviving disk has been offered, and the gap remains. See journal/bug-16-recovery-ignores-survivors.md.
 	UntilGap bool
+	// JoinGaps takes the operator's word that what lies before a gap is of the same side of the log as what follows it, where nothing shows that.
+	// It never joins what is seen to differ. It is off because the receipts of two sides are wrong together. See journal/bug-266-a-recovery-spliced-two-sides.md.
+	JoinGaps bool
 	// Nodes are the recovered network's, if they differ from the old.
 	Nodes []cluster.Node
 }

@@ -104,11 +104,12 @@ func checkMounted(places ...folder) error {
 
 // hearHost notes how far a host had followed the log. It has none of the log itself, so all that it can tell is how much is lost.
 func (r *recovery) hearHost(from folder) {
-	proof, err := store.ReachedBy(from.fs, from.in(host.StateFolder).path)
+	origin, err := store.OriginOf(from.fs, from.in(host.StateFolder).path)
 	if err != nil {
 		r.Log.Warn("can't tell how far a host had got", "folder", from.path, "error", err)
 		return
 	}
+	proof := origin.Reached
 	r.reached[proof.Log] = max(r.reached[proof.Log], proof.Position)
 }
 

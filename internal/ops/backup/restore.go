@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,7 +48,10 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 	}
 	position, err := b.takeOut(ctx, g, state)
 	if err == nil {
-		position, err = b.replay(ctx, sealed, g, state, position)
+		err = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, b.root().numbered(groupPrefix(g), uint64(position)), state)
+	}
+	if err == nil {
+		position, err = b.replay(ctx, id, sealed, g, state, position)
 	}
 	if err != nil {
 		return 0, err
@@ -148,9 +152,16 @@ func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entr
 }
 
 // replay brings a store from its position to the end of history, and returns that.
-func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Group, state folder, from entry.Position) (position entry.Position, err error) {
+func (b *Backup) replay(ctx context.Context, id identity, sealed *catalog.Catalog, g entry.Group, state folder, from entry.Position) (position entry.Position, err error) {
 	l := b.loadLedger()
 	if position, err = checkGroupFrom(sealed, l, g, from); err != nil {
+		return 0, err
+	}
+	source, err := b.openStore()
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(checkStoresOneSide(ctx, id, position+1, source), b.checkLedgerSide(ctx, sealed, l)); err != nil {
 		return 0, err
 	}
 	s, err := store.Open(state.fs, state.path, store.Options{Log: b.Log, Group: g})
@@ -158,6 +169,11 @@ func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Gr
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	if from < sealed.End().Last {
+		if err := b.proveReplay(ctx, id, sealed, s); err != nil {
+			return 0, err
+		}
+	}
 	if position > from {
 		if err := s.Apply(nil, position); err != nil {
 			return 0, err
@@ -186,6 +202,24 @@ func (b *Backup) replay(ctx context.Context, sealed *catalog.Catalog, g entry.Gr
 		}
 	}
 	return position, nil
+}
+
+// proveReplay gives a store the proof of the history that it is about to take, so that its host follows no other side of the log.
+func (b *Backup) proveReplay(ctx context.Context, id identity, sealed *catalog.Catalog, s *store.Store) error {
+	segments, end := sealed.Segments(0), sealed.End().Last
+	number := segments[slices.IndexFunc(segments, func(r segment.Ref) bool { return r.Last == end })].LastBlock // later ones have no entries
+	if number < id.FirstBlock {                                                                                 // a recovery has made it part of every side that its log can have
+		return nil
+	}
+	block, err := sealed.Block(ctx, number)
+	if isDamage(err) { // the group may not need that segment
+		b.Log.Warn("the host will not be able to tell whether the log is of the backup's side", "error", err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.ReplaceProof(protocol.Proof{Log: id.Log, Seq: block.Seq, Hash: block.Hash, Position: block.Last, Block: number, Time: block.Time})
+	return nil
 }
 
 // run returns what a group stores of some records. Each has its own inputs, so they run on all cores.

@@ -6,71 +6,132 @@ import (
 	"fmt"
 	"slices"
 
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// checkOneSide refuses segments from both sides of a fork, or of a log that has gone back. Those have one log's name, and a catalog would splice them.
-// It compares each that has been read through with the one that reaches furthest before it. A block's hashes vouch for all before it.
-func (u *union) checkOneSide(ctx context.Context) error {
-	segments := slices.DeleteFunc(u.inUse(), func(r *replica) bool { return r.ref.Level > 0 || !r.whole })
-	slices.SortStableFunc(segments, func(a, b *replica) int { return cmp.Compare(a.ref.FirstBlock, b.ref.FirstBlock) })
-	var furthest *replica
-	for _, next := range segments {
-		if furthest != nil && next.ref.FirstBlock <= furthest.ref.LastBlock+1 {
-			if fits, err := next.fits(ctx, furthest); err != nil {
-				return err
-			} else if !fits {
-				return fmt.Errorf("%w: %v and %v are of different sides. Choose one, and leave out the other's stores and folders, or move its objects out of them",
-					entry.ErrFork, furthest, next)
+// checkOneSide refuses objects from both sides of a fork, or of a log that has gone back. Those have one log's name, and a catalog would splice them.
+//
+// It goes back from the last segment, and compares each object with those that have passed. Across a long gap there may be nothing to compare.
+// An object then passes if its store also has a later one that has passed, since no node puts two sides into one store; or else only if
+// unlinkedPass is set. That store's word is all that is asked for an object which is not worth reading.
+func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bool, unlinkedPass bool) error {
+	end := u.lastBlock()
+	all := slices.DeleteFunc(u.inUse(), func(r *replica) bool { return r.ref.FirstBlock > end })
+	slices.SortStableFunc(all, func(a, b *replica) int {
+		return cmp.Or(cmp.Compare(min(b.ref.LastBlock, end), min(a.ref.LastBlock, end)), cmp.Compare(a.ref.Level, b.ref.Level))
+	})
+	var passed []*opened // the segment that begins first, and then the indexes
+	trusted := map[objects.Store]bool{}
+	for _, r := range all {
+		next, holders := &opened{replica: r}, u.holders(r.ref)
+		vouched := passed == nil || slices.ContainsFunc(holders, func(s objects.Store) bool { return trusted[s] })
+		if !vouched || worthReading(r) {
+			for _, later := range passed {
+				side, err := next.compare(ctx, later)
+				if err != nil {
+					return err
+				} else if side == segment.OtherSide {
+					return fmt.Errorf("%w: %v and %v are of different sides. Choose one, and leave out the other's stores and folders, or move its objects out of them",
+						entry.ErrFork, next, later)
+				}
+				vouched = vouched || side == segment.SameSide
 			}
 		}
-		if furthest == nil || next.ref.LastBlock > furthest.ref.LastBlock {
-			furthest = next
+		if !vouched && !unlinkedPass {
+			return fmt.Errorf("nothing shows that %v and %v are of one side of the log: blocks are missing between them, and no store has both. "+
+				"If the log has never forked or gone back, add --join-gaps. Otherwise leave out the stores and survivors of the side that you give up", next, passed[0])
+		}
+		for _, s := range holders {
+			trusted[s] = s != u.Store // the drafts may come from several survivors
+		}
+		switch {
+		case passed == nil || r.ref.Level > 0:
+			passed = append(passed, next)
+		case r.ref.FirstBlock < passed[0].ref.FirstBlock:
+			passed[0] = next
 		}
 	}
 	return nil
 }
 
-// fits reports whether a segment agrees with one that it overlaps, or continues one that ends just before it.
-func (r *replica) fits(ctx context.Context, earlier *replica) (bool, error) {
-	shared := min(r.ref.LastBlock, earlier.ref.LastBlock)
-	theirs, err := earlier.block(ctx, shared)
-	if err != nil {
-		return false, err
+// holders returns the stores that have an object, whole or damaged.
+func (u *union) holders(ref segment.Ref) (stores []objects.Store) {
+	name := ref.Name()
+	for _, r := range slices.Concat(u.replicas[name], u.damaged) {
+		if r.ref.ID == ref.ID && r.ref.Name() == name {
+			stores = append(stores, r.store)
+		}
 	}
-	own, err := r.block(ctx, max(shared, r.ref.FirstBlock))
-	switch {
-	case err != nil:
-		return false, err
-	case own.Number == shared:
-		return own.Hash == theirs.Hash, nil
-	}
-	return own.First == theirs.Last+1 && own.Ancestry.Parent().Hash() == theirs.Ancestry.Hash(), nil
+	return stores
 }
 
-func (r *replica) block(ctx context.Context, number uint64) (block *segment.Block, _ error) {
-	file, err := segment.Open(ctx, uncached{r.store, r.ref}, r.ref.Bytes)
-	if err == nil {
-		block, err = file.Block(ctx, number)
+// checkStoresOneSide is checkOneSide for a restore, which reads the objects from a position on. No recovery may have come before it.
+func checkStoresOneSide(ctx context.Context, id identity, first entry.Position, stores ...objects.Store) error {
+	u := &union{replicas: map[string][]*replica{}}
+	for _, s := range stores {
+		if err := u.add(ctx, s, id.lineage()); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("reading %v: %w", r, err)
+	return u.checkOneSide(ctx, func(r *replica) bool { return r.ref.Last >= first }, true)
+}
+
+// An opened replica has its footer read once, when that is first needed.
+type opened struct {
+	*replica
+	file *segment.File
+}
+
+func (o *opened) object(ctx context.Context) (_ segment.Object, err error) {
+	if o.file == nil {
+		if o.file, err = segment.Open(ctx, uncached{o.store, o.ref}, o.ref.Bytes); err != nil {
+			return segment.Object{}, err
+		}
 	}
-	return block, nil
+	return segment.Object{Ref: o.ref, File: o.file}, nil
+}
+
+// compare takes damage for no evidence, unless both have been read through: a restore may not need that object.
+func (o *opened) compare(ctx context.Context, later *opened) (side segment.Side, _ error) {
+	if later.ref.Level > 0 && (o.ref.Level > 0 || o.ref.LastBlock < later.ref.FirstBlock) {
+		return segment.Unlinked, nil
+	}
+	own, err := o.object(ctx)
+	theirs, failure := later.object(ctx)
+	if err = cmp.Or(err, failure); err == nil {
+		side, err = segment.Compare(ctx, own, theirs)
+	}
+	if err != nil && (!isDamage(err) || o.whole && later.whole) {
+		return side, fmt.Errorf("comparing %v with %v: %w", o, later, err)
+	}
+	return side, nil
 }
 
 func (r *replica) String() string { return fmt.Sprintf("%s in %v", r.ref.Name(), r.store) }
 
+// A past is a log's history up to a segment, with which snapshots, ledgers and survivors are compared.
+type past struct {
+	*Backup
+	sealed  *catalog.Catalog
+	lineage catalog.Lineage
+	end     segment.Ref
+}
+
+func (p *plan) past() past { return past{p.Backup, p.sealed, p.base.lineage(), p.certain} }
+
 // contradicts reports whether history can't be of the same side as a batch that a node has seen. Sides that ran one after the other differ in their blocks' times.
-func (p *plan) contradicts(ctx context.Context, seen protocol.Proof) (bool, error) {
+func (p past) contradicts(ctx context.Context, seen protocol.Proof) (bool, error) {
 	switch {
-	case seen.Block == 0 || !p.base.lineage().Has(segment.Ref{Log: seen.Log, LastBlock: seen.Block}):
+	case seen.Block == 0 || !p.lineage.Has(segment.Ref{Log: seen.Log, LastBlock: seen.Block}):
 		return false, nil
-	case seen.Block > p.certain.LastBlock:
-		return seen.Position < p.certain.Last, nil
+	case seen.Block > p.end.LastBlock:
+		return seen.Position < p.end.Last, nil
 	case !p.sealed.Has(seen.Block):
 		return false, nil
 	}
@@ -81,25 +142,61 @@ func (p *plan) contradicts(ctx context.Context, seen protocol.Proof) (bool, erro
 	return b.Time != seen.Time || seen.Seq > b.Seq || seen.Seq == b.Seq && seen.Hash != b.Hash, nil
 }
 
-// checkSnapshotsSide refuses a snapshot, among those that a restore will begin from, whose host had followed another side than history has.
-func (p *plan) checkSnapshotsSide(ctx context.Context) error {
-	for snapshot, whole := range p.snapshots {
-		if !whole {
-			continue
+// contradictsState reports whether a group's state is not one that history leads through. Its proof may lie beyond history or in a gap,
+// so this also goes by what the host has run: history must have the block of its last result, and no later entry that it has passed over.
+func (p past) contradictsState(ctx context.Context, g entry.Group, o store.Origin) (bool, error) {
+	if o.LastResult <= p.end.Last && o.LastBlock > p.end.LastBlock {
+		return true, nil
+	}
+	unseen, err1 := p.contradicts(ctx, o.Reached)
+	differs, err2 := p.sealed.Contradicts(ctx, o.LastBlock, o.LastBlockHash)
+	skipped, err3 := p.sealed.HasEntry(ctx, g, o.LastResult, min(o.Position, p.end.Last))
+	if unseen || differs || skipped {
+		return true, nil
+	}
+	return false, cmp.Or(err1, err2, err3)
+}
+
+// checkSnapshot refuses one whose host had followed another side than history has. It reads that from a copy, which may be the snapshot itself.
+func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied folder) error {
+	origin, err := store.OriginOf(copied.fs, copied.path)
+	if err != nil {
+		return err
+	}
+	if differs, err := p.contradictsState(ctx, g, origin); isDamage(err) { // what a restore needs is checked when it is read
+		p.Log.Warn("can't tell whether a snapshot is of history's side of the log", "snapshot", snapshot.path, "error", err)
+	} else if err != nil {
+		return err
+	} else if differs {
+		return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
+	}
+	return nil
+}
+
+// checkLedgerSide refuses a ledger that was read from another side than history has now.
+func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
+	if differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash()); isDamage(err) {
+		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
+	} else if err != nil {
+		return err
+	} else if differs {
+		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
+	}
+	return nil
+}
+
+// checkStartsSide compares history with the ledger, and with the snapshots that a restore will begin from.
+func (p *plan) checkStartsSide(ctx context.Context) error {
+	for _, g := range p.groups() {
+		start, err := p.startOf(ctx, g)
+		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
+			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
 		}
-		seen, err := store.ReachedBy(snapshot.fs, snapshot.path)
 		if err != nil {
 			return err
 		}
-		if differs, err := p.contradicts(ctx, seen); isDamage(err) { // all that a restore needs has been read through
-			p.Log.Warn("can't tell whether a snapshot is of history's side of the log", "snapshot", snapshot.path, "error", err)
-		} else if err != nil {
-			return err
-		} else if differs {
-			return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
-		}
 	}
-	return nil
+	return p.checkLedgerSide(ctx, p.sealed, p.saved)
 }
 
 // warnOfOtherSides names the survivors whose side is given up. One that reaches beyond history has been refused already.
@@ -108,7 +205,7 @@ func (p *plan) warnOfOtherSides(ctx context.Context) {
 		head := r.archive.Head()
 		seen := head.Proof()
 		seen.Log = r.log
-		if differs, _ := p.contradicts(ctx, seen); differs { // a restore may not need that block
+		if differs, _ := p.past().contradicts(ctx, seen); differs { // a restore may not need that block
 			p.Log.Warn("a survivor has another side of the log than history, and what only that side has is lost", "survivor", r)
 		}
 	}

@@ -17,9 +17,10 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
+	"weft.dev/weft/lab/testnet"
 )
 
 // A side is one of two ways in which a log has gone on. Each calls a counter of its own.
@@ -116,7 +117,7 @@ func TestARecoveryDoesNotReplayOneSideOntoASnapshotOfTheOther(t *testing.T) {
 }
 
 func TestAHistoryNodeDoesNotCopyTheOtherSide(t *testing.T) {
-	known.Bug(t, 266)
+	t.Parallel()
 	n, _, first, second := goneBackAfter(t, func(n *network, _ string, first *side) { n.awaitSealed(first.run(n, 90)) })
 	last := second.run(n, 8)
 	n.Until("the second side is sealed", func() bool { return n.sealed("history-1") >= blockOf(last) })
@@ -132,7 +133,7 @@ func TestAHistoryNodeDoesNotCopyTheOtherSide(t *testing.T) {
 }
 
 func TestARecoveryDoesNotJoinTwoSidesAcrossAGap(t *testing.T) {
-	known.Bug(t, 266)
+	t.Parallel()
 	n, backup, first, second := goneBackAfter(t, func(n *network, backup string, first *side) {
 		n.awaitSealed(first.run(n, 90))
 		n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
@@ -160,4 +161,127 @@ func TestARecoveryDoesNotJoinTwoSidesAcrossAGap(t *testing.T) {
 			t.Fatalf("the counter is at %d, but the receipt at position %s is null", count, receipt.Get("position"))
 		}
 	}
+}
+
+// sharedPart saves the backup's snapshots and ledger, before a side begins.
+func sharedPart(n *network, backup string) (putBack func()) {
+	saved := n.T.TempDir()
+	move := func(command, from, to string) {
+		n.Must(exec.Command("sh", "-c", command, "sh", from, to).Run())
+	}
+	move(`cp -a "$1"/group-* "$1"/ledger "$2"`, backup, saved)
+	return func() { move(`rm -r "$2"/group-* && cp -a "$1"/* "$2"`, saved, backup) }
+}
+
+func TestABackupDoesNotCopyTheOtherSide(t *testing.T) {
+	t.Parallel()
+	n, backup, first, second := goneBackAfter(t, func(n *network, backup string, first *side) {
+		n.awaitSealed(first.run(n, 8))
+		n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	})
+	before := refsIn(filepath.Join(backup, "history"), segment.Segments)
+	second.run(n, len(first.receipts))
+	n.Until("the second side is the longer", func() bool { return n.sealed("history-1") > before[len(before)-1].LastBlock })
+	said, err := n.TryWeft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	if now := refsIn(filepath.Join(backup, "history"), segment.Segments); !slices.Equal(now, before) {
+		t.Errorf("the backup had %d segments of the first side, and now has %d", len(before), len(now))
+	}
+	if err == nil || !strings.Contains(said, "another side") {
+		t.Errorf("the backup says %s", said)
+	}
+}
+
+// Both sides have as many positions, and the second more blocks. So the snapshot's proof is like that of a host which is merely ahead of history.
+func TestARecoveryDoesNotTakeASnapshotOfTheOtherSideWhoseProofIsBeyondHistory(t *testing.T) {
+	t.Parallel()
+	n, backup, first, second := goneBackAfter(t, func(n *network, _ string, first *side) { n.awaitSealed(first.run(n, 8)) })
+	n.Do(launch.Kill, "history-1")
+	sealed := refsIn(n.ownStore("history-0"), segment.Segments)
+	end := sealed[len(sealed)-1]
+	second.run(n, 7)
+	n.Until("the second side has more blocks", func() bool {
+		head, err := n.Operator.Latest(t.Context())
+		return err == nil && head.Block > end.LastBlock
+	})
+	second.run(n, 1)
+	_, _ = n.TryWeft("backup", "--cluster", n.ClusterFile, "--to", backup) // without history it fails, but takes a snapshot
+	n.Stop()
+	out := t.TempDir()
+	command := []string{"recover", "--from", backup, "--out", out, "--history", n.ownStore("history-0")}
+	said, _ := n.TryWeft(command...)
+	if named := regexp.MustCompile(`the snapshot (\S+) is of another side`).FindStringSubmatch(said); named != nil { // or a void attempt has put it beyond history
+		n.Must(os.RemoveAll(named[1]))
+		n.Weft(command...)
+	}
+	n.restoreAndStart(backup, out)
+	n.hasOnly(first, second)
+}
+
+func TestARestoreDoesNotReplayOneSideOntoASnapshotOfTheOther(t *testing.T) {
+	t.Parallel()
+	n, backup, _, second := goneBack(t)
+	n.Do(launch.Kill, "history-1")
+	second.run(n, 8)
+	_, _ = n.TryWeft("backup", "--cluster", n.ClusterFile, "--to", backup) // without history it fails, but takes a snapshot
+	n.Stop()
+	n.Must(exec.Command("cp", "-a", filepath.Join(n.ownStore("history-0"), segment.Segments), filepath.Join(backup, "history")).Run())
+	said, err := n.TryWeft("restore", "--cluster", n.ClusterFile, "--from", backup, "--name", "host-0-0", "--dir", t.TempDir())
+	if err == nil || !strings.Contains(said, "is of another side") {
+		t.Errorf("the restore says %s", said)
+	}
+}
+
+// The snapshot is of the past that both sides share, the backup's history of the first side, and the running log of the second.
+func TestARestoredHostDoesNotFollowTheOtherSide(t *testing.T) {
+	t.Parallel()
+	n, backup, first, second := goneBackAfter(t, func(n *network, backup string, first *side) {
+		defer sharedPart(n, backup)()
+		n.awaitSealed(first.run(n, 4))
+		n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	})
+	second.run(n, 8)
+	host := n.Do(launch.Wipe, "host-0-0")[0]
+	n.Weft("restore", "--cluster", n.ClusterFile, "--from", backup, "--name", host.Name, "--dir", host.Dir)
+	n.Do(launch.Start, host.Name)
+	n.Until("the log stops, or the host answers", func() bool {
+		count, err := n.client.Within(time.Second).Try("eth_getStorageAt", first.counter, "0x0", "latest")
+		if err == nil && testnet.Quantity(count) > 0 {
+			t.Fatalf("the second side's log has a counter of the first at %s", count)
+		}
+		return strings.Contains(n.NotReady("sequencer-0"), "lost saved transactions") || strings.Contains(n.NotReady(host.Name), "forked")
+	})
+}
+
+func TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
+	backup, out, older, counter := filepath.Join(t.TempDir(), "backup"), t.TempDir(), filepath.Join(t.TempDir(), "store"), n.deployCounter()
+	early := n.count(counter)
+	n.awaitSealed(early)
+	n.Do(launch.Kill, "history-0")
+	n.Must(exec.Command("cp", "-a", n.ownStore("history-0"), older).Run())
+	n.Do(launch.Start, "history-0")
+	sealed := refsIn(older, segment.Segments)
+	end := sealed[len(sealed)-1].LastBlock
+	for range 3 { // each within the time that one wait may take
+		from := n.sealed("history-1")
+		n.Until("more is sealed", func() bool { return n.sealed("history-1") > max(from, end)+entry.AncestryDepth/2 })
+	}
+	n.awaitSealed(n.count(counter))
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.Stop()
+	n.Must(os.RemoveAll(filepath.Join(backup, "history", segment.Indexes)))
+	n.Must(os.Mkdir(filepath.Join(backup, "history", segment.Indexes), 0o755))
+	for _, ref := range refsIn(filepath.Join(backup, "history"), segment.Segments) {
+		if ref.FirstBlock <= end+entry.AncestryDepth {
+			n.Must(os.Remove(filepath.Join(backup, "history", ref.Name())))
+		}
+	}
+	command := []string{"recover", "--from", backup, "--out", out, "--history", older}
+	if said, err := n.TryWeft(command...); err == nil || !strings.Contains(said, "--join-gaps") {
+		t.Fatalf("the recovery says %s", said)
+	}
+	n.Weft(append(command, "--join-gaps")...)
+	n.restoreAndStart(backup, out)
+	n.Until("the early receipt is back", func() bool { return n.differs(early) == "" })
 }

@@ -1,0 +1,95 @@
+package catalog_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/history/segment/segmenttest"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
+)
+
+// A holding is a store's segments, each as its first and last block. Of those in dropped it has only a merged index.
+type holding struct{ dropped, segments [][2]uint64 }
+
+func (h holding) of(t *testing.T, side segmenttest.Side) *catalog.Catalog {
+	store := newStore(t)
+	c := open(t, store)
+	for _, blocks := range h.dropped {
+		ref, data := side.Segment(blocks[0], blocks[1])
+		must(t, c.Put(t.Context(), ref, data))
+	}
+	mergeAll(t, c)
+	for _, ref := range c.Segments(0) {
+		must(t, store.Delete(t.Context(), ref.Name()))
+	}
+	for _, blocks := range h.segments {
+		ref, data := side.Segment(blocks[0], blocks[1])
+		must(t, c.Put(t.Context(), ref, data))
+	}
+	return open(t, store)
+}
+
+func TestACopyTakesOnlyItsOwnSideOfTheLog(t *testing.T) {
+	short, fourHundred := holding{segments: [][2]uint64{{1, 10}, {11, 20}}}, [][2]uint64{{1, 100}, {101, 200}, {201, 300}, {301, 400}}
+	long := holding{fourHundred, [][2]uint64{{401, 410}}}
+	goneBack, forked := segmenttest.Side{Name: 1, LateSeconds: 5}, segmenttest.Side{Name: 1}
+	for name, c := range map[string]struct {
+		own, offered holding
+		other        segmenttest.Side
+	}{
+		"that overlaps":                 {short, holding{segments: [][2]uint64{{1, 15}, {16, 30}, {31, 40}}}, goneBack},
+		"that meets":                    {short, holding{segments: [][2]uint64{{21, 30}, {31, 40}}}, goneBack},
+		"that meets, with equal times":  {short, holding{segments: [][2]uint64{{21, 30}, {31, 40}}}, forked},
+		"after a short gap":             {short, holding{segments: [][2]uint64{{200, 210}}}, goneBack},
+		"after blocks that are dropped": {short, long, goneBack},
+		"in a gap":                      {long, short, goneBack},
+		"before its own segments":       {holding{segments: [][2]uint64{{21, 30}}}, holding{segments: [][2]uint64{{11, 20}}}, forked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			own := c.own.of(t, segmenttest.Side{})
+			before := slices.Clone(own.Segments(0))
+			err := copyFrom(t, own, c.offered.of(t, c.other))
+			if !errors.Is(err, entry.ErrFork) || !errors.Is(err, catalog.ErrSource) || !slices.Equal(own.Segments(0), before) {
+				t.Fatalf("a copy of the other side ends with %v, and leaves %v", err, own.Segments(0))
+			}
+			same := c.offered.of(t, segmenttest.Side{})
+			must(t, copyFrom(t, own, same))
+			if slices.ContainsFunc(same.Segments(0), func(r segment.Ref) bool { return !own.Has(r.LastBlock) }) {
+				t.Errorf("a copy of the same side leaves %v", own.Segments(0))
+			}
+		})
+	}
+}
+
+// A writer's draft may be of one side while its node has just copied the other.
+func TestASegmentOfAnotherSideIsNotAdded(t *testing.T) {
+	c := holding{segments: [][2]uint64{{1, 10}, {11, 30}}}.of(t, segmenttest.Side{})
+	ref, data := segmenttest.Side{Name: 1}.Segment(11, 20)
+	if err := c.Add(t.Context(), ref, data); !errors.Is(err, entry.ErrFork) {
+		t.Errorf("adding the other side gives %v", err)
+	}
+	ref, data = segmenttest.Side{}.Segment(11, 20)
+	must(t, c.Add(t.Context(), ref, data))
+}
+
+func TestACopyTakesNoOtherSideAcrossAnyGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		other segmenttest.Side
+		first uint64
+	}{
+		"long, and without an index":      {segmenttest.Side{Name: 1, LateSeconds: 5}, 400},
+		"between blocks with equal times": {segmenttest.Side{Name: 1}, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, 266)
+			own := holding{segments: [][2]uint64{{1, 20}}}.of(t, segmenttest.Side{})
+			if _ = copyFrom(t, own, holding{segments: [][2]uint64{{c.first, c.first}}}.of(t, c.other)); own.Has(c.first) {
+				t.Error("the store has both sides")
+			}
+		})
+	}
+}

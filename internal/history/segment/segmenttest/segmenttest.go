@@ -1,0 +1,32 @@
+// Package segmenttest makes the segments of a log that has two sides.
+package segmenttest
+
+import (
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// LastShared is the last block that all sides have.
+const LastShared = 10
+
+// A Side is a log of empty blocks. Sides with other names have other batches after LastShared.
+type Side struct {
+	Name uint64
+	// LateSeconds is added to the times of those blocks. A log that has gone back has later ones, and a fork the same.
+	LateSeconds uint64
+}
+
+// Segment returns one of some blocks.
+func (s Side) Segment(first, last uint64) (segment.Ref, []byte) {
+	builder, b := segment.NewBuilder(), segment.Block{First: 1}
+	for b.Number < last {
+		b.Number, b.Seq, b.Parent = b.Number+1, b.Seq+1, b.Hash
+		if b.Time, b.Hash = b.Number/entry.BlocksPerSecond, b.Number; b.Number > LastShared {
+			b.Time, b.Hash = b.Time+s.LateSeconds, b.Hash+s.Name<<32
+		}
+		if b.Ancestry = b.Ancestry.Next(b.Time); b.Number >= first {
+			builder.Add(&b, nil, nil)
+		}
+	}
+	return builder.Finish()
+}

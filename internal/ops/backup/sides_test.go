@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment/segmenttest"
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// A holding is a store's segments, each as its first and last block. Of those in dropped it has only a merged index.
+type holding struct {
+	side              segmenttest.Side
+	dropped, segments [][2]uint64
+}
+
+func (h holding) store(t *testing.T) objects.Store {
+	ctx, store := t.Context(), objects.Folder(vfs.NewMem(), "/store")
+	c, err := catalog.New(store, &cluster.File{}), store.Create(ctx)
+	put := func(segments [][2]uint64) {
+		for _, blocks := range segments {
+			ref, data := h.side.Segment(blocks[0], blocks[1])
+			err = errors.Join(err, c.Put(ctx, ref, data))
+		}
+	}
+	put(h.dropped)
+	_, failure := c.Merge(ctx, catalog.All)
+	for _, ref := range c.Segments(0) {
+		err = errors.Join(err, store.Delete(ctx, ref.Name()))
+	}
+	if put(h.segments); err != nil || failure != nil {
+		t.Fatal(err, failure)
+	}
+	return store
+}
+
+func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
+	const differ, unlinked = "are of different sides", "--join-gaps"
+	goneBack, forked := segmenttest.Side{Name: 1, LateSeconds: 5}, segmenttest.Side{Name: 1}
+	early, late := [][2]uint64{{1, 10}, {11, 20}}, [][2]uint64{{401, 410}}
+	between := [][2]uint64{{1, 100}, {101, 200}, {201, 300}, {301, 400}}
+	for name, c := range map[string]struct {
+		own, other holding
+		refusal    string
+	}{
+		"segments that meet, with equal times": {holding{segments: [][2]uint64{{21, 30}}}, holding{forked, nil, early}, differ},
+		"a short gap":                          {holding{segments: [][2]uint64{{200, 210}}}, holding{goneBack, nil, early}, differ},
+		"a gap with an index":                  {holding{dropped: between, segments: late}, holding{goneBack, nil, early}, differ},
+		"a gap, and both ends in one store":    {holding{segments: [][2]uint64{{1, 30}, {401, 410}}}, holding{goneBack, nil, early}, differ},
+		"an index beyond the end":              {holding{segments: early}, holding{goneBack, between, nil}, differ},
+		"an index before the first segment":    {holding{segments: late}, holding{goneBack, between, nil}, differ},
+		"a long gap":                           {holding{segments: late}, holding{goneBack, nil, early}, unlinked},
+		"a long gap, after a shared past":      {holding{segments: [][2]uint64{{1, 10}, {401, 410}}}, holding{goneBack, nil, early}, unlinked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			check := func(joinGaps bool) error {
+				u := &union{replicas: map[string][]*replica{}}
+				err := errors.Join(u.add(t.Context(), c.own.store(t), catalog.Lineage{}), u.add(t.Context(), c.other.store(t), catalog.Lineage{}))
+				return errors.Join(err, u.checkOneSide(t.Context(), func(*replica) bool { return true }, joinGaps))
+			}
+			if err := check(c.refusal == differ); err == nil || !strings.Contains(err.Error(), c.refusal) {
+				t.Errorf("two sides give %v", err)
+			}
+			c.other.side = c.own.side
+			if err := check(c.refusal == unlinked); err != nil {
+				t.Errorf("one side gives %v", err)
+			}
+		})
+	}
+}
