@@ -24,5 +24,5 @@ A bucket that does not answer, or a folder that is not mounted, gives no error t
   That matters only if the snapshot is of another side too, which is [bug 266](bug-266-a-recovery-spliced-two-sides.md#what-is-not-compared).
 - **Not quite every segment that is needed has been read through.** That goes by positions, but `advanceLedger` reads every segment after the ledger's *block*.
   So if the network has been idle since the backup, a damaged segment of empty blocks in a bucket should still stop the recovery, with "reading the nonces from". Neither `--until-gap` nor a survivor's good copy would help, but moving that segment out of the bucket would.
-  That is older than this fix, and changes and loses nothing. The test avoids it by its second backup. A fix would also read through the segments that end after the ledger's block.
+  That is older than this fix, and changes and loses nothing. The test avoids it by its second backup. It did show, and is fixed as [bug 275](bug-275-damaged-empty-blocks-in-a-bucket.md).
 - The test does not look for the warning, so it would also pass if the check no longer read that block.

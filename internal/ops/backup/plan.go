@@ -56,7 +56,11 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	}
 	reached := p.all.lastBlock()
 	// A restore copies all of a folder, but reads only the end of a bucket, which may be far larger.
-	if _, err := p.all.readThrough(ctx, func(o *replica) bool { return o.store != r.own || r.copiesHistory() }); err != nil {
+	// That end has at least all blocks after the ledger's, with entries or without.
+	needed := func(o *replica) bool {
+		return o.store != r.own || r.copiesHistory() || o.ref.Level == 0 && o.ref.LastBlock > p.saved.Head.Block
+	}
+	if _, err := p.all.readThrough(ctx, needed); err != nil {
 		return nil, err
 	}
 	isWhole := func(o *replica) bool { return o.whole }

@@ -50,3 +50,29 @@ func TestDamageInABucketThatNoRestoreNeedsDoesNotStopARecovery(t *testing.T) {
 		t.Errorf("the counter is at %d, not 2: %v", count, err)
 	}
 }
+
+// The network has been idle since the backup, so the damaged segment has no position that a restore needs.
+func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
+	store := objectstest.Bucket(t)
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: store})
+	backup, out, counter := filepath.Join(t.TempDir(), "backup"), t.TempDir(), n.deployCounter()
+	n.awaitSealed(n.count(counter))
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	saved := n.sealed("history-0")
+	n.Until("more is sealed", func() bool { return n.sealed("history-0") > saved+60 })
+	n.Do(launch.Kill, launch.All)
+	n.Stop()
+
+	bucket, err := objects.Open(store)
+	n.Must(err)
+	listed, err := bucket.List(t.Context(), segment.Segments, "")
+	n.Must(err)
+	o := listed[len(listed)-2]
+	n.Must(bucket.Put(t.Context(), o.Name, bytes.NewReader(make([]byte, o.Bytes)), o.Bytes))
+	n.Weft("recover", "--from", backup, "--out", out)
+	n.restoreAndStart(backup, out)
+	n.count(counter)
+	if count, err := n.countOf(counter); err != nil || count != 2 {
+		t.Errorf("the counter is at %d, not 2: %v", count, err)
+	}
+}
