@@ -187,12 +187,13 @@ func (l *load) run(ctx context.Context, faults func() []checker.Fault) (*checker
 		l.record.Calls = l.calls
 		return &l.record, ctx.Err()
 	}
-	defer time.AfterFunc(patience, cancel).Stop()
+	limit := newTimeLimit(patience, cancel)
+	defer limit.timer.Stop()
 	l.clients.Go(l.proveProgress)
 	l.clients.Wait()
 	err := errors.New("the network made no progress after it had healed")
 	if ctx.Err() == nil {
-		err = l.sweep(ctx)
+		err = l.sweep(ctx, limit)
 	}
 	l.record.Calls = l.calls
 	return &l.record, errors.Join(abused, err)
@@ -245,8 +246,29 @@ func (l *load) proveProgress() {
 	}
 }
 
+// A timeLimit bounds the network's time. Replaying the record asks the network nothing, and can take as long again.
+type timeLimit struct {
+	timer *time.Timer
+	end   time.Time
+}
+
+func newTimeLimit(d time.Duration, expired func()) *timeLimit {
+	return &timeLimit{timer: time.AfterFunc(d, expired), end: time.Now().Add(d)}
+}
+
+// pause keeps the time that is left until resume is called.
+func (t *timeLimit) pause() (resume func()) {
+	left, running := time.Until(t.end), t.timer.Stop()
+	return func() {
+		if running {
+			t.end = time.Now().Add(left)
+			t.timer.Reset(left)
+		}
+	}
+}
+
 // sweep asks for every receipt, block and log, for the replicas' digests, and for some of the state.
-func (l *load) sweep(ctx context.Context) error {
+func (l *load) sweep(ctx context.Context, limit *timeLimit) error {
 	if err := l.fetchReceipts(ctx, l.hashes(confirmed)); err != nil {
 		return err
 	}
@@ -264,7 +286,9 @@ func (l *load) sweep(ctx context.Context) error {
 		return err
 	}
 	l.record.Calls = l.calls
+	resume := limit.pause()
 	report, err := checker.Check(&l.record)
+	resume()
 	if err != nil {
 		return err
 	}
