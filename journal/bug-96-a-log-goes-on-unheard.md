@@ -1,24 +1,38 @@
 # Bug 96: a log that has gone back goes on while no node that knows better can be heard
 
-**Open.** It is what the author of the fix of [bug 6](bug-06-a-log-that-has-gone-back-is-continued.md) had left.
+**Fixed where a sequencer's machine has kept running. Open for the rest,** for which no fix is possible. It is what the author of the fix of [bug 6](bug-06-a-log-that-has-gone-back-is-continued.md) had left.
 
 ## How it shows
 Most sequencers come back with old disks, which is more than the promises cover, and every node that has seen the lost records is down or cut off. The log goes on, and gives those positions out again.
 It stops when the first such node is heard. A host that was only paused can answer a read from its own branch in the moment before that.
 
-## Why no fix is possible
-The sequencers, and every node that they hear, are in just the state of a healthy network whose other nodes are down. To stop in one case is to stop in the other,
+## Fix
+Each sequencer keeps a second [memo](bug-49-a-majority-waits-for-a-dead-sequencer.md) in its machine's memory (`sequencer/witness.go`). It has the proof of the newest batch with a transaction that was applied there, and is written before anybody hears of that batch.
+A leader that canvasses, as it does after most sequencers have restarted, is shown these proofs too, and judges them like any other. So the log stops, and goes on again once newer disks are put back. Consensus is unchanged.
+
+Batches without a transaction are left out. Otherwise a log that had gone back, and had made only empty blocks before it was stopped, would refuse the right disks. So the memo does not notice the loss of only empty blocks, or of a change of teams or nodes.
+
+## Why no fix is possible for the rest
+Where the machines have restarted too, the sequencers, and every node that they hear, are in just the state of a healthy network whose other nodes are down. To stop in one case is to stop in the other,
 so the log could never start while any host, gateway or relay was missing. The paused host's last read is one more of the answers in that time that can't all agree.
+So it is if the only machine that has kept running is not heard in the canvass, or had not applied the lost transactions.
 
-The [memo](bug-49-a-majority-waits-for-a-dead-sequencer.md) could hold the commit index, and so notice disks that go back without a restart of the machine. That was rejected: it misses the usual case,
-and would stop a dev network whose whole folder is put back on purpose.
+## Tests
+- `TestAMachineThatKeptRunningStopsALogThatHasGoneBack`: one machine of three, with an old disk or an empty one, and then the newer disks. It fails without the fix.
+- `TestALogStopsThoughEveryDiskHasGoneBack` has real processes, and also starts the dev network from the copy on purpose.
+- `TestAMachinesMemoryRaisesNoFalseAlarm`: restarts, the loss of empty blocks, and a new log on the same machines.
+- `TestALogThatHasGoneBackStopsThoughNoWitnessIsHeard` has no memos, and is expected to fail.
 
-## Test
-`TestALogThatHasGoneBackStopsThoughNoWitnessIsHeard`, which is expected to fail.
+The tests of [bug 266](bug-266-a-recovery-spliced-two-sides.md) need a log that has gone back unheard, so they now delete the memos, as a restart of the machine would. So does the lab's loss of power.
+
+## Cost
+- One small write to memory for each batch with a transaction; not measured. `Testimony` has one more field.
+- A whole network that is put back to a copy on purpose looks the same, and stops unless those memos are deleted first. `weft dev` deletes them when it starts, since its folder holds all the nodes.
+
+## Attempts that failed
+To keep the commit index in the first memo was rejected: it would stop a dev network whose whole folder is put back on purpose.
 
 ## Review
 A second developer attacked the argument, by reading, and it holds: where the machines have restarted too, nothing in reach differs from a healthy network.
 - **Waiting for a witness,** such as a majority of the relays or one host of each group, only moves the case. The lost records may have been seen by one gateway alone. And the log could not start while a group is down, against P5.
-- **The memo as a witness** is the one thing that would narrow it. It should hold the newest batch's proof, and not the commit index, so that the log stops and goes on again as it does for any other witness.
-  That would notice disks that are put back while some sequencer's machine keeps running and every other witness is away. But it can't tell that from a whole network that is put back, or run again from a copy of its folder, on purpose.
-  That network would be stopped until its machines were restarted. The test above has no memos, and would still fail. It was not built.
+- **The memo as a witness** was the one thing that would narrow it. That is the fix above.

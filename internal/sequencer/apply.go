@@ -224,8 +224,14 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 		return err
 	}
 	a.s.table.Prefetch(order.TableKeys(proposal))
+	before := a.machine.Head().Position
 	batch, replies := a.machine.Apply(proposal)
 	a.advance()
+	if batch.Last > before {
+		proof := protocol.ProofOf(batch)
+		proof.Log, proof.Roster = a.roster.Log, a.roster.Revision()
+		a.s.witness.note(proof)
+	}
 	a.relay.Append(batch)
 	a.moving.Store(a.machine.Moving())
 	// Before anybody hears of the batch, and on followers too: the next leader will be asked for its outputs.

@@ -46,7 +46,9 @@ type namedRoster struct {
 func (s *sequencer) serveProofs() {
 	s.proofs.examined = map[protocol.Checkpoint]bool{}
 	protocol.AskProof.Handle(s.env.Server, func(_ context.Context, question *protocol.Testimony) (*protocol.Testimony, error) {
-		return s.env.Testify(question, s.applier.relay.Reached()), nil
+		t := s.env.Testify(question, s.applier.relay.Reached())
+		t.Recalled = *s.witness.proof.Load()
+		return t, nil
 	})
 	protocol.ShowProof.Handle(s.env.Server, s.hearTestimony)
 }

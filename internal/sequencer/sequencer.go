@@ -57,6 +57,7 @@ type sequencer struct {
 	progress progress
 	notes    notebook
 	proofs   proofs
+	witness  witness
 	fitness  fitness
 	lag      node.Lag
 
@@ -98,6 +99,8 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.beginStandstill()
 	s.memo = env.OpenMemo()
 	defer s.memo.Close()
+	s.witness.open(env)
+	defer s.witness.memo.Close()
 	s.raft, err = consensus.New(consensus.Config{
 		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,

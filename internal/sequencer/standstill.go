@@ -151,12 +151,19 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	lookups, cancel := context.WithTimeout(s.ctx, canvassTime) // in history
 	defer cancel()
 	var err error
-	for _, a := range answers {
+	examine := func(witness string, p protocol.Proof) {
 		if err == nil && s.notes.read().Loss == nil {
-			if _, err = s.examine(lookups, a.from.Name, a.Proof); errors.Is(err, errNotCompared) {
-				err = nil // that node gets no answers meanwhile, and so shows its proof again
+			if _, err = s.examine(lookups, witness, p); errors.Is(err, errNotCompared) {
+				err = nil // a node gets no answers meanwhile, and so shows its proof again
 			}
 		}
+	}
+	for _, a := range answers {
+		examine(a.from.Name, a.Proof)
+	}
+	examine("the machine of "+s.env.Self.Name, *s.witness.proof.Load())
+	for _, a := range answers {
+		examine("the machine of "+a.from.Name, a.Recalled)
 	}
 	s.post(func() { l.checking, l.canvassed = false, err == nil })
 }

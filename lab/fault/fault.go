@@ -107,7 +107,7 @@ func (m *Machine) obey(conditions *json.Decoder) error {
 		if err := m.disk.powerOff(c.KeepPercent); err != nil {
 			panic(err)
 		}
-		_ = os.Remove(m.memo) // only sequencers have one
+		_ = node.DropMemos(m.memo) // only sequencers have one
 		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	}
 	return nil

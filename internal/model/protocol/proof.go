@@ -43,6 +43,8 @@ type Testimony struct {
 	Roster *Roster // if it may be news to the receiver
 	// Witness is set by a sequencer whose log is known to lack the Proof. It names the node that had it.
 	Witness string
+	// Recalled is set by a sequencer that is asked. It is from its machine's memory, and may be of another log than Proof.
+	Recalled Proof
 }
 
 // A Ruling answers a Testimony.

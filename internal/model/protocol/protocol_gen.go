@@ -15782,9 +15782,9 @@ func (z TeamsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Proof"
-	o = append(o, 0x83, 0xa5, 0x50, 0x72, 0x6f, 0x6f, 0x66)
+	o = append(o, 0x84, 0xa5, 0x50, 0x72, 0x6f, 0x6f, 0x66)
 	o, err = z.Proof.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Proof")
@@ -15804,6 +15804,13 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Witness"
 	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 	o = msgp.AppendString(o, z.Witness)
+	// string "Recalled"
+	o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+	o, err = z.Recalled.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recalled")
+		return
+	}
 	return
 }
 
@@ -15854,6 +15861,12 @@ func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Witness")
 				return
 			}
+		case "Recalled":
+			bts, err = z.Recalled.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recalled")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15874,7 +15887,7 @@ func (z *Testimony) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Witness)
+	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize()
 	return
 }
 

@@ -273,7 +273,95 @@ func TestALogThatGoesBackWithItsClockIsNotTakenForAFork(t *testing.T) {
 	l.mustBeStopped()
 }
 
-// No rule could pass this and let the log go on without a node that is down: see the journal.
+// withMemos starts three sequencers, and no other node.
+func withMemos(t *testing.T) *lineage {
+	l := newLineage(t, cluster.Shape{Sequencers: 3})
+	l.Memos = true
+	l.start(l.sequencers...)
+	l.save()
+	if _, err := os.Stat(l.memoPath("sequencer-0")); err != nil {
+		t.Skipf("this machine has no place for a memo: %v", err)
+	}
+	return l
+}
+
+func (l *lineage) memoPath(name string) string { return node.MemoPath(certs.Beside(l.Path), name) }
+
+// saveOnAll returns once every sequencer has applied a new transaction.
+func (l *lineage) saveOnAll() {
+	l.t.Helper()
+	head := l.save()
+	for _, name := range l.sequencers {
+		l.until(name+" has applied it", func() bool {
+			said, err := protocol.AskProof.Call(l.t.Context(), l.envs["sequencer-0"].Network.Member(name).Peer, &protocol.Testimony{})
+			return err == nil && said.Proof.Seq >= head.Seq
+		})
+	}
+}
+
+// One machine has kept running. In the second case its disk is empty, so its sequencer can't be the first to lead.
+func TestAMachineThatKeptRunningStopsALogThatHasGoneBack(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			l := withMemos(t)
+			l.saveOnAll()
+			old := l.stop(l.sequencers...)
+			l.start(l.sequencers...)
+			l.saveOnAll()
+			newer := l.stop(l.sequencers...)
+			if err := errors.Join(node.DropMemos(l.memoPath("sequencer-0")), node.DropMemos(l.memoPath("sequencer-1"))); err != nil {
+				t.Fatal(err)
+			}
+			if disk == "empty" {
+				old["sequencer-2"] = vfs.NewCrashableMem()
+			}
+			l.putBack(old)
+			if head, err := l.try(5 * time.Second); err == nil {
+				t.Fatalf("position %d was given out a second time", head.Position)
+			}
+			l.says("the machine of sequencer-2", l.sequencers...)
+
+			l.putBack(newer)
+			l.save()
+			l.says("", l.sequencers...)
+		})
+	}
+}
+
+func TestAMachinesMemoryRaisesNoFalseAlarm(t *testing.T) {
+	l := withMemos(t)
+	for _, names := range [][]string{l.sequencers, l.sequencers[:2]} {
+		l.saveOnAll()
+		l.putBack(l.stop(names...))
+	}
+
+	// Only empty blocks are lost.
+	l.saveOnAll()
+	old := l.stop(l.sequencers...)
+	l.start(l.sequencers...)
+	head, err := l.operator.Latest(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.outgrow(head.Seq + entry.BlocksPerSecond)
+	l.putBack(old)
+	l.saveOnAll()
+
+	// The memos are of an earlier log.
+	l.stop(l.sequencers...)
+	if err := cluster.AllowFounding(filepath.Dir(l.Path), l.File.Nodes); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range l.sequencers {
+		l.SetFS(name, vfs.NewCrashableMem())
+	}
+	l.start(l.sequencers...)
+	if got := l.save().Position; got != 1 {
+		t.Errorf("the new log began at position %d", got)
+	}
+}
+
+// Here the sequencer's machine restarts too. No rule could pass this and let the log go on without a node that is down: see the journal.
 func TestALogThatHasGoneBackStopsThoughNoWitnessIsHeard(t *testing.T) {
 	known.Bug(t, 96)
 	l := newLineage(t, cluster.Shape{})

@@ -24,11 +24,39 @@ type memoContent struct {
 }
 
 // OpenMemo returns the node's memo, or nil if the machine has no place for one.
-func (e *Env) OpenMemo() *Memo {
+func (e *Env) OpenMemo() *Memo { return e.openMemo("") }
+
+// proofSuffix ends the name of a second memo, which is for a proof, and which may be dropped without the first.
+const proofSuffix = "-proof"
+
+// OpenProofMemo is OpenMemo for the second memo.
+func (e *Env) OpenProofMemo() *Memo { return e.openMemo(proofSuffix) }
+
+// DropProofMemo deletes the second memo of the node that has a MemoPath, unless that node runs.
+func DropProofMemo(memoPath string) {
+	if memoPath == "" {
+		return
+	}
+	if m, err := openMemo(memoPath+proofSuffix, "."); err == nil {
+		os.Remove(m.file.Name()) // it is this user's own
+		m.Close()
+	}
+}
+
+// DropMemos deletes both memos of the node that has a MemoPath, as a restart of its machine would.
+func DropMemos(memoPath string) error {
+	if err := os.Remove(memoPath); err != nil {
+		return err
+	}
+	os.Remove(memoPath + proofSuffix) // there may be none
+	return nil
+}
+
+func (e *Env) openMemo(suffix string) *Memo {
 	if e.memoPath == "" {
 		return nil
 	}
-	m, err := openMemo(e.memoPath, e.Dir)
+	m, err := openMemo(e.memoPath+suffix, e.Dir)
 	if err != nil {
 		e.Log.Warn("this node can keep nothing in its machine's memory, so it can't tell after a restart whether its disk is old", "err", err)
 	}

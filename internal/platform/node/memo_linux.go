@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"weft.dev/weft/internal/platform/certs"
@@ -42,7 +43,7 @@ func openMemo(path, dir string) (*Memo, error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("a node of a copy of this network uses %s: %w", path, err), file.Close())
 	}
-	sweepMemos(path)
+	sweepMemos(strings.TrimSuffix(path, proofSuffix))
 	return &Memo{file, dir, string(boot)}, nil
 }
 
@@ -76,7 +77,7 @@ func sweepMemos(own string) {
 		}
 		var content memoContent
 		// A node's own folder may be gone only for a while, when its disk is replaced.
-		if path != own && (&Memo{file: file}).read(&content) {
+		if strings.TrimSuffix(path, proofSuffix) != own && (&Memo{file: file}).read(&content) {
 			if _, err := os.Stat(filepath.Dir(content.Dir)); errors.Is(err, fs.ErrNotExist) {
 				os.Remove(path) // or the next start does
 			}

@@ -24,7 +24,7 @@ var tiny = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 1}
 // powerOff kills sequencers, and clears what they keep in their machines' memory.
 func (n *network) powerOff(names ...string) {
 	for _, p := range n.Do(launch.Kill, names...) {
-		n.Must(os.Remove(node.MemoPath(certs.Beside(n.ClusterFile), p.Name)))
+		n.Must(node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), p.Name)))
 	}
 }
 

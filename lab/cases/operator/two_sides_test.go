@@ -20,6 +20,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -60,6 +62,7 @@ func goneBackAfter(t *testing.T, runFirst func(n *network, backup string, first 
 	for _, p := range n.Do(launch.Wipe, others) {
 		n.Must(exec.Command("cp", "-a", filepath.Join(older, p.Name), p.Dir).Run())
 	}
+	n.Must(node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), "sequencer-0"))) // its machine has restarted, or that would stop the log
 	n.Do(launch.Start, others)
 	n.AwaitReady(others)
 	return n, backup, first, second

@@ -35,6 +35,8 @@ type Cluster struct {
 	Path string
 	// ClockError, if set before a node starts, says how far its wall clock is ahead.
 	ClockError func(name string) time.Duration
+	// Memos, if set before a node starts, lets it keep memos. Otherwise each start is like one after a restart of its machine.
+	Memos bool
 
 	t       testing.TB
 	mu      sync.Mutex
@@ -94,6 +96,10 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 	config := node.Config{
 		Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), FS: c.FS(name), Dir: Dir,
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+	}
+	if c.Memos {
+		config.Memo = node.MemoPath(config.Certs, name)
+		c.t.Cleanup(func() { c.Stop(name); _ = node.DropMemos(config.Memo) })
 	}
 	if wrong := c.ClockError; wrong != nil {
 		config.ClockError = func() time.Duration { return wrong(name) }

@@ -1,0 +1,37 @@
+package sequencer
+
+import (
+	"sync/atomic"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+)
+
+// A witness keeps, in the machine's memory, the proof of the newest batch with a transaction that a sequencer has applied there.
+// So a log whose disks have all gone back is stopped though no other node can be heard, unless the machines have restarted too.
+//
+// It is shown only when a leader canvasses, and is judged like any other node's proof. Consensus knows nothing of it.
+type witness struct {
+	memo  *node.Memo
+	proof atomic.Pointer[protocol.Proof] // within one log its Seq only grows, whatever disk is replayed
+}
+
+func (w *witness) open(env *node.Env) {
+	var last protocol.Proof
+	if w.memo = env.OpenProofMemo(); !w.memo.Load(&last) {
+		last = protocol.Proof{}
+	}
+	w.keep(last) // a memo that is empty would never be swept
+}
+
+// note is called before anybody hears of the batch.
+func (w *witness) note(p protocol.Proof) {
+	if last := w.proof.Load(); p.Log != last.Log || p.Seq > last.Seq {
+		w.keep(p)
+	}
+}
+
+func (w *witness) keep(p protocol.Proof) {
+	w.proof.Store(&p)
+	_ = w.memo.Save(p) // an earlier proof is still true
+}
