@@ -13,7 +13,7 @@ They begin after the last sealed block (`Head.LastSealed`).
 `eth_blockNumber` is as it was: it can't be lower without being below a receipt's block, and to wait for the seal would add up to 100 ms to each call. [The differences](../docs/differences.md) now say to search from that block.
 
 ## Tests
-`TestATransactionAfterAGrantIsInABlockThatIsAnnounced`, in `internal/gateway`, failed in ten rounds of ten for both feeds without the fix.
+`TestATransactionAfterAGrantIsInABlockThatIsAnnounced`, in `internal/gateway`, failed in ten rounds of ten for both feeds without the fix. In the tester's case, run once more, neither missed any of 40.
 The fake log of `subscriptions` gave each block's header at once, but named it as open. It now names it as sealed. No expectation changed.
 
 ## Cost

@@ -55,4 +55,4 @@ A second developer looked at streaming, and did not build it. In its place `repl
 At that rate Ponder's 10 s, and Node's longest string of 512 MiB, are both reached at 1 to 1.4 million logs, which 36 transactions can make. So streaming would raise the bound about eightfold, as the setting does, and not remove it.
 No block that large came about in that trial, on four cores with one gateway.
 
-A block's full transactions have the same limit, at 32 MiB of calldata: see [bug 237](bug-237-a-block-with-much-calldata.md).
+A block's full transactions have the same limit, at 32 MiB of calldata: see [bug 237](bug-237-a-block-with-much-calldata.md). Reverts' reasons no longer bring it about: see [bug 280](bug-280-long-revert-reasons.md).

@@ -194,8 +194,8 @@ func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry
 	return last, outcome, nil
 }
 
-// Outcomes returns the outcome of each entry.
-func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary) ([]*entry.Outcome, error) {
+// Outcomes returns what keep makes of the outcome of each entry. It calls that for several at once, and not for a system transaction.
+func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary, keep func(i int, whole *entry.Outcome) *entry.Outcome) ([]*entry.Outcome, error) {
 	outcomes := make([]*entry.Outcome, len(entries))
 	return outcomes, each(ctx, len(entries), func(ctx context.Context, i int) (err error) {
 		if s := &entries[i]; s.Sender == entry.SystemAddress {
@@ -205,6 +205,7 @@ func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary) ([]*en
 		if outcomes[i], err = c.network.Outcome(ctx, &entries[i].Place); err != nil {
 			return err
 		}
+		outcomes[i] = keep(i, outcomes[i])
 		return ReserveReceipt(ctx, outcomes[i].Output, outcomes[i].Logs)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -12,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -213,23 +215,36 @@ func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error
 	if found == nil || err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(all, func(r receipt) bool { return r.omittedBytes > 0 }) { // so that it does not matter which came first
+		for i := range all {
+			all[i].omitLongReason()
+		}
+	}
 	return all, nil
 }
 
-// receipts takes transactions with their signed bytes.
+// receipts takes transactions with their signed bytes. Long revert reasons have two thirds of a reply for all the request's blocks, and are left out beyond that.
+// They cost little gas, and indexers that never read them would otherwise stop at such a block for good.
 func (b *backend) receipts(ctx context.Context, transactions []protocol.Summary) ([]receipt, error) {
-	outcomes, err := b.chain.Outcomes(ctx, transactions)
+	receipts := make([]receipt, len(transactions))
+	outcomes, err := b.chain.Outcomes(ctx, transactions, func(i int, whole *entry.Outcome) *entry.Outcome {
+		r, size := &receipts[i], len(whole.Output)
+		if r.outcome = whole; size > shortReasonBytes && share.Optional(ctx).Add(int64(size)) > int64(b.limits.ReplyBytes/3) {
+			b.work.Charge(identity.Of(ctx), time.Duration(size)*share.ReplyByteCost) // it has been fetched
+			r.omitLongReason()
+		}
+		return r.outcome
+	})
 	if err != nil {
 		return nil, err
 	}
-	receipts := make([]receipt, len(outcomes))
 	for i := range receipts {
 		summary := &transactions[i]
 		tx, err := decode(summary.Raw, summary.Sender, summary.Hash)
 		if err != nil {
 			return nil, err
 		}
-		receipts[i] = receipt{tx, new(summary.Place), outcomes[i]}
+		receipts[i].tx, receipts[i].place, receipts[i].outcome = tx, new(summary.Place), outcomes[i]
 	}
 	return receipts, nil
 }

@@ -18,7 +18,7 @@ func TestFreshReceiptsAreBoundedInAgeAndBytes(t *testing.T) {
 	send := func(logBytes int, at time.Duration) receipt {
 		made++
 		tx := &evm.Tx{Hash: common.BigToHash(big.NewInt(made)), Raw: []byte{2}}
-		r := receipt{tx, &entry.Place{Position: entry.Position(made)}, &entry.Outcome{Logs: []entry.Log{{Data: make([]byte, logBytes)}}}}
+		r := receipt{tx: tx, place: &entry.Place{Position: entry.Position(made)}, outcome: &entry.Outcome{Logs: []entry.Log{{Data: make([]byte, logBytes)}}}}
 		fresh.keep(r, start.Add(at))
 		return r
 	}

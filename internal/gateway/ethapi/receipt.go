@@ -20,6 +20,17 @@ type receipt struct {
 	tx      *evm.Tx
 	place   *entry.Place
 	outcome *entry.Outcome
+	// omittedBytes is the length of a revert's reason that has been taken out of the outcome.
+	omittedBytes int
+}
+
+// A revert's reason of up to shortReasonBytes is never left out.
+const shortReasonBytes = 1 << 10
+
+func (r *receipt) omitLongReason() {
+	if o := r.outcome; len(o.Output) > shortReasonBytes { // a revert has no logs
+		r.omittedBytes, r.outcome = len(o.Output), &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed}
+	}
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -45,6 +56,8 @@ func (r receipt) append(b []byte) []byte {
 		b = append(b, `,"status":"0x1"`...)
 	} else if b = append(b, `,"status":"0x0"`...); len(outcome.Output) > 0 {
 		b = appendBytes(append(b, `,"revertReason":`...), outcome.Output)
+	} else if r.omittedBytes > 0 {
+		b = appendQuantity(append(b, `,"omittedRevertReasonBytes":`...), uint64(r.omittedBytes))
 	}
 	b = append(b, `,"effectiveGasPrice":"0x0","logs":[`...)
 	var bloom types.Bloom

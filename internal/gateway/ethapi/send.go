@@ -59,7 +59,7 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 		default:
 			if err == nil {
 				countIfLarge(ctx, result)
-				b.fresh.keep(receipt{result.Tx, &result.Place, result.Outcome}, time.Now())
+				b.fresh.keep(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}, time.Now())
 			}
 			done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
 		}
@@ -90,7 +90,7 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		case countIfLarge(ctx, result):
 			go b.giveLargeReceipt(ctx, result, done)
 		default:
-			done(receipt{result.Tx, &result.Place, result.Outcome}.append, nil)
+			done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.append, nil)
 		}
 	})
 }
@@ -138,7 +138,7 @@ func (b *backend) giveLargeReceipt(ctx context.Context, result txpool.Result, do
 		done(nil, unknown(result, err))
 		return
 	}
-	done(receipt{result.Tx, &result.Place, result.Outcome}.append, nil)
+	done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.append, nil)
 }
 
 func isInvalid(err error) bool {

@@ -161,7 +161,7 @@ func (b *backend) receipt(ctx context.Context, hash common.Hash) (*receipt, erro
 		if err != nil {
 			return nil, err
 		}
-		return &receipt{tx, &last.Place, outcome}, nil
+		return &receipt{tx: tx, place: &last.Place, outcome: outcome}, nil
 	}
 	if last != nil {
 		return nil, nil

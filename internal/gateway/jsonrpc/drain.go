@@ -17,6 +17,8 @@ const (
 	farewellTimeout = 2 * time.Second
 )
 
+var errStopping = Errorf(TimedOut, "request timed out, since this gateway is stopping")
+
 // Drain stops the server without failing a call, and returns when it is done or the context ends.
 //
 // For the time of the notice it goes on serving, so that a load balancer can see the failed health check and

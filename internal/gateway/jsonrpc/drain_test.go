@@ -73,3 +73,53 @@ func TestADrainAnswersWhatWasTaken(t *testing.T) {
 	}
 	<-drained
 }
+
+type stuck struct{ taken chan struct{} }
+
+func (s stuck) Read(ctx context.Context) error {
+	s.taken <- struct{}{}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestADrainAnswersTheCallsThatItCutsOff(t *testing.T) {
+	const sends = 20
+	calls := stuck{make(chan struct{}, sends+readsAtOnce+1)}
+	s := newServer(t, cluster.Limits{}, map[string]Send{"slow": func(ctx context.Context, _ []gjson.Result, done func(Result, error)) {
+		context.AfterFunc(ctx, func() { done(nil, Errorf(Unknown, "unknown")) })
+		calls.taken <- struct{}{}
+	}})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil || s.api.Reads.RegisterName("stuck", calls) != nil {
+		t.Fatal("setting up: ", err)
+	}
+	go s.Serve(t.Context(), listener)
+	conn, _, err := websocket.DefaultDialer.Dial("ws://"+listener.Addr().String(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for i := range sends {
+		conn.WriteMessage(websocket.TextMessage, []byte(request(i, "slow", "")))
+	}
+	read := request(1, "stuck_read", "")
+	conn.WriteMessage(websocket.TextMessage, []byte("["+strings.Repeat(read+",", readsAtOnce)+read+"]")) // the last has yet to begin
+	for range sends + readsAtOnce {
+		<-calls.taken
+	}
+	go s.Drain(t.Context(), 0)
+	<-s.closing.Done()
+	s.abortCalls() // as after finishTimeout
+	codes := map[int64]int{}
+	for range sends + 1 {
+		for _, reply := range exchangeOn(t, conn, "").Array() {
+			codes[reply.Get("error.code").Int()]++
+		}
+	}
+	if codes[Unknown] != sends || codes[TimedOut] != readsAtOnce+1 {
+		t.Errorf("the calls ended with the codes %v", codes)
+	}
+	if _, _, err := conn.ReadMessage(); !websocket.IsCloseError(err, websocket.CloseGoingAway) {
+		t.Errorf("after the last reply: %v", err)
+	}
+}

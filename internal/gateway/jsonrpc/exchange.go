@@ -353,6 +353,10 @@ func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) 
 		_ = room.Resize(0) // shrinking never fails
 		return nil, Errorf(TimedOut, "request timed out")
 	}
+	if context.Cause(ctx) == errStopping && gjson.GetBytes(reply.Bytes(), "error").Exists() {
+		_ = room.Resize(0)
+		return nil, errStopping
+	}
 	if err := timeOutIn(reply.Bytes()); err != nil {
 		_ = room.Resize(0)
 		return nil, err

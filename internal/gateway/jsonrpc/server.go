@@ -87,7 +87,9 @@ type Server struct {
 	closing      context.Context
 	closeSockets context.CancelFunc
 	running      context.Context // of all calls
-	abortCalls   context.CancelFunc
+	abortCalls   func()
+	serving      context.Context // of all WebSockets, which outlive their calls so as to answer them
+	hangUpAll    context.CancelFunc
 
 	calls   *prometheus.CounterVec
 	limited *prometheus.CounterVec
@@ -133,7 +135,9 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		}),
 	}
 	s.closing, s.closeSockets = context.WithCancel(context.Background())
-	s.running, s.abortCalls = context.WithCancel(context.Background())
+	running, abort := context.WithCancelCause(context.Background())
+	s.running, s.abortCalls = running, func() { abort(errStopping) }
+	s.serving, s.hangUpAll = context.WithCancel(context.Background())
 	s.http = &http.Server{
 		Handler:        s,
 		BaseContext:    func(net.Listener) context.Context { return s.running },
@@ -149,6 +153,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	go s.pauses.watch(ctx)
 	s.http.ReadHeaderTimeout = s.stall
 	defer s.abortCalls()
+	defer s.hangUpAll()
 	defer context.AfterFunc(ctx, func() { s.http.Close() })()
 	listener = sharedListener{listener, s, share.NewPool(s.limits.Connections)}
 	if err := s.http.Serve(netutil.LimitListener(listener, s.limits.Connections)); !errors.Is(err, http.ErrServerClosed) {

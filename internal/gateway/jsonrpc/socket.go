@@ -25,12 +25,13 @@ var upgrader = websocket.Upgrader{
 
 // A socket is one WebSocket connection.
 type socket struct {
-	ctx    context.Context
-	hangUp context.CancelFunc
-	conn   *websocket.Conn
-	pinger *time.Timer
-	calls  tally // the requests that have yet to be answered
-	events *dispatcher
+	ctx     context.Context
+	running context.Context // of its calls. A drain may end it before ctx
+	hangUp  context.CancelFunc
+	conn    *websocket.Conn
+	pinger  *time.Timer
+	calls   tally // the requests that have yet to be answered
+	events  *dispatcher
 
 	queue   sync.Mutex // of those who wait for room
 	writing sync.Mutex
@@ -57,10 +58,16 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	if watched != nil {
 		watched.pile = newPile(&s.pauses, opened)
 	}
-	ctx, cancel := context.WithCancel(r.Context())
+	ctx, endSocket := context.WithCancel(context.WithoutCancel(r.Context()))
+	running, endCalls := context.WithCancel(r.Context())
+	cancel := func() {
+		endSocket()
+		endCalls()
+	}
 	defer cancel()
+	defer context.AfterFunc(s.serving, cancel)()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	k := &socket{ctx: ctx, hangUp: cancel, conn: conn}
+	k := &socket{ctx: ctx, running: running, hangUp: cancel, conn: conn}
 	k.events = &dispatcher{server: s, socket: k, name: name, from: from, byID: map[string]*delivery{}}
 	context.AfterFunc(ctx, k.events.removeAll)
 	if from.valid != nil {
@@ -109,7 +116,7 @@ func (e *exchange) start() {
 		if e.text.key != 0 && e.text.id == c.id {
 			send = e.resends.watched(send, e.name, e.text.key)
 		}
-		e.send(k.ctx, &c, send, func(reply []byte) {
+		e.send(k.running, &c, send, func(reply []byte) {
 			k.push(reply)
 			e.held.release()
 			k.calls.end()
@@ -122,7 +129,7 @@ func (e *exchange) start() {
 	e.endTurn()
 	defer k.calls.end()
 	defer e.held.release()
-	e.answer(k.ctx, parsed, func(reply []byte) {
+	e.answer(k.running, parsed, func(reply []byte) {
 		if !e.pledges.any() {
 			k.write(reply)
 			return

@@ -37,7 +37,7 @@ type Budget struct {
 	Client string
 	Bytes  int // the most for all its replies
 
-	paged atomic.Int64
+	paged, optional atomic.Int64
 
 	mu     sync.Mutex
 	used   int
@@ -100,6 +100,14 @@ func WithReply(ctx context.Context, r *Reply) context.Context {
 func Paged(ctx context.Context) *atomic.Int64 {
 	if r, ok := ctx.Value(replyKey{}).(*Reply); ok {
 		return &r.Budget.paged
+	}
+	return new(atomic.Int64)
+}
+
+// Optional is like Paged, for what a result may leave out if it says so.
+func Optional(ctx context.Context) *atomic.Int64 {
+	if r, ok := ctx.Value(replyKey{}).(*Reply); ok {
+		return &r.Budget.optional
 	}
 	return new(atomic.Int64)
 }
