@@ -19,6 +19,8 @@ type bill struct {
 
 	postponedIn *step.FIFO[jobRef] // from then until it passes its turn on
 
+	overQuota *protocol.Refusal // the quota's last, which is for the job's own client alone
+
 	author author
 	logEnd entry.Position // as the gateway knew it when the job arrived
 }

@@ -353,6 +353,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		p.postpone(j)
 		return
 	} else if refusal != nil {
+		j.overQuota = refusal
 		p.refuse(j, refusal)
 		return
 	}

@@ -14,6 +14,9 @@ import (
 // mostUnanswered bounds Pool.unanswered, to about 10 MiB.
 const mostUnanswered = 1 << 16
 
+// A quota's words name its team or IP address, and give its use. Other clients that have sent the same bytes get these.
+var overAnothersQuota = &protocol.Refusal{Message: "another client sent this transaction first, and it was not admitted for that one: try again", Retry: true}
+
 // refuse is the only way to a refusal, but for that of a nonce which another transaction has taken. The job must be neither with the lane nor submitted.
 //
 // A duplicate must get its original's answer, and a refused submission must never execute. So the log is asked
@@ -35,12 +38,11 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):
 			p.wake(j)
 			return
-		case err == nil && refusal.Retry && p.unanswered.Contains(j.tx.Hash):
-			err = fmt.Errorf("an attempt for an earlier submission went unanswered, and now: %s", refusal.Message)
-		case err == nil && j.exposure == unsent:
-			err = refusal
+		case err == nil && refusal == j.overQuota:
+			p.answerSome(j, func(r *Request) bool { return r.asked && r.Client != j.client.name }, p.errorFor(j, overAnothersQuota))
+			fallthrough
 		case err == nil:
-			err = fmt.Errorf("an earlier attempt went unanswered, and now: %s", refusal.Message)
+			err = p.errorFor(j, refusal)
 		}
 		p.answerSome(j, func(r *Request) bool { return r.asked }, err)
 		if len(j.requests) > 0 {
@@ -49,6 +51,17 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 			p.end(j, nil)
 		}
 	})
+}
+
+// errorFor returns the refusal itself only if no attempt that this gateway has made for these bytes may yet run.
+func (p *Pool) errorFor(j *job, refusal *protocol.Refusal) error {
+	switch {
+	case refusal.Retry && p.unanswered.Contains(j.tx.Hash):
+		return fmt.Errorf("an attempt for an earlier submission went unanswered, and now: %s", refusal.Message)
+	case j.exposure != unsent:
+		return fmt.Errorf("an earlier attempt went unanswered, and now: %s", refusal.Message)
+	}
+	return refusal
 }
 
 // findOriginal answers a job whose nonce seems to be used: by an earlier copy of it, or by another transaction.
