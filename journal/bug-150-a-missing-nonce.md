@@ -11,7 +11,7 @@ The tester of the promises noted two things, which are both still so. A paused g
 A nonce must not run before the one ahead of it. If only a paused gateway has that one, perhaps still unread in its socket, no other node can get it. Nothing was saved, and its client has had no answer, so the client sends it elsewhere. Then all go on at once.
 
 A gateway can't tell a nonce that was never sent from one that another gateway holds until a group returns. If it refused after 5 s all the same, an outage would turn its senders' later nonces from delayed into refused, against P5.
-So it waits for a minute while it sees such trouble. To ask the other gateways would shorten that only while all of them answer, and would help only a client that has left a nonce out. It was not built.
+So it waits for a minute while it sees such trouble. To ask the other gateways would shorten that only while all of them answer, and would help only a client that has left a nonce out. It was tried, and does harm: see the review.
 
 ## Tests
 
@@ -21,4 +21,10 @@ In `gateway/txpool`, `TestAPausedGatewayHoldsUpNoLaterNonce` and `TestAGapIsRefu
 A second developer attacked both halves. The first holds: no node but the paused one has the bytes.
 
 The second is a choice and no impossibility, as the page says. Gateways could ask each other, or tell the leader, which senders they keep waiting. But a gateway that does not answer may have the nonce, so the minute would stay for that case,
-and a nonce that one has just refused for lack of room is at none, while its client is about to send it again. Its later nonces would be refused in an outage, where now they wait. That is worse than a late answer to a client that has left a nonce out, so it was not built.
+and a nonce that one has just refused for lack of room is at none, while its client is about to send it again. Its later nonces would be refused in an outage, where now they wait. That is worse than a late answer to a client that has left a nonce out.
+
+A third developer built that on the scripted network, in its best form: a gateway could look into the others' pools at no cost, and kept the minute if one was stopped or might have the nonce. `TestAGapIsRefusedAsSoonWhileAGroupIsDown` then passed.
+But with a group down, nonce 0 was refused for lack of room at one gateway and sent again 3 s later each time, while nonce 1 waited at another. That got "nonce too high" after 5 s. Without the change it runs when the group returns, after 16 s. So it was left out.
+
+That trial showed one more case. A gateway sees that a group is down only if it has asked that group for something. One that has not refuses a later nonce after 5 s, though the earlier one waits for that group at another gateway.
+The refusal is true, in that this submission never runs, and it names the nonce that is missing. But P5 would have it wait. No fix was built. `TestALaterNonceWaitsAtAGatewayThatHasNotNeededTheGroup` shows it, and is expected to fail.

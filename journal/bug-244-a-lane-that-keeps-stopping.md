@@ -19,7 +19,11 @@ With the same faults on real processes, no send then waited for more than 1.8 s.
 
 ## What is left
 With pauses of 130 ms and breaks of 1 ms, four sends still waited for over 5 s, and the longest for 7.0 s. Such gaps are too near those of an idle node.
-Every node could send a request twice as often, so that 75 ms would count as long. That was not built: on a busy machine, or under a leader that stalls briefly, a healthy lane would be replaced too.
+
+## An attempt that was left out
+A developer had every node send a request each 50 ms, and 75 ms count as long. On the scripted network the marked test then passed: a lane with pauses of 100 or 130 ms was replaced.
+But it only moves the limit. A lane with pauses of 70 ms and breaks of 2 ms stayed, while an idle one that ran for 40 ms in every 100, as on a busy machine, lost its place to a gateway.
+It also doubles what idle nodes write to the log, and changes the sequencer's rules. It was not run on real processes.
 
 ## Tests
 In `gateway/txpool/fitful_lane_test.go`, on a clock of their own. `TestALaneThatKeepsStoppingIsReplacedUntilItIsSteady` fails without the fix, and `TestTheLaneStaysIfEveryNodeKeepsStopping` without the rule for that case.

@@ -93,3 +93,9 @@ both cases that were marked now run unmarked with their old loads and limits, an
 A developer who had not written the argument under "What is left" attacked it, and it holds. The links lie in different groups and each names the next, so any design needs a round trip for each.
 Meanwhile a writer of the busy key is ordered either before the search, which then has other links and begins again, or after it, and so has no position until the search has one.
 To give the search its position first would let that writer go on. But nobody would know yet what the search writes, so every later entry would wait, and not only that key's writers.
+
+Another developer read `reserve.go`, found no fault in it, and measured what is left on the scripted network, with trips of 80 ms. A search of 150 links stopped the writers for 12 s, and ended after 76 s.
+One of 500 stopped them for 41 s, and ended only after 35 minutes: its sixth reservation was not enough, and the rule of n² seconds then put off the seventh. So the stops are not always a matter of seconds, and the README now says so.
+
+That developer also built the bound: a reservation ended once it had stopped another client for 4 s. The marked test then passed, and no writer waited for over 4.1 s.
+But neither search had ended after 15 minutes and 56 reservations, and `TestALongSearchThatFollowsABusyKeyEnds` failed with distant hosts, at only 60 links. A saved transaction that never runs is worse than a wait, so it was left out.
