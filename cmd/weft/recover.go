@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,9 @@ func recoverCommand() *cobra.Command {
 			store, err := objects.Open(folder)
 			if err != nil {
 				return err
+			}
+			if strings.HasPrefix(folder, "s3://") {
+				store = objects.WithDeadlines(store)
 			}
 			options.Stores = append(options.Stores, store)
 		}

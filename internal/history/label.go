@@ -13,7 +13,7 @@ import (
 
 const (
 	// LabelsDirectory has one empty object, whose name says which log the store holds.
-	LabelsDirectory = "network"
+	LabelsDirectory = objects.Labels
 	// EndedDirectory has an empty object for each log that must not have the store's label again. Nothing else depends on those.
 	EndedDirectory = "ended"
 )

@@ -12,6 +12,8 @@ import (
 const (
 	callTimeout = 20 * time.Second
 	listTimeout = 5 * time.Minute
+	// A larger read has callTimeout for each piece, so that a narrow link is not taken for a stalled one.
+	pieceBytes = 4 << 20
 	// A Put may take hours, but not this long without taking any of its data.
 	putStall = 2 * time.Minute
 	// A call that heeds its context gets this long to end by itself, and so does one that is nearly done.
@@ -83,6 +85,21 @@ func (s *timed) Delete(ctx context.Context, name string) error {
 }
 
 func (s *timed) Read(ctx context.Context, name string, offset int64, bytes int) ([]byte, error) {
+	if bytes <= pieceBytes {
+		return s.readPiece(ctx, name, offset, bytes)
+	}
+	data := make([]byte, 0, bytes)
+	for len(data) < bytes {
+		piece, err := s.readPiece(ctx, name, offset+int64(len(data)), min(pieceBytes, bytes-len(data)))
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, piece...)
+	}
+	return data, nil
+}
+
+func (s *timed) readPiece(ctx context.Context, name string, offset int64, bytes int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return within(ctx, s, func() ([]byte, error) { return s.Store.Read(ctx, name, offset, bytes) })

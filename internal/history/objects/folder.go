@@ -19,7 +19,7 @@ import (
 
 const (
 	// Unfinished objects lie in this directory. One that has not grown for abandonedAfter was left by a crash.
-	// Only Create makes it, so it also tells the store from the empty folder that a lost mount leaves.
+	// Only Create makes it in a folder without a label, so it also tells the store from the empty folder that a lost mount leaves.
 	unfinished     = "unfinished"
 	abandonedAfter = 10 * time.Minute
 	// A large object goes to the disk in steps, so that it never holds up another node's sync for long.
@@ -44,11 +44,17 @@ func (f *folder) path(name string) string { return f.fs.PathJoin(f.root, name) }
 // explain tells a store, or a part of it, that is away from a file that is missing.
 func (f *folder) explain(name string, err error) error {
 	if err = snapshot.ExplainAbsence(f.path(name), err); errors.Is(err, fs.ErrNotExist) {
-		if _, away := f.fs.Stat(f.path(unfinished)); away != nil {
+		if _, away := f.fs.Stat(f.path(unfinished)); away != nil && !f.isLabelled() {
 			return fmt.Errorf("the folder is away: %v", away)
 		}
 	}
 	return err
+}
+
+// isLabelled is true also of a copy that lacks the store's empty directories.
+func (f *folder) isLabelled() bool {
+	labels, _ := f.fs.List(f.path(Labels)) // the caller has an error to report
+	return len(labels) > 0
 }
 
 func (f *folder) Create(context.Context) error {
@@ -64,7 +70,12 @@ func (f *folder) makeFolder(path string) error {
 
 func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64) error {
 	if _, err := f.fs.Stat(f.path(unfinished)); err != nil {
-		return f.explain(unfinished, err)
+		if err = f.explain(unfinished, err); errors.Is(err, fs.ErrNotExist) { // and not away
+			err = f.makeFolder(f.path(unfinished))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if usage, err := f.fs.GetDiskUsage(f.root); err == nil && usage.AvailBytes < min(usage.TotalBytes/50, mostReserveBytes)+uint64(max(size, 0)) {
 		return fmt.Errorf("its disk has only %d MiB left", usage.AvailBytes>>20)

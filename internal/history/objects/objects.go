@@ -13,6 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// Labels is the directory in which a store that is in use has at least one object.
+const Labels = "network"
+
 // A Store is safe for concurrent use.
 type Store interface {
 	// Create makes the folder or the bucket, unless it exists. Nothing else does, so that

@@ -105,3 +105,12 @@ func TestBadAddressesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeReadWithDeadlinesIsPiecedTogether(t *testing.T) {
+	store, data := objects.WithDeadlines(objects.Folder(vfs.NewMem(), "/store")), make([]byte, 9<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	must(t, errors.Join(store.Create(t.Context()), store.Put(t.Context(), "a/1", bytes.NewReader(data), int64(len(data)))))
+	if read, err := store.Read(t.Context(), "a/1", 7, len(data)-9); err != nil || !bytes.Equal(read, data[7:len(data)-2]) {
+		t.Errorf("it gives %d other bytes: %v", len(read), err)
+	}
+}

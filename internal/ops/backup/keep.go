@@ -67,7 +67,11 @@ func (b *Backup) openStore() (objects.Store, error) {
 	if b.copiesHistory() {
 		return objects.Folder(b.FS, b.FS.PathJoin(b.Dir, "history")), nil
 	}
-	return objects.Open(b.Cluster.HistoryStore())
+	bucket, err := objects.Open(b.Cluster.HistoryStore())
+	if err != nil {
+		return nil, err
+	}
+	return objects.WithDeadlines(bucket), nil
 }
 
 // segments returns what that store has of a log's history.

@@ -1,0 +1,18 @@
+# Bug 278: one stalled reply of the bucket hung the backup for good
+
+## How it showed
+A tester had a proxy give one of the backup's reads of a segment its headers, and then nothing. One round had not ended after 173 s. A running backup went on with its snapshots, but never wrote its ledger again, and logged nothing.
+History was then dropped as the guide says, and `weft recover` failed for lack of the nonces.
+
+## Cause
+It is the cause of bug 43, whose fix gave deadlines only to history's nodes. The backup, a recovery and a restore read the bucket under the command's own context.
+
+## Fix
+They open it `WithDeadlines` too, and so does `weft recover --history` if it is given a bucket. They read whole segments, so a large read now has its 20 s for each piece of 4 MiB.
+The round or the command then fails, and a running backup tries again.
+
+## Tests
+`TestABackupOutlastsOneStalledReplyOfItsBucket`, on real processes, fails without the fix. `TestALargeReadWithDeadlinesIsPiecedTogether` covers the pieces.
+
+## Cost
+A segment takes a request for each 4 MiB. These commands fail on a link to the bucket of under about 200 KB/s.

@@ -1,0 +1,16 @@
+# Bug 279: a copy of a backup without its empty directories was refused
+
+## How it showed
+A tester copied a backup as some tools do, with every file but no empty directory. `weft restore` and `weft recover` then said that its history's "folder is away". Nothing was lost.
+
+## Cause
+A store in a folder was told from a lost mount by its directory `unfinished`, which is usually empty.
+
+## Fix
+A folder that has a label is not away either (`history/objects/folder.go`). The next write makes that directory again. That also covers the copy of a survivor's store, and a backup that is mounted only to be read.
+
+## Test
+`TestACopyOfABackupNeedsNoEmptyDirectory` fails without the fix.
+
+## Cost
+None.

@@ -1,0 +1,58 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+)
+
+func TestABackupOutlastsOneStalledReplyOfItsBucket(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "nodes")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	var stalled atomic.Bool
+	bucket := gofakes3.New(s3mem.New()).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ofBackup := strings.Contains(r.Header.Get("Authorization"), "Credential=backup/")
+		if ofBackup && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/segments/") && stalled.CompareAndSwap(false, true) {
+			whole := httptest.NewRecorder()
+			bucket.ServeHTTP(whole, r)
+			for name, values := range whole.Header() {
+				w.Header()[name] = values
+			}
+			w.WriteHeader(whole.Code)
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+			return
+		}
+		bucket.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	n := start(t, devnet.Config{
+		Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: "s3://weft/main?endpoint=" + server.URL,
+	})
+	n.awaitSealed(n.count(n.deployCounter()))
+	backup := filepath.Join(t.TempDir(), "backup")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	round := exec.CommandContext(ctx, n.Binary(), "backup", "--cluster", n.ClusterFile, "--to", backup)
+	round.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID=backup")
+	if said, err := round.CombinedOutput(); ctx.Err() != nil || !stalled.Load() {
+		t.Fatalf("a reply has stalled: %v. The round ends with %v: %s", stalled.Load(), err, said)
+	}
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+}
