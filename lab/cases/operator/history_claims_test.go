@@ -173,9 +173,12 @@ func (n *network) ownStore(name string) string {
 func TestAHistoryNodeIsNotRemovedForADamagedIndexOfDroppedBlocks(t *testing.T) {
 	n, _ := oldHistory(t, 2, func(n *network, _ gjson.Result) {
 		for _, name := range []string{"history-0", "history-1"} {
-			first := refsIn(n.ownStore(name), segment.Segments)[0]
-			n.File.History.DroppedBeforeBlock = max(n.File.History.DroppedBeforeBlock, first.LastBlock+1)
-			n.Must(os.Remove(filepath.Join(n.ownStore(name), first.Name())))
+			for _, ref := range refsIn(n.ownStore(name), segment.Segments) {
+				if ref.FirstBlock == 1 { // both nodes may have written at first, and an index is made again from any segment that is left
+					n.File.History.DroppedBeforeBlock = max(n.File.History.DroppedBeforeBlock, ref.LastBlock+1)
+					n.Must(os.Remove(filepath.Join(n.ownStore(name), ref.Name())))
+				}
+			}
 		}
 		n.Must(n.File.Save(n.ClusterFile))
 	})
