@@ -43,7 +43,7 @@ Segments that overlap or meet compare a batch's hash, for which each block now h
 
 These fail without it, on real processes: `TestAHistoryNodeDoesNotCopyTheOtherSide`, `TestABackupDoesNotCopyTheOtherSide`, `TestARecoveryDoesNotJoinTwoSidesAcrossAGap`, `TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord`,
 `TestARecoveryDoesNotTakeASnapshotOfTheOtherSideWhoseProofIsBeyondHistory`, `TestARestoreDoesNotReplayOneSideOntoASnapshotOfTheOther` and `TestARestoredHostDoesNotFollowTheOtherSide`.
-`TestACopyTakesOnlyItsOwnSideOfTheLog` and `TestStoresAreJoinedOnlyIfTheyAreOfOneSide` try each kind of seam, with two sides and with one. The check of the ledger has no test of its own.
+`TestACopyTakesOnlyItsOwnSideOfTheLog` and `TestStoresAreJoinedOnlyIfTheyAreOfOneSide` try each kind of seam, with two sides and with one. `TestALedgerOfAnotherSideIsRefused` tries the check of the ledger by itself.
 
 **Cost.** Three formats change: a segment's blocks, a host's store, and the listing of segments. Each seal, copy and listing makes a few more small reads, and a listing waits up to a second for each of two if a disk hangs.
 An honest recovery needs `--join-gaps` if over 257 blocks and their index are lost, and no store has both ends. A host that is restored from the lost side of a log that has gone back now stops that log, as any witness does.

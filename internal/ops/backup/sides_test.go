@@ -11,6 +11,8 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 )
 
 // A holding is a store's segments, each as its first and last block. Of those in dropped it has only a merged index.
@@ -71,5 +73,26 @@ func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
 				t.Errorf("one side gives %v", err)
 			}
 		})
+	}
+}
+
+func TestALedgerOfAnotherSideIsRefused(t *testing.T) {
+	b := &Backup{Cluster: &cluster.File{}}
+	catalogOf := func(h holding) (*catalog.Catalog, objects.Store) {
+		store := h.store(t)
+		c := catalog.New(store, b.Cluster)
+		if err := c.Refresh(t.Context(), true); err != nil {
+			t.Fatal(err)
+		}
+		return c, store
+	}
+	l := ledger.New(b.Cluster)
+	own, store := catalogOf(holding{segments: [][2]uint64{{1, 20}}})
+	if err := errors.Join(b.advanceLedger(t.Context(), l, own, store, nil), b.checkLedgerSide(t.Context(), own, l)); err != nil {
+		t.Fatal(err)
+	}
+	other, _ := catalogOf(holding{side: segmenttest.Side{Name: 1, LateSeconds: 5}, segments: [][2]uint64{{1, 30}}})
+	if err := b.checkLedgerSide(t.Context(), other, l); !errors.Is(err, entry.ErrFork) {
+		t.Errorf("the other side gives %v", err)
 	}
 }
