@@ -15,8 +15,8 @@ So did one that lay unread for 10 s with no pause at all, or over HTTP, and one 
 The gateway asks the kernel what a socket holds (`jsonrpc/watch.go`), beneath TLS, which reads ahead. No time limit is left.
 
 - **On a WebSocket** it notes how many bytes have come, before each read. What follows those was sent later, unless the socket was so full that its client had to keep it back. So the note counts only once the socket has had room for a second (`jsonrpc/pile.go`).
-  It has room while it holds no more than an eighth of its buffer. Time without room counts against that second, and a pause starts it anew. Each request is as old as the last note that has been passed.
-- A reader that waited through a pause may wake long after its bytes came. Those count as being as old as the pause.
+  It has room while it holds no more than an eighth of its buffer, and after holding more, only once it has been emptied. Time without room counts against that second, and a pause starts it anew. Each request is as old as the last note that has been passed.
+- A reader that waited through a pause may wake long after its bytes came. Those count as being as old as the pause. After any other long read, the kernel says when they came.
 - **Over HTTP** a request is as old as the last data that its connection received.
 
 What a gateway can't see remains [bug 86](bug-86-a-reply-that-is-lost.md): a request that is held up in its client, a proxy or the network while the gateway's socket has room.
@@ -34,10 +34,14 @@ The first case is `TestAPollBehindAPileOfCallsAtAFrozenGatewayTakesNoEvents`, in
 With only the first fix all 50 took their events, after 45 s. With this one none did, and a second later the next polls had them all.
 
 ## Cost
-Availability. Polls that have events fail with -32603 on a WebSocket whose socket has been mostly without room for 8 s, for as long as that lasts, also if each has waited less. So may the first poll after a pause on a WebSocket that has been silent since.
+Availability. Polls that have events fail with -32603 on a WebSocket whose socket has been mostly without room for 8 s, for as long as that lasts, also if each has waited less. A tester saw that with 30,000 cheap calls always in flight, though each poll was answered within 0.7 s, and not with 5,000. The first poll may also fail after a pause on a WebSocket that has been silent since.
 Each read of a WebSocket takes one or two more system calls, and each request over HTTP one; that was not measured. No format or message changed.
 
 ## Review
 Of the first fix: a tester froze a real gateway for 11 s, with 100 polls behind 18,000 costly calls. On busy cores it answered them 3.5 s after it went on. No poll took its events, and the next poll of each filter had its one event, all within 1.5 s.
 So it was with a second freeze of 3 s amid the pile, and on idle cores. On a socket that sent a call about every millisecond, polls worked again 1.3 s after a freeze.
 The tester did not run the build without the fix, a pile of over 20 s, TLS or several gateways. The changed test only lost its mark as expected to fail.
+
+Of this fix: a reviewer spread 20 polls among 28,000 costly calls, froze the gateway for 11 s, and then stopped it fifteen times for 1.5 s. Up to 18 polls took their events too late, on a plain socket and behind HAProxy.
+A socket that has been full may stay shut to its client until it is nearly empty, and a stop in that last stretch counted as a second of room. Such a socket now has no room until it has been emptied, and two cases of the test of the bounds fail without that.
+The reviewer's case was run again, twice on a plain socket and twice behind HAProxy, once with TLS. No poll took its events late, and each filter then gave its event once.

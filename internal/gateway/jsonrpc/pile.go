@@ -14,9 +14,11 @@ type pile struct {
 	ahead int
 
 	// room grows while the socket has room, up to afterPause, and shrinks while it is crowded. A pause ends it.
-	room   time.Duration
-	noted  time.Time // what happened until then has been counted
-	paused time.Time // when the last pause that has been counted ended
+	room  time.Duration
+	noted time.Time // what happened until then has been counted
+	// stillCrowded holds from when the socket was crowded until a read has emptied it, since the kernel may keep its client waiting until then.
+	stillCrowded bool
+	paused       time.Time // when the last pause that has been counted ended
 }
 
 // unread is what the kernel holds for a socket.
@@ -32,7 +34,10 @@ func newPile(p *pauses, now time.Time) *pile {
 }
 
 // read notes a read of n bytes, and what the socket held just before it. That was the most that it held since the last.
+// If it was empty, to is when the bytes came.
 func (p *pile) read(from, to time.Time, held unread, n int) {
+	held.crowded = held.crowded || p.stillCrowded && held.bytes > 0
+	p.stillCrowded = held.crowded && n < held.bytes
 	known := from // the socket held no more until then
 	if held.bytes == 0 {
 		known = to

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// A read that takes over longRead may have been kept off its core, so the kernel is asked when its bytes came.
+const longRead = afterPause / 10
+
 // Watch lets a Server see how long its requests have lain unread: see API.Patience. It must lie beneath TLS, which reads ahead.
 func Watch(tcp net.Listener) net.Listener { return watchedListener{tcp} }
 
@@ -45,7 +48,11 @@ func (c *watchedConn) Read(b []byte) (int, error) {
 	from := time.Now()
 	held := unreadOf(c.TCPConn)
 	n, err := c.TCPConn.Read(b)
-	c.pile.read(from, time.Now(), held, n)
+	to := time.Now()
+	if took := to.Sub(from); took > longRead {
+		to = to.Add(-min(silenceOf(c.TCPConn), took))
+	}
+	c.pile.read(from, to, held, n)
 	return n, err
 }
 
