@@ -1,6 +1,6 @@
 # Bug 145: charges can be lost, made twice, or credited to the wrong team
 
-**Open.** No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
+**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). The wrong team can still be credited. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ A gateway that was only *stopped* lost charges too. It made one last report, and
 
 ## Tests
 
-`TestATransactionIsChargedThoughItsGatewayIsKilled`, in `gateway/txpool`, shows the first row, and is expected to fail. `TestAGatewayThatStopsReportsAllItsCharges`, in `gateway/quota`, fails with only one last report.
+`TestATransactionIsChargedThoughItsGatewayIsKilled`, in `gateway/txpool`, showed the first row. `TestAGatewayThatStopsReportsAllItsCharges`, in `gateway/quota`, fails with only one last report.
 
 ## Review
 
@@ -43,3 +43,32 @@ A second developer went through the three causes, and found the loss at an order
 So the first two rows can be mended, at the price of the payer in the log, and the third at that of an owner for each slot. Neither was attempted: both change the formats that every transaction passes through, for accounts that decide no outcome.
 
 A tester then stopped a real gateway gently five times, each just after four transactions of a team, and all twenty were charged. No report was unanswered then: that case is the test's, which fails with only one last report.
+
+## The log corrects the accounts
+
+A developer then built the payer in the log, for the first two rows. Each submission names its team and its gateway's reports (`protocol.Payer`), and each settlement comes with its growth. Both are in Raft's records only, so entries and history are as before, and have no IP address.
+
+Quotas still go by the gateways' reports. To charge at settlement instead was worked through, and left: a gateway could not tell which of its own charges the account already has, and would admit too much or refuse too soon.
+Beside the accounts the sequencers keep a book for each payer: what was settled for the first attempts that named it, less what it reported (`sequencer/teams/books.go`). Without a fault that comes to zero. Otherwise it is the error, and is posted once the payer has nothing unfinished and has been quiet for 2 s.
+
+- A gateway names a team in each report while it holds a deposit of it, so that no deposit is taken for an error.
+- It begins a new round of a team whenever it reports with none of that team's transactions under way. So earlier rounds are corrected while the team goes on.
+- If the gateway was not heard at the time, the correction is taken back when its late report comes, for up to an hour. After that the report is charged twice for 2 s.
+
+**What is left of these rows.** A team that has something under way at every report of a gateway that lives is not corrected there until that stops. Debts of gas and the shares of IP addresses stay as reported, and a killed gateway's new contracts need the operator to sponsor them. A recovery begins without books.
+
+**Tests.** `TestAnAccountIsExactAfterFaults`, in `lab/cases/clients`, compares an account with the receipts on real processes. Without the correction it lacked 40 transactions after a gateway was killed, and had 6 of 200 twice after a leader was.
+`TestATransactionIsChargedThoughItsGatewayIsKilled` asked for a charge at the adopter, which can't know the payer. It now asks for the exact amounts in the sequencers' account, and fails without the correction. `books_test.go` and `rounds_test.go` have the rules.
+
+**Cost.** Submissions, offers, Raft's records and the sequencers' snapshots have new fields, so an older network's folders can't be opened. A transaction takes some tens of bytes more in Raft's log, and two lookups of a book on each sequencer. The speed was not measured.
+
+## An owner for each slot
+
+The third row needs one: a team that clears its own slot and one that clears another's send the same numbers, and only the slot tells them apart. The store for that was built in both places that the sequencers have, and measured on a busy machine. Both failed, so reports were not changed to list slots.
+
+- **In the teams' state,** as a map from 8 bytes of a slot's hash to its team. One team's default quota of 1 GiB took 288 MiB on each sequencer, and 255 ms to copy. The log stands still for that copy at each snapshot.
+- **In the table of nonces,** which is on disk. That only grows: after three million slots were filled and cleared again, it had 115 MiB for no state at all. So a team within its quota could fill all the sequencers' disks.
+  And the 3,000 slots that one transaction can clear took 8 to 14 ms to look up, from the page cache, which the log would wait for.
+
+Either way each sequencer would keep a record of every slot of every group. On the hosts instead, the owner would be part of each value, witness and outcome, and the payer part of each entry. That was not built.
+`TestClearedStateIsCreditedToTheTeamThatPaidForIt`, in `lab/cases/clients`, shows this row, and is expected to fail.

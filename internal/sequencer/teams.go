@@ -53,7 +53,7 @@ func teamMetric(name, help string) *prometheus.Desc {
 }
 
 var (
-	teamTransactions = teamMetric("weft_team_transactions_total", "Transactions that were charged to the team.")
+	teamTransactions = teamMetric("weft_team_transactions_total", "Transactions that were charged to the team. It falls by those that were charged twice.")
 	teamRefused      = teamMetric("weft_team_refused_total", "Submissions that the team's quota turned away.")
 	// It is no counter: it falls a little when a transaction takes less than was expected.
 	teamGas        = teamMetric("weft_team_gas", "Gas charged to the team so far. Take its deriv().")

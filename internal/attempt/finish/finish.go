@@ -55,6 +55,7 @@ type Attempt struct {
 	Owner any
 	// Vouchers are the gateways that have checked the signature or passed on a witness, if the attempt is a lane's.
 	Vouchers []string
+	Payer    protocol.Payer
 
 	Claims   entry.Claims
 	Inputs   []common.Hash // as predicted, for each claim

@@ -272,7 +272,7 @@ func (f *Finisher) conclude(a *Attempt, o *entry.Outcome) {
 	if o.Verdict == entry.Void && !a.work.Doomed {
 		f.blameVoid(a, o)
 	}
-	f.settle(o.Settlement(a.Tx.From, a.Tx.Nonce))
+	f.settle(o.Settlement(a.Tx.From, a.Tx.Nonce), o.Growth)
 	f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: &a.entry.Place, Outcome: o})
 	a.result.verdict = o.Verdict
 	f.passOn(a)

@@ -67,8 +67,9 @@ func (f *Finisher) IsCongested() bool {
 	return !f.log.Heard || f.inFlight.Len() > 0 && f.log.IsCongested(f.inFlight.Peek().news.SentAt)
 }
 
-func (f *Finisher) settle(s entry.Settlement) {
-	f.next.Settled = append(f.next.Settled, s)
+func (f *Finisher) settle(s entry.Settlement, growth entry.Growth) {
+	growth.Created = nil
+	f.next.Settled, f.next.Grown = append(f.next.Settled, s), append(f.next.Grown, growth)
 	f.sendWithin(settleWithin)
 }
 
@@ -133,7 +134,7 @@ func (f *Finisher) sendRequest() {
 }
 
 func (a *Attempt) submission() protocol.Submission {
-	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry, Independent: a.Independent}
+	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry, Independent: a.Independent, Payer: a.Payer}
 	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim}
 	s.Speculative = a.AnyBlock
 	for i := 0; i < len(a.Claims) && !s.Speculative; i++ {

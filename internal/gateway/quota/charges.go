@@ -90,10 +90,13 @@ func (m *Meter) takeUnsent() (report []protocol.TeamUsage) {
 		m.unsent = m.unsent[1:]
 		var used protocol.TeamUsage
 		used, room = t.unsent.take(room - 1)
-		used.Team = t.Name
+		used.Team, used.Round = t.Name, t.round
 		report = append(report, used)
 		if room > 0 {
 			t.unsent, t.listed = charges{}, false
+			if m.admitted[t] == 0 {
+				t.round++
+			}
 		} else {
 			m.unsent = append(m.unsent, t)
 		}

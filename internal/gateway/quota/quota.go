@@ -24,6 +24,7 @@ package quota
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -40,6 +41,7 @@ import (
 // A Meter is safe for concurrent use. Admit never waits for the network.
 type Meter struct {
 	now    func() time.Time
+	life   uint64        // of its reports
 	loaded chan struct{} // closed once the teams are known
 
 	mu       sync.Mutex
@@ -49,6 +51,7 @@ type Meter struct {
 	keys     map[common.Hash]key
 	sponsors map[common.Address]*team // by contract
 	unsent   []*team                  // those with charges to report
+	admitted map[*team]int            // how many of its admissions have not ended, if any
 	// revokedAt has the keys that the operator says were revoked at a version that the meter has yet to reach. None of them is in keys.
 	revokedAt map[common.Hash]uint64
 	// fellBack has the transactions whose latest admission the anonymous team gave, in place of a tentative sponsor.
@@ -71,6 +74,8 @@ type team struct {
 
 	unsent charges
 	listed bool // in Meter.unsent
+	// round changes only when no admission is open and nothing is unsent, so all of a transaction's charges are reported under that of its submission.
+	round uint64
 }
 
 type key struct {
@@ -87,9 +92,9 @@ type payer struct {
 // NewMeter returns a meter that knows only the anonymous team until it is Run.
 func NewMeter(anonymous cluster.Quota) *Meter {
 	m := &Meter{
-		now: time.Now, loaded: make(chan struct{}), gateways: 1,
+		now: time.Now, life: rand.Uint64(), loaded: make(chan struct{}), gateways: 1,
 		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
-		revokedAt: map[common.Hash]uint64{}, fellBack: map[*evm.Tx]bool{},
+		revokedAt: map[common.Hash]uint64{}, fellBack: map[*evm.Tx]bool{}, admitted: map[*team]int{},
 	}
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})
 	return m
@@ -131,6 +136,7 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 		return nil, protocol.Postponed
 	}
 	p.add(deposit)
+	m.admitted[p.team]++
 	if delete(m.fellBack, expected.tx); p != first {
 		m.fellBack[expected.tx] = true
 	}
@@ -140,7 +146,30 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 		} else {
 			m.settle(p, staked, deposit, actualUse(o))
 		}
+		m.endAdmission(p.team)
 	}, nil
+}
+
+func (m *Meter) endAdmission(t *team) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.admitted[t]--; m.admitted[t] == 0 {
+		delete(m.admitted, t)
+	}
+}
+
+// Charged follows Admit, and says whom that has charged. The submission must say so too, or the sequencers will take the charge back.
+func (m *Meter) Charged(client string, tx *evm.Tx) protocol.Payer {
+	if client == "" {
+		return protocol.Payer{}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t := m.payerOf(client, tx.To).team
+	if m.fellBack[tx] {
+		t = m.teams[cluster.Anonymous]
+	}
+	return protocol.Payer{Life: m.life, Round: t.round, Team: t.Name}
 }
 
 // Extend follows Admit, and admits more than that was asked for, until release is called. spare is at least as much as more.

@@ -3,7 +3,6 @@ package quota
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,21 +20,22 @@ const (
 )
 
 // Run reports the meter's charges to the log and reads everybody's back, until the
-// context ends. While no sequencer leads, the meter goes by what it has. A gateway
-// that is killed takes the charges since its last report with it.
+// context ends. While no sequencer leads, the meter goes by what it has. What a gateway
+// that is killed has not reported, the sequencers charge by themselves.
 func (m *Meter) Run(ctx context.Context, env *node.Env) {
 	env.OnHealth(func(health *protocol.HealthReply) { health.TeamsVersion = m.knownVersion() })
 	protocol.RevokeKeys.Handle(env.Server, func(_ context.Context, r *protocol.Revocation) (*protocol.None, error) {
 		m.revokeAhead(r)
 		return new(protocol.None), nil
 	})
-	r := reporter{meter: m, report: protocol.UsageReport{Gateway: env.Self.Name, Life: rand.Uint64()}}
+	r := reporter{meter: m, report: protocol.UsageReport{Gateway: env.Self.Name, Life: m.life}}
 	r.deliver = func(ctx context.Context, report *protocol.UsageReport) error {
 		_, _, err := peers.AskLeader(ctx, env.Network, protocol.ReportUsage, report)
 		return err
 	}
 	for ticks := time.Tick(syncInterval); ctx.Err() == nil; {
 		m.countGateways(len(env.Network.WithRole(cluster.Gateway)))
+		m.listAdmitted()
 		err := r.send(ctx)
 		if err == nil {
 			var reply *protocol.TeamsReply
@@ -82,9 +82,18 @@ func (r *reporter) hasMore() bool {
 	return r.report.Teams != nil
 }
 
-// finish reports until no charge is left. If that fails, the teams get the rest for free.
+// finish reports until no charge is left. If that fails, the sequencers make up for it.
 func (r *reporter) finish(ctx context.Context) {
 	for r.hasMore() && r.send(ctx) == nil {
+	}
+}
+
+// listAdmitted has the next report name each team that has a deposit here. The sequencers take back that of a team which seems to be idle.
+func (m *Meter) listAdmitted() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for t := range m.admitted {
+		m.list(t)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 // And only the client whose own attempt saved a transaction gains anything by it, since anybody can send another's bytes.
 type bill struct {
 	charge   func(*entry.Outcome) // of its last admission, until that is settled
+	payer    protocol.Payer       // likewise
 	admitted *protocol.Addition   // see protocol.Offered
 	needs    protocol.Addition    // the most that a lane has returned it for
 
@@ -50,6 +51,9 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	}
 	if refusal != nil {
 		return refusal
+	}
+	if p.config.Charged != nil {
+		j.payer = p.config.Charged(j.client.name, j.tx)
 	}
 	if p.config.Extend != nil && j.isForLane() {
 		own := protocol.AdditionOf(predicted.Growth())

@@ -76,7 +76,7 @@ func (p *Pool) offer(j *job) {
 		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.reads)),
 		Client: j.client.name, Flow: j.credit.id, Replaces: j.replaces,
 		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verifies: run.Verified, Admitted: j.admitted,
-		Outlasted: j.nature.outlasted,
+		Outlasted: j.nature.outlasted, Payer: j.payer,
 	}
 	for i := range o.Keys {
 		o.Keys[i] = p.claim(run, i)
@@ -305,6 +305,9 @@ func (p *Pool) finished(j *job, f *protocol.Finished) {
 	t.Predicted = t.Submitted - micros(f.HoldMicros)
 	p.noteEnd(j)
 	j.notePlaced()
+	for _, address := range f.Outcome.Growth.Created { // as learn does for the pool's own attempts
+		p.cache.LearnWriter(p.cache.Tag(&entry.Key{Address: address, Kind: entry.Code}), f.Place.Position)
+	}
 	p.finish(j, &f.Place, f.Outcome)
 }
 

@@ -10,21 +10,6 @@ import (
 
 // These tests read the promises as strictly as their words allow. Each has a page in the journal that says why it fails.
 
-// The gateway dies with the charge in its memory, and another takes the transaction to its end.
-func TestATransactionIsChargedThoughItsGatewayIsKilled(t *testing.T) {
-	known.Bug(t, 145)
-	n := start(t, setup{gateways: 2})
-	g, survivor := n.gateways[0], n.gateways[1]
-	g.holdAnswers[submissions] = true
-	s := g.take(n.newAccount().into(0, 0))
-	n.until("it is saved", time.Second, func() bool { return len(s.attempts()) > 0 })
-	g.killed = true
-	n.until("it is adopted", 10*time.Second, func() bool { return survivor.Counts().Adopted > 0 })
-	if n.pass(time.Second); len(survivor.charged) == 0 {
-		t.Error("no gateway that runs has charged for it")
-	}
-}
-
 func TestATransactionRunsAtTheFirstPositionThatItHolds(t *testing.T) {
 	known.Bug(t, 147)
 	n, g, spring := startSnare(t, cluster.NoQuota)

@@ -241,6 +241,7 @@ type gateway struct {
 	ownLane *lane
 	worker  *txpool.Worker
 	quota   *protocol.Refusal
+	payer   protocol.Payer
 	meter   *quota.Meter // if set, it is asked too
 
 	sponsors map[common.Address]*sponsor // they are asked in its place
@@ -258,7 +259,8 @@ func (d *node) startGateway(waiting int) {
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
-		Payer: func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
+		Payer:   func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
+		Charged: func(string, *evm.Tx) protocol.Payer { return g.payer },
 		Dropped: func(hash common.Hash, isShed bool) {
 			if g.onDrop != nil {
 				g.onDrop(hash, isShed)

@@ -79,6 +79,8 @@ type Config struct {
 	MayLead func(client string, tx *evm.Tx, nonces uint64) bool
 	// Payer, if set, names the stake that a transaction would take. A client has one for each of its sponsors.
 	Payer func(client string, tx *evm.Tx) string
+	// Charged, if set, follows Admit, and says whom that has charged.
+	Charged func(client string, tx *evm.Tx) protocol.Payer
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
 	// Late, if set, is told of each transaction whose outcome some client may have missed, whoever took it there.

@@ -486,7 +486,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		l.setFetches(a, nil)
 	}
 	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
-	s.Vouchers = a.vouchers()
+	s.Vouchers, s.Payer = a.vouchers(), j.Payer
 	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
 	j.claims, j.inputs = nil, nil
 	s.Time, s.Ancestry = a.run.Block()

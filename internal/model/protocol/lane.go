@@ -47,6 +47,7 @@ type Offered struct {
 
 	// Admitted, unless it is nil, is the most that its quota lets its first attempt add.
 	Admitted *Addition
+	Payer    Payer // for its submissions
 }
 
 // An Addition is as much of a run as decides whether a quota admits it. Gas does not: it is owed afterwards.

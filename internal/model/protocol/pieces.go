@@ -3,8 +3,17 @@ package protocol
 import (
 	"github.com/tinylib/msgp/msgp"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 )
+
+// GrowthOf returns that of one of Settled.
+func (r *SubmitRequest) GrowthOf(i int) entry.Growth {
+	if i >= len(r.Grown) {
+		return entry.Growth{}
+	}
+	return r.Grown[i]
+}
 
 // Pieces cuts a request into ones that the sequencer takes, whatever its size. Applied in
 // order they do what the whole would.
@@ -24,9 +33,10 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 		p := pieceFor(len(code))
 		p.Code = append(p.Code, code)
 	}
-	for _, settlement := range r.Settled {
-		p := pieceFor(settlement.Msgsize())
-		p.Settled = append(p.Settled, settlement)
+	for i, settlement := range r.Settled {
+		growth := r.GrowthOf(i)
+		p := pieceFor(settlement.Msgsize() + growth.Msgsize())
+		p.Settled, p.Grown = append(p.Settled, settlement), append(p.Grown, growth)
 	}
 	for _, position := range r.Delayed {
 		p := pieceFor(msgp.Uint64Size)

@@ -7710,8 +7710,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -7740,6 +7740,11 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Admitted.StateBytes)
 		o = msgp.AppendBool(o, z.Admitted.Deploys)
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Payer.Life)
+	o = msgp.AppendUint64(o, z.Payer.Round)
+	o = msgp.AppendString(o, z.Payer.Team)
 	return
 }
 
@@ -7751,8 +7756,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7870,6 +7875,31 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
+	if zb0004 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		return
+	}
+	z.Payer.Life, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer", "Life")
+		return
+	}
+	z.Payer.Round, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer", "Round")
+		return
+	}
+	z.Payer.Team, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer", "Team")
+		return
+	}
 	o = bts
 	return
 }
@@ -7882,6 +7912,7 @@ func (z *Offered) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + msgp.BoolSize
 	}
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Payer.Team)
 	return
 }
 
@@ -8583,6 +8614,54 @@ func (z *PastLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PastLog) Msgsize() (s int) {
 	s = 1 + 4 + msgp.Uint64Size + 10 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Payer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Life)
+	o = msgp.AppendUint64(o, z.Round)
+	o = msgp.AppendString(o, z.Team)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Life")
+		return
+	}
+	z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Round")
+		return
+	}
+	z.Team, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Payer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Team)
 	return
 }
 
@@ -13511,8 +13590,8 @@ func (z StockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
@@ -13532,6 +13611,11 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Independent)
 	o = msgp.AppendBool(o, z.Speculative)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Payer.Life)
+	o = msgp.AppendUint64(o, z.Payer.Round)
+	o = msgp.AppendString(o, z.Payer.Team)
 	return
 }
 
@@ -13543,8 +13627,8 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Attempt.UnmarshalMsg(bts)
@@ -13604,13 +13688,38 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Speculative")
 		return
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
+	if zb0004 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		return
+	}
+	z.Payer.Life, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer", "Life")
+		return
+	}
+	z.Payer.Round, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer", "Round")
+		return
+	}
+	z.Payer.Team, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer", "Team")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Payer.Team)
 	return
 }
 
@@ -13854,8 +13963,8 @@ func (z *SubmitReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -13870,31 +13979,39 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Misleading)))
-	for za0003 := range z.Misleading {
-		o, err = z.Misleading[za0003].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grown)))
+	for za0003 := range z.Grown {
+		o, err = z.Grown[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Misleading", za0003)
+			err = msgp.WrapError(err, "Grown", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Misleading)))
+	for za0004 := range z.Misleading {
+		o, err = z.Misleading[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Misleading", za0004)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
-	for za0004 := range z.Reserved {
-		o, err = z.Reserved[za0004].MarshalMsg(o)
+	for za0005 := range z.Reserved {
+		o, err = z.Reserved[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Reserved", za0004)
+			err = msgp.WrapError(err, "Reserved", za0005)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Delayed)))
-	for za0005 := range z.Delayed {
-		o = msgp.AppendUint64(o, uint64(z.Delayed[za0005]))
+	for za0006 := range z.Delayed {
+		o = msgp.AppendUint64(o, uint64(z.Delayed[za0006]))
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submissions)))
-	for za0006 := range z.Submissions {
-		o, err = z.Submissions[za0006].MarshalMsg(o)
+	for za0007 := range z.Submissions {
+		o, err = z.Submissions[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0006)
+			err = msgp.WrapError(err, "Submissions", za0007)
 			return
 		}
 	}
@@ -13941,8 +14058,8 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Trust.Roster)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Trust.Vouchers)))
-		for za0007 := range z.Trust.Vouchers {
-			o = msgp.AppendString(o, z.Trust.Vouchers[za0007])
+		for za0008 := range z.Trust.Vouchers {
+			o = msgp.AppendString(o, z.Trust.Vouchers[za0008])
 		}
 	}
 	return
@@ -13956,8 +14073,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -14009,76 +14126,94 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Misleading")
+		err = msgp.WrapError(err, "Grown")
 		return
 	}
-	if cap(z.Misleading) >= int(zb0004) {
-		z.Misleading = (z.Misleading)[:zb0004]
+	if cap(z.Grown) >= int(zb0004) {
+		z.Grown = (z.Grown)[:zb0004]
 	} else {
-		z.Misleading = make([]entry.Key, zb0004)
+		z.Grown = make([]entry.Growth, zb0004)
 	}
-	for za0003 := range z.Misleading {
-		bts, err = z.Misleading[za0003].UnmarshalMsg(bts)
+	for za0003 := range z.Grown {
+		bts, err = z.Grown[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Misleading", za0003)
+			err = msgp.WrapError(err, "Grown", za0003)
 			return
 		}
 	}
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Reserved")
+		err = msgp.WrapError(err, "Misleading")
 		return
 	}
-	if cap(z.Reserved) >= int(zb0005) {
-		z.Reserved = (z.Reserved)[:zb0005]
+	if cap(z.Misleading) >= int(zb0005) {
+		z.Misleading = (z.Misleading)[:zb0005]
 	} else {
-		z.Reserved = make([]entry.Key, zb0005)
+		z.Misleading = make([]entry.Key, zb0005)
 	}
-	for za0004 := range z.Reserved {
-		bts, err = z.Reserved[za0004].UnmarshalMsg(bts)
+	for za0004 := range z.Misleading {
+		bts, err = z.Misleading[za0004].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Reserved", za0004)
+			err = msgp.WrapError(err, "Misleading", za0004)
 			return
 		}
 	}
 	var zb0006 uint32
 	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "Reserved")
+		return
+	}
+	if cap(z.Reserved) >= int(zb0006) {
+		z.Reserved = (z.Reserved)[:zb0006]
+	} else {
+		z.Reserved = make([]entry.Key, zb0006)
+	}
+	for za0005 := range z.Reserved {
+		bts, err = z.Reserved[za0005].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved", za0005)
+			return
+		}
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Delayed")
 		return
 	}
-	if cap(z.Delayed) >= int(zb0006) {
-		z.Delayed = (z.Delayed)[:zb0006]
+	if cap(z.Delayed) >= int(zb0007) {
+		z.Delayed = (z.Delayed)[:zb0007]
 	} else {
-		z.Delayed = make([]entry.Position, zb0006)
+		z.Delayed = make([]entry.Position, zb0007)
 	}
-	for za0005 := range z.Delayed {
+	for za0006 := range z.Delayed {
 		{
-			var zb0007 uint64
-			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Delayed", za0005)
+				err = msgp.WrapError(err, "Delayed", za0006)
 				return
 			}
-			z.Delayed[za0005] = entry.Position(zb0007)
+			z.Delayed[za0006] = entry.Position(zb0008)
 		}
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Submissions")
 		return
 	}
-	if cap(z.Submissions) >= int(zb0008) {
-		z.Submissions = (z.Submissions)[:zb0008]
+	if cap(z.Submissions) >= int(zb0009) {
+		z.Submissions = (z.Submissions)[:zb0009]
 	} else {
-		z.Submissions = make([]Submission, zb0008)
+		z.Submissions = make([]Submission, zb0009)
 	}
-	for za0006 := range z.Submissions {
-		bts, err = z.Submissions[za0006].UnmarshalMsg(bts)
+	for za0007 := range z.Submissions {
+		bts, err = z.Submissions[za0007].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0006)
+			err = msgp.WrapError(err, "Submissions", za0007)
 			return
 		}
 	}
@@ -14156,14 +14291,14 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Trust == nil {
 			z.Trust = new(Trust)
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Trust")
 			return
 		}
-		if zb0009 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+		if zb0010 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 			return
 		}
 		z.Trust.Roster, bts, err = msgp.ReadUint64Bytes(bts)
@@ -14171,21 +14306,21 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Trust", "Roster")
 			return
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Trust", "Vouchers")
 			return
 		}
-		if cap(z.Trust.Vouchers) >= int(zb0010) {
-			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0010]
+		if cap(z.Trust.Vouchers) >= int(zb0011) {
+			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0011]
 		} else {
-			z.Trust.Vouchers = make([]string, zb0010)
+			z.Trust.Vouchers = make([]string, zb0011)
 		}
-		for za0007 := range z.Trust.Vouchers {
-			z.Trust.Vouchers[za0007], bts, err = msgp.ReadStringBytes(bts)
+		for za0008 := range z.Trust.Vouchers {
+			z.Trust.Vouchers[za0008], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Trust", "Vouchers", za0007)
+				err = msgp.WrapError(err, "Trust", "Vouchers", za0008)
 				return
 			}
 		}
@@ -14205,16 +14340,20 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += z.Settled[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Misleading {
-		s += z.Misleading[za0003].Msgsize()
+	for za0003 := range z.Grown {
+		s += z.Grown[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Reserved {
-		s += z.Reserved[za0004].Msgsize()
+	for za0004 := range z.Misleading {
+		s += z.Misleading[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Reserved {
+		s += z.Reserved[za0005].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Delayed) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0006 := range z.Submissions {
-		s += z.Submissions[za0006].Msgsize()
+	for za0007 := range z.Submissions {
+		s += z.Submissions[za0007].Msgsize()
 	}
 	if z.Move == nil {
 		s += msgp.NilSize
@@ -14240,8 +14379,8 @@ func (z *SubmitRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-		for za0007 := range z.Trust.Vouchers {
-			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0007])
+		for za0008 := range z.Trust.Vouchers {
+			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0008])
 		}
 	}
 	return
@@ -15339,8 +15478,8 @@ func (z TeamChanged) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Team)
 	o, err = z.Usage.MarshalMsg(o)
 	if err != nil {
@@ -15372,6 +15511,7 @@ func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.Indirect {
 		o = msgp.AppendBytes(o, (z.Indirect[za0005])[:])
 	}
+	o = msgp.AppendUint64(o, z.Round)
 	return
 }
 
@@ -15492,6 +15632,14 @@ func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Round")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15514,7 +15662,7 @@ func (z *TeamUsage) Msgsize() (s int) {
 	for za0002 := range z.ByIP {
 		s += z.ByIP[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize)))
+	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize))) + msgp.Uint64Size
 	return
 }
 

@@ -56,6 +56,7 @@ type SubmitRequest struct {
 	LaneOnly    bool   // the node serves no clients
 	Code        [][]byte
 	Settled     []entry.Settlement
+	Grown       []entry.Growth   // for each of Settled, without its Created
 	Misleading  []entry.Key      // whose writers have spoiled a prediction. They are passed on in updates
 	Reserved    []entry.Key      // whose writers are to go to the lane for a moment. Likewise
 	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output
@@ -95,6 +96,8 @@ type Submission struct {
 	// Speculative means that its prediction ran on other values than its witnesses, or may have been for another block.
 	// So it may be void even if it is exact.
 	Speculative bool
+	// Payer counts only if this becomes the transaction's first attempt. It stays out of the entry.
+	Payer Payer
 }
 
 // MaxPending bounds a sender's attempts that are not yet settled. One more is a NonceGap.

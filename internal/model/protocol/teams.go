@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple TeamChanged Usage IPUsage Account
+//msgp:tuple TeamChanged Payer Usage IPUsage Account
 //msgp:vartuple TeamUsage
 
 // Only the leader answers these.
@@ -118,6 +118,12 @@ type UsageReport struct {
 	Teams   []TeamUsage
 }
 
+// A Payer is the team that a gateway has charged for a transaction, and the Life and Round under which it reports that. The zero value is nobody.
+type Payer struct {
+	Life, Round uint64
+	Team        string
+}
+
 // A TeamUsage is one team's part of a report.
 type TeamUsage struct {
 	Team string
@@ -131,6 +137,8 @@ type TeamUsage struct {
 	GasPerSecond int64
 	// Indirect are those that came from a factory, or from a transaction that is valid on any chain. Anybody might have got there first.
 	Indirect []common.Address
+	// Round rises after each report that leaves nothing of the team's under way at the gateway. Earlier rounds can then be checked, though the team goes on.
+	Round uint64
 }
 
 // An IPUsage is what the clients at one IP address took, without a key, of a quota that they share with others.

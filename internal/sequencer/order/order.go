@@ -110,6 +110,7 @@ func (m *Machine) tick(wallMs int64) {
 		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time)
 		m.head.Sealed = m.head.Position
 		m.sweepCursors()
+		m.teams.Correct(m.clockMs, m.alive)
 	}
 	m.wallMs = wallMs
 }
@@ -130,9 +131,12 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 	}
 	m.hear(request)
 	m.addCode(request.Code, batch)
-	for _, s := range request.Settled {
+	for i, s := range request.Settled {
 		s.Source = entry.NodeIDOf(request.Gateway)
-		m.senders.settle(s, batch)
+		if a := m.senders.settle(s, batch); a != nil {
+			growth := request.GrowthOf(i)
+			m.teams.Settled(a.Payer, s.GasUsed, &growth, m.clockMs)
+		}
 	}
 	reply := &protocol.SubmitReply{Admissions: make([]protocol.Admission, len(request.Submissions))}
 	for i := range request.Submissions {
@@ -190,7 +194,10 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	}
 	m.stamp(e)
 	m.mirror(e)
-	m.senders.add(&attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node})
+	m.senders.add(&attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node, Payer: s.Payer})
+	if voids == 0 {
+		m.teams.Placed(s.Payer, m.clockMs)
+	}
 	m.senders.barCreated(e.Claims)
 	batch.Entries = append(batch.Entries, e)
 	return placed(e)

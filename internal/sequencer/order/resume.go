@@ -22,6 +22,7 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	if _, err := state.UnmarshalMsg(exported.State); err != nil {
 		return nil, fmt.Errorf("order: malformed teams: %w", err)
 	}
+	state.Books = nil // the ledger does not know who pays for what is unfinished
 	m := New(file)
 	m.head, m.clockMs, m.teams = l.Head, exported.ClockMs, teams.Restore(state)
 	// It knows no writers, so it must take no witness from before the head.

@@ -26,10 +26,11 @@ type attempt struct {
 	Entry    *entry.Entry  // without its claims, once it is void
 	Verdict  entry.Verdict // 0 until it is settled
 	PlacedMs int64
-	SavedMs  int64  // when the transaction's first attempt was placed
-	Retries  int    // how many came before this one
-	Tag      uint64 // of its submission
-	Node     string // that submitted it
+	SavedMs  int64          // when the transaction's first attempt was placed
+	Retries  int            // how many came before this one
+	Tag      uint64         // of its submission
+	Node     string         // that submitted it
+	Payer    protocol.Payer // of the transaction's first attempt
 }
 
 // senders makes each nonce run once, and in order.
@@ -93,7 +94,7 @@ func (s *senders) hasAll(tags []uint64) bool {
 func (s *senders) add(a *attempt) {
 	sender, pending := a.Entry.Sender, s.pending[a.Entry.Sender]
 	if i := indexOf(pending, a.Entry.Nonce); i >= 0 {
-		a.SavedMs, a.Retries = pending[i].SavedMs, pending[i].Retries+1
+		a.SavedMs, a.Retries, a.Payer = pending[i].SavedMs, pending[i].Retries+1, pending[i].Payer
 		s.count(pending[i], -1)
 		pending[i] = a
 	} else {
@@ -125,12 +126,12 @@ func (s *senders) decide(a *attempt, verdict entry.Verdict) {
 	delete(s.unsettled, a.Entry.Position)
 }
 
-// settle records a verdict, unless the attempt has one or has been replaced.
-func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
+// settle records a verdict, unless the attempt has one or has been replaced. It returns the attempt if that ends its transaction.
+func (s *senders) settle(note entry.Settlement, batch *entry.Batch) (ended *attempt) {
 	pending := s.pending[note.Sender]
 	i := indexOf(pending, note.Nonce)
 	if i < 0 || pending[i].Entry.Position != note.Position || pending[i].Verdict != 0 || note.Verdict == 0 {
-		return
+		return nil
 	}
 	s.decide(pending[i], note.Verdict)
 	batch.Settled = append(batch.Settled, note)
@@ -141,7 +142,7 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 				batch.Settled = append(batch.Settled, entry.Settlement{Position: a.Entry.Position, Sender: note.Sender, Nonce: a.Entry.Nonce, Verdict: entry.Void})
 			}
 		}
-		return
+		return nil
 	}
 	passed := 0
 	for passed < len(pending) && pending[passed].Verdict != 0 && pending[passed].Verdict != entry.Void {
@@ -154,6 +155,7 @@ func (s *senders) settle(note entry.Settlement, batch *entry.Batch) {
 			delete(s.pending, note.Sender)
 		}
 	}
+	return pending[i]
 }
 
 // size is about what an attempt takes in memory.

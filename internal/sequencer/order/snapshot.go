@@ -58,6 +58,7 @@ type attemptImage struct {
 	Retries  int
 	Tag      uint64
 	Node     string
+	Payer    protocol.Payer
 }
 
 type gatewayImage struct {

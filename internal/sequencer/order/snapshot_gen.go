@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -28,6 +28,11 @@ func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Retries)
 	o = msgp.AppendUint64(o, z.Tag)
 	o = msgp.AppendString(o, z.Node)
+	o, err = z.Payer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
 	return
 }
 
@@ -39,8 +44,8 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -93,6 +98,11 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Node")
 		return
 	}
+	bts, err = z.Payer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
 	o = bts
 	return
 }
@@ -105,7 +115,7 @@ func (z *attemptImage) Msgsize() (s int) {
 	} else {
 		s += z.Entry.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Node)
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Node) + z.Payer.Msgsize()
 	return
 }
 

@@ -60,6 +60,18 @@ func findHolder(holders []holder, team int) (index int, found bool) {
 	return slices.BinarySearchFunc(holders, team, func(h holder, team int) int { return cmp.Compare(h.Team, team) })
 }
 
+// holdOrClear charges a team for the contracts that have grown, and returns the others for credit.
+func (r *Registry) holdOrClear(team int, changes []entry.ContractBytes) (cleared []clearing) {
+	for _, c := range changes {
+		if c.Bytes > 0 {
+			r.hold(team, c.Contract, c.Bytes)
+		} else if c.Bytes < 0 {
+			cleared = append(cleared, clearing{team: team, contract: c.Contract, bytes: -c.Bytes})
+		}
+	}
+	return cleared
+}
+
 // hold charges a team for state that it has added to a contract.
 func (r *Registry) hold(team int, address common.Address, bytes int64) {
 	holders := r.holders(address)

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple lastReport contract holder
+//msgp:tuple lastReport contract holder book tally
 //msgp:vartuple record
 //msgp:replace common.Address with:[20]byte
 
@@ -18,6 +18,24 @@ type State struct {
 	Reports   map[string]lastReport // by gateway
 	Contracts []contract            // those with state that a team has paid for
 	Holdings  int                   // counts the holders of all those
+	Books     []book
+}
+
+// A book compares what the log has run for a payer with what its gateway has reported. See books.go.
+type book struct {
+	Payer      protocol.Payer
+	Gateway    string // empty until it has reported
+	Unfinished int    // transactions that are saved, and not settled for good
+	AtMs       int64  // of the last attempt, settlement or report
+	Corrected  bool   // since then
+	Error      tally  // settled, less reported
+	Posted     tally  // how much of that the account includes
+}
+
+// A tally is a use, which may be negative.
+type tally struct {
+	Usage     protocol.Usage   // leaves out the clearable state, and refusals
+	Clearable map[string]int64 // by the bytes of a contract's address; none is 0
 }
 
 // A record is all that is known of one team. Snapshots and replies share its lists and maps, so those are replaced, never edited.

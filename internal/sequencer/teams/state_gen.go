@@ -10,9 +10,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Version"
-	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x86, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "Teams"
 	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
@@ -47,6 +47,16 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Holdings"
 	o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x69, 0x6e, 0x67, 0x73)
 	o = msgp.AppendInt(o, z.Holdings)
+	// string "Books"
+	o = append(o, 0xa5, 0x42, 0x6f, 0x6f, 0x6b, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Books)))
+	for za0008 := range z.Books {
+		o, err = z.Books[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Books", za0008)
+			return
+		}
+	}
 	return
 }
 
@@ -161,6 +171,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Holdings")
 				return
 			}
+		case "Books":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Books")
+				return
+			}
+			if cap(z.Books) >= int(zb0006) {
+				z.Books = (z.Books)[:zb0006]
+			} else {
+				z.Books = make([]book, zb0006)
+			}
+			for za0008 := range z.Books {
+				bts, err = z.Books[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Books", za0008)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -190,7 +219,94 @@ func (z *State) Msgsize() (s int) {
 	for za0007 := range z.Contracts {
 		s += z.Contracts[za0007].Msgsize()
 	}
-	s += 9 + msgp.IntSize
+	s += 9 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	for za0008 := range z.Books {
+		s += z.Books[za0008].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *book) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Payer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
+	o = msgp.AppendString(o, z.Gateway)
+	o = msgp.AppendInt(o, z.Unfinished)
+	o = msgp.AppendInt64(o, z.AtMs)
+	o = msgp.AppendBool(o, z.Corrected)
+	o, err = z.Error.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Error")
+		return
+	}
+	o, err = z.Posted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Posted")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *book) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	bts, err = z.Payer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
+	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gateway")
+		return
+	}
+	z.Unfinished, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unfinished")
+		return
+	}
+	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AtMs")
+		return
+	}
+	z.Corrected, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Corrected")
+		return
+	}
+	bts, err = z.Error.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Error")
+		return
+	}
+	bts, err = z.Posted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Posted")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *book) Msgsize() (s int) {
+	s = 1 + z.Payer.Msgsize() + msgp.StringPrefixSize + len(z.Gateway) + msgp.IntSize + msgp.Int64Size + msgp.BoolSize + z.Error.Msgsize() + z.Posted.Msgsize()
 	return
 }
 
@@ -581,5 +697,85 @@ func (z *record) Msgsize() (s int) {
 		}
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + z.GasDebt.Msgsize() + z.Current.Msgsize() + z.Previous.Msgsize() + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *tally) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Usage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
+	o = msgp.AppendMapHeader(o, uint32(len(z.Clearable)))
+	for za0001, za0002 := range z.Clearable {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendInt64(o, za0002)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Usage.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clearable")
+		return
+	}
+	if z.Clearable == nil {
+		z.Clearable = make(map[string]int64, zb0002)
+	} else if len(z.Clearable) > 0 {
+		clear(z.Clearable)
+	}
+	var field []byte
+	_ = field
+	for zb0002 > 0 {
+		var za0002 int64
+		zb0002--
+		var za0001 string
+		za0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clearable")
+			return
+		}
+		za0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clearable", za0001)
+			return
+		}
+		z.Clearable[za0001] = za0002
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *tally) Msgsize() (s int) {
+	s = 1 + z.Usage.Msgsize() + msgp.MapHeaderSize
+	if z.Clearable != nil {
+		for za0001, za0002 := range z.Clearable {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
 	return
 }

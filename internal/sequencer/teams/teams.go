@@ -4,7 +4,7 @@
 // It only keeps the books. Gateways enforce the quotas before they submit, so
 // nothing here has a say in a transaction's position or outcome.
 //
-// A Registry is a pure function of the changes and reports applied to it, and of
+// A Registry is a pure function of the changes, reports and settlements applied to it, and of
 // the log's clock that comes with each. It is not safe for concurrent use.
 package teams
 
@@ -41,6 +41,7 @@ type Registry struct {
 	byName     map[string]int            // indexes state.Teams
 	sponsors   map[common.Address]string // by contract
 	byContract map[common.Address]int    // indexes state.Contracts
+	byPayer    map[protocol.Payer]int    // indexes state.Books
 }
 
 // New returns a registry that has only the anonymous team.
@@ -63,6 +64,10 @@ func Restore(state State) *Registry {
 	for i := range state.Contracts {
 		r.byContract[state.Contracts[i].Address] = i
 	}
+	r.byPayer = map[protocol.Payer]int{}
+	for i := range state.Books {
+		r.byPayer[state.Books[i].Payer] = i
+	}
 	return r
 }
 
@@ -72,6 +77,10 @@ func (r *Registry) State() State {
 	state.Teams, state.Reports, state.Contracts = slices.Clone(state.Teams), maps.Clone(state.Reports), slices.Clone(state.Contracts)
 	for i := range state.Contracts {
 		state.Contracts[i].Holders = slices.Clone(state.Contracts[i].Holders)
+	}
+	state.Books = slices.Clone(state.Books)
+	for i := range state.Books {
+		state.Books[i].Error = state.Books[i].Error.clone() // Posted is replaced, never edited
 	}
 	return state
 }
@@ -161,13 +170,8 @@ func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
 		}
 		r.state.Teams[i].charge(used, clockMs)
 		r.state.Teams[i].Charged = r.state.Version
-		for _, c := range used.Clearable {
-			if c.Bytes > 0 {
-				r.hold(i, c.Contract, c.Bytes)
-			} else if c.Bytes < 0 {
-				cleared = append(cleared, clearing{team: i, contract: c.Contract, bytes: -c.Bytes})
-			}
-		}
+		cleared = append(cleared, r.holdOrClear(i, used.Clearable)...)
+		cleared = append(cleared, r.reported(report, used, clockMs)...)
 	}
 	uncovered := r.credit(cleared)
 	for j := range report.Teams {

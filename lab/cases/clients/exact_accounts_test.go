@@ -1,0 +1,135 @@
+//go:build slow
+
+package clients_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/ops/teamadmin"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
+	"weft.dev/weft/lab/testnet"
+)
+
+// addTeam returns the new team's client at each gateway.
+func addTeam(n *testnet.Net, name string) (clients []*testnet.Client) {
+	key := teamadmin.NewKey()
+	_, err := teamadmin.Change(n.T.Context(), n.Operator, &protocol.TeamChange{Name: name, Add: true, NewKeys: []common.Hash{protocol.KeyDigest(key)}})
+	n.Must(err)
+	for gateway := range n.Role(cluster.Gateway) {
+		c := n.ClientAt(gateway, 1, key)
+		n.Until("the gateway knows the key", func() bool { _, err := c.Try("weft_quota"); return err == nil })
+		clients = append(clients, c)
+	}
+	return clients
+}
+
+func useOf(n *testnet.Net, team string) protocol.Usage {
+	reply, _, err := peers.AskLeader(n.T.Context(), n.Operator, protocol.Teams, &protocol.TeamsRequest{})
+	n.Must(err)
+	return reply.Accounts[slices.IndexFunc(reply.Accounts, func(a protocol.Account) bool { return a.Team == team })].Total
+}
+
+func TestClearedStateIsCreditedToTheTeamThatPaidForIt(t *testing.T) {
+	known.Bug(t, 145)
+	contract, code := common.Address{0xcc}, common.FromHex("6020355f3555") // stores its second word in the slot that the first names
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 1}, Genesis: map[common.Address]cluster.Account{contract: {Code: code}}})
+	a, b := addTeam(n, "a")[0], addTeam(n, "b")[0]
+	store := func(c *testnet.Client, slot, value byte) {
+		c.Call("eth_sendRawTransactionSync", testnet.Call(contract, slices.Concat(common.Hash{slot}.Bytes(), common.Hash{value}.Bytes())))
+	}
+	store(a, 1, 1)
+	store(b, 2, 1)
+	store(b, 1, 0)
+	n.Until("all three are charged", func() bool { return useOf(n, "a").Transactions == 1 && useOf(n, "b").Transactions == 2 })
+	if got := useOf(n, "a").StateBytes; got != 100 {
+		t.Errorf("team a has %d bytes, but only its sender's nonce is left of what it added", got)
+	}
+}
+
+// A team's account must come to what its receipts say.
+func TestAnAccountIsExactAfterFaults(t *testing.T) {
+	// Each call fills the slot of its sender. With the sender's nonce, that is 200 bytes. One contract also counts in slot 0, so its calls go to the lane.
+	hot, cold := common.Address{0xcc}, common.Address{0xcd}
+	genesis := map[common.Address]cluster.Account{hot: {Code: common.FromHex("5f546001015f5560013355")}, cold: {Code: common.FromHex("60013355")}}
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 3, Gateways: 2}, Genesis: genesis}, testnet.WithLinks, func(n *testnet.Net) {
+		n.Links.Delay("gateway-0", 20*time.Millisecond)
+		n.Links.Delay("gateway-1", 20*time.Millisecond)
+	})
+	for gateway := range 2 {
+		n.Client(gateway).Call("eth_sendRawTransactionSync", testnet.Call(hot, nil))
+		n.Client(gateway).Call("eth_sendRawTransactionSync", testnet.Call(cold, nil))
+	}
+	clients := addTeam(n, "a")
+
+	var mu sync.Mutex
+	gas := map[common.Hash]int64{}
+	send := func(gateway int, raw hexutil.Bytes) {
+		var receipt testnet.Receipt
+		if !testnet.Within(testnet.Patience, func() bool { receipt, _ = clients[gateway].Send(t.Context(), raw); return receipt.Status == 1 }) {
+			t.Error("a transaction has no receipt")
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		gas[receipt.TransactionHash] = int64(receipt.GasUsed)
+	}
+	burst := func(sends *sync.WaitGroup, count int, contract common.Address, gateways ...int) {
+		for range count {
+			raw := testnet.Dev.Sign(testnet.NewKey(), 0, &contract, 100_000, nil)
+			for _, gateway := range gateways {
+				sends.Go(func() { send(gateway, raw) })
+			}
+		}
+	}
+	expectExact := func(after string) {
+		t.Helper()
+		want := protocol.Usage{Transactions: int64(len(gas)), StateBytes: 200 * int64(len(gas))}
+		for _, used := range gas {
+			want.Gas += used
+		}
+		time.Sleep(4 * time.Second) // a right account must stay so
+		if !testnet.Within(20*time.Second, func() bool { return useOf(n, "a") == want }) {
+			t.Fatalf("after %s the account has %+v, want %+v", after, useOf(n, "a"), want)
+		}
+	}
+	var sends sync.WaitGroup
+
+	for range 5 {
+		burst(&sends, 40, hot, 0, 1)
+		sends.Wait()
+	}
+	expectExact("no fault")
+
+	for _, fault := range [][2]launch.Action{{launch.Pause, launch.Resume}, {launch.Kill, launch.Start}} {
+		burst(&sends, 40, hot, 0)
+		sends.Wait()
+		n.Do(fault[0], "gateway-0")
+		expectExact("a gateway's stop")
+		n.Do(fault[1], "gateway-0")
+		n.AwaitReady("gateway-0")
+		expectExact("its return")
+	}
+
+	// Both gateways have the same transactions under way when the leader dies.
+	_, err := n.Operator.Latest(t.Context())
+	n.Must(err)
+	leader := n.Operator.Leader().Name
+	for i := range 200 {
+		burst(&sends, 1, cold, 0, 1)
+		if time.Sleep(10 * time.Millisecond); i == 150 {
+			n.Do(launch.Kill, leader)
+		}
+	}
+	sends.Wait()
+	expectExact("a change of leader")
+}
