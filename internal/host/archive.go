@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,15 +11,17 @@ import (
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // catchUpArchive is catchUp for an archive host, which must skip no position. So it copies a snapshot only from
-// another archive host that has them all, and takes from history whatever the others have pruned.
+// another archive host that has all those that it has itself, and takes from history whatever the others have pruned.
+// Only if it has nothing, and history has dropped the start, does it make do with an archive that begins later.
 func (r *replica) catchUpArchive(ctx context.Context, ahead []peer) error {
 	if oldest := r.store.Oldest(); oldest > 0 {
 		r.env.Log.Warn("this archive host began from a pruned store; give it an empty disk to have all of the past", "oldest", oldest)
 	}
-	whole := slices.DeleteFunc(slices.Clone(ahead), func(p peer) bool { return !p.Archive || p.Oldest > 0 })
+	whole := slices.DeleteFunc(slices.Clone(ahead), func(p peer) bool { return !p.Archive || p.Oldest > r.store.Oldest() })
 	if len(whole) > 0 && !slices.ContainsFunc(ahead, r.worthApplying) {
 		if err := r.copyFrom(ctx, whole); err != nil {
 			return err
@@ -29,6 +32,13 @@ func (r *replica) catchUpArchive(ctx context.Context, ahead []peer) error {
 	if !someoneReaches && (len(ahead) > 0 || r.stranded.Load()) {
 		if err := r.applyHistory(ctx); err != nil {
 			return err
+		}
+		later := slices.DeleteFunc(slices.Clone(ahead), func(p peer) bool { return !p.Archive })
+		if r.position() == 0 && r.historyDropped && len(later) > 0 {
+			slices.SortFunc(later, func(a, b peer) int { return cmp.Compare(a.Oldest, b.Oldest) })
+			if err := r.copyFrom(ctx, later); err != nil {
+				return err
+			}
 		}
 	}
 	return r.applyFromAny(ctx, slices.DeleteFunc(ahead, hasPruned))
@@ -73,7 +83,7 @@ func (r *replica) applyHistory(ctx context.Context) error {
 // different positions, or have gaps. So it asks one after another, first the one that has given the last page.
 func (r *replica) replayNext(ctx context.Context) (*protocol.OutcomesReply, error) {
 	nodes := r.env.Network.History()
-	if len(nodes) == 0 {
+	if r.historyDropped = true; len(nodes) == 0 {
 		return nil, errNoHistory
 	}
 	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
@@ -82,6 +92,7 @@ func (r *replica) replayNext(ctx context.Context) (*protocol.OutcomesReply, erro
 	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {
 		call, cancel := context.WithTimeout(ctx, replayTimeout)
 		page, err := protocol.Replay.Call(call, m.Peer, request)
+		r.historyDropped = r.historyDropped && rpc.CodeOf(err) == rpc.Pruned
 		if cancel(); err == nil && page.Through > request.After {
 			r.replayer = m.Name
 			return page, nil

@@ -1,0 +1,63 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
+)
+
+// The one archive host began from a backup, and history has dropped its start. So nobody has more of the past than that host.
+func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+	counter := n.deployCounter()
+	first := n.count(counter)
+	n.awaitPruned(first)
+	time.Sleep(6 * time.Second)
+	n.Restart("role:sequencer") // its relay also has the log in memory
+	n.awaitPruned(first)
+	n.Until("the host has pruned", func() bool { n.count(counter); return n.Metric("host-0-0", "weft_host_oldest") > 0 })
+	backup := filepath.Join(t.TempDir(), "backup")
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.Weft("node", "add", "archive-0", "archive-1", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
+	n.Do(launch.Wipe, "archive-0", "archive-1")
+	n.Weft("restore", "--cluster", n.ClusterFile, "--from", backup, "--name", "archive-0", "--dir", launch.NodeFolder(n.Dir, "archive-0"))
+	n.Do(launch.Start, "archive-0")
+	n.AwaitReady("archive-0")
+	oldest := n.Metric("archive-0", "weft_host_oldest")
+	if oldest == 0 {
+		t.Fatal("the restored host has all of the past")
+	}
+
+	file, err := cluster.Load(n.ClusterFile)
+	n.Must(err)
+	n.Do(launch.Kill, "role:history")
+	segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
+	for _, path := range segments {
+		last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
+		n.Must(os.Remove(path))
+		if file.History.DroppedBeforeBlock = last + 1; last >= blockOf(first) {
+			break
+		}
+	}
+	n.Must(file.Save(n.ClusterFile))
+	n.Do(launch.Start, "role:history")
+
+	n.Do(launch.Start, "archive-1")
+	if !n.Ready("archive-1", testnet.Patience) {
+		t.Fatalf("on an empty disk, it says: %s", n.NotReady("archive-1"))
+	}
+	if got := n.Metric("archive-1", "weft_host_oldest"); got != oldest {
+		t.Log(n.Log("archive-1"))
+		t.Errorf("its past begins at position %v, and the other's at %v", got, oldest)
+	}
+}
