@@ -34,7 +34,8 @@ The first case is `TestAPollBehindAPileOfCallsAtAFrozenGatewayTakesNoEvents`, in
 With only the first fix all 50 took their events, after 45 s. With this one none did, and a second later the next polls had them all.
 
 ## Cost
-Availability. Polls that have events fail with -32603 on a WebSocket whose socket has been mostly without room for 8 s, for as long as that lasts, also if each has waited less. A tester saw that with 30,000 cheap calls always in flight, though each poll was answered within 0.7 s, and not with 5,000. The first poll may also fail after a pause on a WebSocket that has been silent since.
+Availability. Polls that have events fail with -32603 on a WebSocket whose socket has been mostly without room for 8 s, for as long as that lasts, also if each has waited less. It takes no fault, only a client that sends faster than a busy gateway reads: see the review.
+The first poll may also fail after a pause on a WebSocket that has been silent since.
 Each read of a WebSocket takes one or two more system calls, and each request over HTTP one; that was not measured. No format or message changed.
 
 ## Review
@@ -45,3 +46,19 @@ The tester did not run the build without the fix, a pile of over 20 s, TLS or se
 Of this fix: a reviewer spread 20 polls among 28,000 costly calls, froze the gateway for 11 s, and then stopped it fifteen times for 1.5 s. Up to 18 polls took their events too late, on a plain socket and behind HAProxy.
 A socket that has been full may stay shut to its client until it is nearly empty, and a stop in that last stretch counted as a second of room. Such a socket now has no room until it has been emptied, and two cases of the test of the bounds fail without that.
 The reviewer's case was run again, twice on a plain socket and twice behind HAProxy, once with TLS. No poll took its events late, and each filter then gave its event once.
+
+That reviewer then ran the case fifteen times with the mended build: on a plain socket, with TLS, and behind HAProxy with and without TLS. None of the 300 polls took its events, and each filter then gave its event once, within 1.4 s.
+So it was in two runs with only the short stops.
+
+The reviewer also polled four times a second on a healthy WebSocket that always had some calls in flight, for 25 s on busy cores. No event was missed or came twice, but **the cost is real**:
+
+| In flight | Polls |
+|---|---|
+| 100 cheap calls with TLS, or 1,000 or 5,000 without; 200 costly ones; 8 of 100 kB; large requests or replies on a link of 500 kB a second | None failed |
+| 1,000 cheap calls with TLS, at 15,000 to 22,000 a second | In one run of two, nearly all failed after the first 8 s, though each was answered within 0.2 s. In the other, 10 of 70 did |
+| With TLS, 5,000 cheap calls or 1,000 reads of a balance. Without, 30,000 cheap calls or 200 of 100 kB | Nearly all failed after the first 8 s, until the load ended |
+
+Before this fix none failed with 1,000 cheap calls and TLS, or 30,000 without. A poll on another connection then had every event.
+
+The real sockets' tests fail without the fix, and passed five times, and three under the race detector. The rewritten test of the bounds is as strict: each old pile must still count as at least as old, and each case of recovery is still there.
+The two exceptions are those named above: a socket that is never dry now counts as 250 ms old, and one that is not read at all as old. No test shows the question to the kernel after a long read. A pile over HTTP was not tried on real processes.

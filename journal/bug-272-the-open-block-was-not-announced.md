@@ -20,3 +20,6 @@ The fake log of `subscriptions` gave each block's header at once, but named it a
 A feed's first block may be the one that `eth_blockNumber` has just named. No format or message changed.
 
 ## Review
+A tester ran the first case with each build. Of 40 transactions, the subscription missed 28 and the filter 30 without the fix, and neither missed any with it. A search from the block after `eth_blockNumber` still missed 23, as the differences say.
+The new test fails without the fix, and passed five times. The changed fake log gives the same latest block as before, and no expectation changed, so those tests are as strict. It no longer has an open block with entries, which the new test has.
+Only read: a subscriber that joins a running feed can miss only blocks that were sealed before its grant.

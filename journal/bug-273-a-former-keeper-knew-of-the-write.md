@@ -18,3 +18,5 @@ Availability, in a network of more than three gateways. If one dies in the few m
 see [bug 155](bug-155-a-filter-waits-for-a-silent-gateway.md). No format or message changed.
 
 ## Review
+A tester had eight filters polled by two clients each, at random ones of four gateways. Those were killed eight times, half of them while a fifth gateway was frozen. In 11,395 polls each filter gave its 592 events once, and no running gateway refused a poll.
+The kills were not aimed at a reply's last bytes, and no gateway was added, so only the test shows that moment. It fails without the fix, and passed five times.

@@ -17,3 +17,5 @@ A socket has a context of its own, which lasts until it has said that it is goin
 One more context for each WebSocket. No format or message changed.
 
 ## Review
+A tester ran the first case on real processes: all 20 sends got error 4, all 100 reads -32002, and all ten sockets ended with 1001 after their answers.
+The new test fails if a socket ends with its calls, and passed five times, and three under the race detector. A drain was not tried with TLS, subscribers or a client that does not read.

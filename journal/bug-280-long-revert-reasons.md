@@ -18,3 +18,5 @@ In `eth_getBlockReceipts`, reasons of over 1 KiB have two thirds of `replyBytes`
 A reply whose long reasons take between two thirds of `replyBytes` and all of it used to have them, and now names their lengths. In a batch, which blocks lose them may differ from one try to the next. No format or message between nodes changed.
 
 ## Review
+A tester sent 400 transactions at once, with the default limits: 280 reverts with 300 kB, 40 each with 1,024 and 1,025 bytes, and 40 that logged and returned 300 kB. Without the fix, two blocks of three had no receipts.
+With it all seven blocks had them, singly and in one batch. Each receipt was that of `eth_getTransactionReceipt`, but for a reason whose length it gave rightly. No log was lost, and no reason of 1,024 bytes. The new test passed three times.
