@@ -38,13 +38,10 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):
 			p.wake(j)
 			return
-		case err == nil && refusal == j.overQuota:
-			p.answerSome(j, func(r *Request) bool { return r.asked && r.Client != j.client.name }, p.errorFor(j, overAnothersQuota))
-			fallthrough
-		case err == nil:
-			err = p.errorFor(j, refusal)
+		case refusal == j.overQuota:
+			p.answerSome(j, func(r *Request) bool { return r.asked && r.Client != j.client.name }, p.errorFor(j, overAnothersQuota, err))
 		}
-		p.answerSome(j, func(r *Request) bool { return r.asked }, err)
+		p.answerSome(j, func(r *Request) bool { return r.asked }, p.errorFor(j, refusal, err))
 		if len(j.requests) > 0 {
 			p.refuse(j, refusal)
 		} else {
@@ -53,15 +50,17 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 	})
 }
 
-// errorFor returns the refusal itself only if no attempt that this gateway has made for these bytes may yet run.
-func (p *Pool) errorFor(j *job, refusal *protocol.Refusal) error {
+// errorFor returns the refusal itself only if the log has answered, and no attempt that this gateway has made for these bytes may yet run.
+func (p *Pool) errorFor(j *job, refusal *protocol.Refusal, err error) error {
 	switch {
-	case refusal.Retry && p.unanswered.Contains(j.tx.Hash):
+	case err == nil && refusal.Retry && p.unanswered.Contains(j.tx.Hash):
 		return fmt.Errorf("an attempt for an earlier submission went unanswered, and now: %s", refusal.Message)
-	case j.exposure != unsent:
+	case err == nil && j.exposure == unsent:
+		return refusal
+	case err == nil:
 		return fmt.Errorf("an earlier attempt went unanswered, and now: %s", refusal.Message)
 	}
-	return refusal
+	return err
 }
 
 // findOriginal answers a job whose nonce seems to be used: by an earlier copy of it, or by another transaction.
