@@ -119,6 +119,7 @@ It was set for five cores and five more for the generator, and that run has not 
 - **Starting a send on its socket's own goroutine.** That took a call to 15 µs. One run gave 2,700 receipts a second, and another collapsed while other work had a third of the cores.
   It only moves the point of collapse, and lets a socket keep a core from the pool's loop, so it was left out.
 - **Giving room to the lowest nonces, and nothing else.** That drained the chains on the scripted network, which had cores to spare, but not on real processes: see the table.
+- **Checking such resends' signatures after all while the pool's loop is behind,** to spare other clients. Their longest wait was still 1.4 s, and 100 × 1,000 nonces took 68 s, so it was left out.
 - **A smaller backlog** was not built. Those who are refused come back too, so the calls do not become fewer.
 - **Reading the socket more slowly** was not built either. Every answer on that connection is then later than its client's time-out.
 
@@ -139,6 +140,7 @@ A resend that is put off can't get its receipt, or a refusal. The next one gets 
 With the default limits the hashes take up to about 64 MiB, and the calls that wait as much again. Each send on a WebSocket takes two more locks and a few allocations.
 
 The senders that are remembered take up to about 40 MiB. A transaction that has had room to wait can now lose it to an earlier nonce of its sender, and is then told to try again.
+Resends that need no core reach the pool's loop faster, and other clients feel that. With 200 × 1,000 nonces on a very busy machine, another client's longest wait was 2.5 s, where it had been 0.35 s. Each is one run of 90 s.
 
 ## Review
 
