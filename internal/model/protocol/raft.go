@@ -91,6 +91,8 @@ type Report struct {
 	Counted  uint64 // how many lives of the asker have surveyed this life of the sender. One that returns counts again
 	Steady   bool   // the sender has recovered, and has no change of voters under way
 	Forgot   bool   // the sender's disk was found empty or old, and has not caught up
+	// VotersSince is a record after which, as far as the sender has applied the log, the voters have not changed. If it is 0, take Members.Index.
+	VotersSince uint64
 }
 
 // A Membership is Raft's configuration.

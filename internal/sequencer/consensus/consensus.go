@@ -117,6 +117,9 @@ type Node struct {
 	election election
 	recovery recovery
 
+	// votersSince is the last record applied that changed the voters, or that may have: a snapshot can hide a change that was undone.
+	votersSince uint64
+
 	continuity continuity
 	slowLinks  slowLinks
 }

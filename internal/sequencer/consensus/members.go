@@ -81,7 +81,10 @@ func (n *Node) changesVoters() bool {
 func (n *Node) applyChange(encoded []byte) []byte {
 	var change pb.ConfChange
 	must(proto.Unmarshal(encoded, &change))
-	n.setMembers(n.raft.ApplyConfChange(&change))
+	before := n.members.Voters
+	if n.setMembers(n.raft.ApplyConfChange(&change)); !slices.Equal(before, n.members.Voters) {
+		n.votersSince = n.handed.Index
+	}
 	return change.Context
 }
 

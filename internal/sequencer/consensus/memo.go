@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -75,13 +76,14 @@ func (n *Node) mayHaveDropped(memo *Memo) bool {
 // isIntact reports whether the node has proved that it began this life with all that earlier ones promised.
 //
 // A life elsewhere that counted among later voters than the disk's may have missed this quorum. But then a quorum of the disk's voters
-// had saved a change, and this node was not among them. So a voucher has that change: it is under way there, or later than the disk's commit.
+// had saved a change of voters, and this node was not among them. So a voucher has that change: it is under way there, or later than the disk's commit.
 func (n *Node) isIntact() bool {
 	c, vouchers := &n.continuity, 0
 	for _, id := range c.voters {
 		voucher, ok := c.last.Vouchers[id]
 		report := n.recovery.reports[id]
-		if ok && report != nil && report.OwnLife == voucher.Life && report.Counted == voucher.Counted+1 && report.Steady && report.Members.Index <= c.commit {
+		if ok && report != nil && report.OwnLife == voucher.Life && report.Counted == voucher.Counted+1 && report.Steady &&
+			cmp.Or(report.VotersSince, report.Members.Index) <= c.commit {
 			vouchers++
 		}
 	}

@@ -524,11 +524,11 @@ func TestRestartedProcessesGoOnAmidAChangeOfVoters(t *testing.T) {
 	w.progress(added, others[0], others[1])
 }
 
-// Nothing is forgotten, and with the peer the restarted node has a quorum. But the peer can't vouch.
+// Nothing is forgotten, and with the peer the restarted node has a quorum. But in two cases the peer can't vouch.
 func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
-	for _, meanwhile := range []string{"nothing happens", "the list of nodes changes", "the peer restarts", "the peer fetches a snapshot"} {
+	for _, meanwhile := range []string{"nothing happens", "the list of nodes changes", "a learner is added", "the peer restarts", "the peer fetches a snapshot"} {
 		t.Run(meanwhile, func(t *testing.T) {
-			if meanwhile != "nothing happens" {
+			if meanwhile == "the peer restarts" || meanwhile == "the peer fetches a snapshot" {
 				known.Bug(t, 49)
 			}
 			w, leader, others := withMemos(t, 1, 5)
@@ -537,6 +537,12 @@ func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
 			switch meanwhile {
 			case "the list of nodes changes":
 				if _, err := leader.ProposeChange(pb.ConfChangeUpdateNode, 0, nil); err != nil {
+					t.Fatal(err)
+				}
+			case "a learner is added":
+				learner := w.add()
+				learner.Node = nil
+				if _, err := leader.ProposeChange(pb.ConfChangeAddLearnerNode, learner.id, nil); err != nil {
 					t.Fatal(err)
 				}
 			case "the peer restarts":

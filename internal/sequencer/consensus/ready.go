@@ -48,6 +48,7 @@ func (n *Node) remember(s Stored) error {
 		}
 		n.handed = protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}
 		n.setMembers(meta.ConfState)
+		n.votersSince = n.handed.Index
 		n.out.Committed = append(n.out.Committed, Record{n.handed, Restored, s.Snapshot.Data, n.members})
 	}
 	if s.State != nil {

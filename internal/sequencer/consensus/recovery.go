@@ -120,7 +120,7 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: &protocol.Report{
 		Life: survey.Life, Round: survey.Round, OwnLife: r.life, Term: s.GetTerm(), Leads: s.Lead == n.ID && !changing,
 		Last: last, Commit: max(s.GetCommit(), r.commit), Surveyed: r.surveyed, Floor: r.floor, Members: *n.members,
-		Counted: r.counted[peer], Steady: r.done && !changing, Forgot: n.continuity.Forgot,
+		Counted: r.counted[peer], Steady: r.done && !changing, Forgot: n.continuity.Forgot, VotersSince: n.votersSince,
 	}})
 }
 

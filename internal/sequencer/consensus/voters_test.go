@@ -109,7 +109,24 @@ func TestAVoucherDoesNotCountAmongLaterVoters(t *testing.T) {
 }
 
 // One node moves among three machines, with its disk or to what is there, while voters come and go. No other disk is ever old.
-func TestRandomMovesWhileVotersChange(t *testing.T) {
+func TestRandomMovesWhileVotersChange(t *testing.T) { moveAtRandom(t, (*world).changeAtRandom) }
+
+// Changes that leave the voters alone come between the others. They must hide none.
+func TestRandomMovesWhileTheListOfNodesChanges(t *testing.T) {
+	moveAtRandom(t, func(w *world, m *machine) {
+		if w.rand.IntN(2) == 0 {
+			w.changeAtRandom(m)
+			return
+		}
+		for _, leader := range w.machines {
+			if leader.Node != nil {
+				_, _ = leader.ProposeChange(pb.ConfChangeUpdateNode, 0, nil) // it may not lead
+			}
+		}
+	})
+}
+
+func moveAtRandom(t *testing.T, change func(*world, *machine)) {
 	for seed := uint64(20); seed < 20+*seeds/15; seed++ { // 23 showed bug 139
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -146,7 +163,7 @@ func TestRandomMovesWhileVotersChange(t *testing.T) {
 					}
 					w.moveBack(mover, left[at])
 				case fault <= 16:
-					w.changeAtRandom(m)
+					change(w, m)
 				default:
 					w.heal()
 				}
