@@ -31,4 +31,4 @@ Protocol: one more field of the request, which an older leader ignores.
 
 ## Review
 A tester changed a host's group, address and name in the operator's file, on real processes, and each was refused with the node's name. No good file was refused: not after several changes of nodes, a new operator, two recoveries, or a dev network's resumption with other ports.
-Only those fields are compared. A file with another address for metrics, another archive flag, or a node left out was taken, and `weft node list` showed it as it was. The leader's damaged file was only read.
+Only those fields are compared. A file with another address for metrics, another archive flag, or a node left out was taken, and `weft node list` showed it as it was: [bug 285](bug-285-damage-that-a-change-of-nodes-did-not-compare.md), since fixed. The leader's damaged file was only read.

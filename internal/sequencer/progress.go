@@ -73,7 +73,7 @@ func (s *sequencer) watchProgress() {
 	p.survey.Store(new(protocol.LogHealth))
 	s.env.OnHealth(func(health *protocol.HealthReply) {
 		health.Log = new(*p.survey.Load())
-		health.Log.StillMs = p.still().Milliseconds()
+		health.Log.StillMs, health.Log.Crowded = p.still().Milliseconds(), s.applier.crowded.Load()
 		for _, c := range causes {
 			if why := s.blame(c); why != "" {
 				health.Log.Causes = append(health.Log.Causes, why)

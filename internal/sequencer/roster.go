@@ -195,6 +195,15 @@ func checkKnown(theirs, ours *protocol.Roster) error {
 			return fmt.Errorf("the leader has %s as a %s of group %d, not as a %s of group %d", n.Name, ours.Nodes[i].Role, ours.Nodes[i].Group, n.Role, n.Group)
 		case same && ours.Nodes[i].Addr != n.Addr:
 			return fmt.Errorf("the leader's list has the same version, but %s at %s, not at %s", n.Name, ours.Nodes[i].Addr, n.Addr)
+		case same && ours.Nodes[i].Ops != n.Ops:
+			return fmt.Errorf("the leader's list has the same version, but the metrics of %s at %s, not at %s", n.Name, ours.Nodes[i].Ops, n.Ops)
+		case same && ours.Nodes[i].Archive != n.Archive:
+			return fmt.Errorf("the leader's list has the same version, but \"archive\" is %v for %s", ours.Nodes[i].Archive, n.Name)
+		}
+	}
+	for _, n := range ours.Nodes {
+		if same && !slices.ContainsFunc(theirs.Nodes, func(m cluster.Node) bool { return m.Name == n.Name }) {
+			return fmt.Errorf("the leader's list has the same version, but also %s", n.Name)
 		}
 	}
 	return nil

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -30,4 +32,22 @@ func TestARemovedNodeIsOut(t *testing.T) {
 	g.Stop(leader)
 	leader, _ = g.roles() // which also finds that nothing else has got a position
 	expectRefusal(g.Dial("gateway-1"), leader)
+}
+
+// Whichever of the two files is damaged, the leader sees the same difference.
+func TestAListThatDiffersUnderOneVersionIsRefused(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 1, Replicas: 2}, Run)
+	last := len(g.File.Nodes) - 1
+	for what, damage := range map[string]func([]cluster.Node) []cluster.Node{
+		"":                    func(nodes []cluster.Node) []cluster.Node { return nodes },
+		"the archive flag":    func(nodes []cluster.Node) []cluster.Node { nodes[last].Archive = true; return nodes },
+		"the metrics address": func(nodes []cluster.Node) []cluster.Node { nodes[last].Ops += "0"; return nodes },
+		"a missing node":      func(nodes []cluster.Node) []cluster.Node { return nodes[:last] },
+	} {
+		known := &protocol.Roster{Nodes: damage(slices.Clone(g.File.Nodes))}
+		_, _, err := peers.AskLeader(g.patiently(), g.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Known: known})
+		if what == "" && err != nil || what != "" && (rpc.CodeOf(err) != rpc.Invalid || !strings.Contains(err.Error(), g.File.Nodes[last].Name)) {
+			t.Errorf("with %q, got %v", what, err)
+		}
+	}
 }

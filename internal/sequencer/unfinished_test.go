@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -85,6 +88,11 @@ func TestVoidsThatWaitKeepOutNobodyElse(t *testing.T) {
 	}
 	if got := submit(attempt(4)); got.Status != protocol.Placed {
 		t.Errorf("a small transaction of another sender has status %d", got.Status)
+	}
+	for ctx, said := g.patiently(), ""; !strings.Contains(said, "The log is crowded"); {
+		if said = fmt.Sprint(health.NewMonitor(g.operator).Look().Problems); ctx.Err() != nil {
+			t.Fatalf("the status says only %s", said)
+		}
 	}
 }
 

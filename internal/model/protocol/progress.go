@@ -14,6 +14,7 @@ type LogHealth struct {
 	// StillMs is the time since it applied a record. A leader proposes one for every block, even when idle.
 	StillMs int64
 	Causes  []string // of that, if it is long and the sequencer leads
+	Crowded bool     // it takes only new transactions that can't be void
 
 	// The rest is as of one of its last records.
 	ClockErrorMs int64 // how far its wall clock is ahead of the log's time

@@ -5975,9 +5975,9 @@ func (z LogEnd) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Rules"
-	o = append(o, 0x87, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
+	o = append(o, 0x88, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	// string "RulesFrom"
 	o = append(o, 0xa9, 0x52, 0x75, 0x6c, 0x65, 0x73, 0x46, 0x72, 0x6f, 0x6d)
@@ -5991,6 +5991,9 @@ func (z *LogHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Causes {
 		o = msgp.AppendString(o, z.Causes[za0001])
 	}
+	// string "Crowded"
+	o = append(o, 0xa7, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Crowded)
 	// string "ClockErrorMs"
 	o = append(o, 0xac, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x4d, 0x73)
 	o = msgp.AppendInt64(o, z.ClockErrorMs)
@@ -6087,6 +6090,12 @@ func (z *LogHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Crowded":
+			z.Crowded, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Crowded")
+				return
+			}
 		case "ClockErrorMs":
 			z.ClockErrorMs, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -6180,7 +6189,7 @@ func (z *LogHealth) Msgsize() (s int) {
 	for za0001 := range z.Causes {
 		s += msgp.StringPrefixSize + len(z.Causes[za0001])
 	}
-	s += 13 + msgp.Int64Size + 8 + 1 + 6 + msgp.IntSize + 7 + z.Backlog.Oldest.Msgsize() + 9 + z.Backlog.MostVoid.Msgsize() + 9 + msgp.MapHeaderSize
+	s += 8 + msgp.BoolSize + 13 + msgp.Int64Size + 8 + 1 + 6 + msgp.IntSize + 7 + z.Backlog.Oldest.Msgsize() + 9 + z.Backlog.MostVoid.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.SilentMs != nil {
 		for za0002, za0003 := range z.SilentMs {
 			_ = za0003

@@ -292,7 +292,9 @@ func ask[Request, Reply any](ctx context.Context, e *Editor, method *rpc.Method[
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	for {
-		if err := health.AwaitLeader(ctx, e.network, e.out); err != nil {
+		if err := health.AwaitLeader(ctx, e.network, e.out); rpc.CodeOf(err) == rpc.Denied {
+			return nil, fmt.Errorf("refused: %w", err)
+		} else if err != nil {
 			return nil, fmt.Errorf("no sequencer has confirmed the request; it is safe to try again: %w", err)
 		}
 		reply, err := method.Call(ctx, e.network.Leader().Peer, request)

@@ -3,6 +3,7 @@ package membership_test
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
@@ -81,6 +83,26 @@ func TestAReplacedOperatorIsRefused(t *testing.T) {
 	refusedByAll()
 	if err := addTeam(c.Dial(certs.Operator), "after"); err != nil {
 		t.Errorf("adding a team with the new certificate gave %v", err)
+	}
+}
+
+func TestARevokedOperatorIsToldSo(t *testing.T) {
+	t.Parallel()
+	c := rolestest.Start(t, cluster.Shape{})
+	old := c.Dial(certs.Operator)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := membership.ReplaceOperator(ctx, c.Path, io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	if err := health.AwaitLeader(ctx, old, io.Discard); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a command is told: %v", err)
+	}
+	// A look has little patience, and a node that is late counts as down.
+	for said := ""; !strings.Contains(said, "revoked") || strings.Contains(said, "No sequencer leads"); {
+		if said = fmt.Sprint(health.NewMonitor(old).Look().Problems); ctx.Err() != nil {
+			t.Fatalf("the status says %s", said)
+		}
 	}
 }
 

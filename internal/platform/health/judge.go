@@ -72,6 +72,12 @@ func (s *survey) report() *Report {
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)
 	slices.SortStableFunc(r.Problems, WorstFirst)
+	for _, member := range s.members {
+		if err := s.failures[member.Name]; rpc.CodeOf(err) == rpc.Denied { // the other problems would only follow from that
+			r.Problems = []Problem{{true, fmt.Sprintf("This report says nothing of the network's health, because %s refuses to answer: %v", member.Name, err)}}
+			break
+		}
+	}
 	return r
 }
 

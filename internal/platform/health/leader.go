@@ -22,7 +22,7 @@ func AwaitLeader(ctx context.Context, n *peers.Network, out io.Writer) error {
 	for said := ""; ; {
 		try, cancel := context.WithTimeout(ctx, electionTime)
 		_, err := n.Latest(try)
-		if cancel(); err == nil || rpc.CodeOf(err) == rpc.Incompatible {
+		if cancel(); err == nil || rpc.CodeOf(err) == rpc.Incompatible || rpc.CodeOf(err) == rpc.Denied {
 			return err
 		}
 		why := sequencerStates(n)

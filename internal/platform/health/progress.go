@@ -56,6 +56,9 @@ func (s *survey) judgeProgress(r *Report) {
 		r.add(true, "The log has stood still for %v, so nothing can be saved. %s leads, but %s", seconds(log.StillMs), r.Leader, why)
 		return // all else is as of then
 	}
+	if log.Crowded {
+		r.add(true, "The log is crowded by %d saved transactions without an outcome, so it takes only new ones that can't be void: busy contracts are slow until those have run", backlog.Count)
+	}
 	switch u := &backlog.MostVoid; {
 	case u.Voids == limits.Voids:
 		r.add(false, "Transaction %v has gone void %d times in %v, so only an exact attempt will do: which keys its call of %v uses keeps changing",

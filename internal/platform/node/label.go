@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,13 +34,14 @@ const labelPatience = 250 * time.Millisecond
 type label struct {
 	Format  compat.Version
 	Genesis string // a hash of the settings that never change
+	Name    string `json:",omitempty"`
 	Role    cluster.Role
 	Group   entry.Group
 	Roster  protocol.Roster
 }
 
 func (e *Env) label(r protocol.Roster) label {
-	return label{compat.Label.Oldest, e.Cluster.GenesisHash(), e.Self.Role, e.Self.Group, r}
+	return label{compat.Label.Oldest, e.Cluster.GenesisHash(), e.Self.Name, e.Self.Role, e.Self.Group, r}
 }
 
 func checksum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }
@@ -57,6 +59,9 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 		return roster, fmt.Errorf("%s is the folder of a %s, not of a %s", e.Dir, found.Role, want.Role)
 	case found.Group != want.Group:
 		return roster, fmt.Errorf("%s holds group %d, not %d", e.Dir, found.Group, want.Group)
+	case found.Name != want.Name && slices.ContainsFunc(roster.Nodes, func(n cluster.Node) bool { return n.Name == found.Name }):
+		// One that has been removed needs its folder no more, and that may hold a last copy.
+		return roster, fmt.Errorf("%s is the folder of %s, not of %s", e.Dir, found.Name, want.Name)
 	case found.Roster.Version > roster.Version:
 		return found.Roster, nil
 	}

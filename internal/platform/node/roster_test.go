@@ -63,6 +63,32 @@ func TestAnotherNodesFolderIsRefused(t *testing.T) {
 	}
 }
 
+func TestAReplicasFolderIsRefusedWhileThatIsOnTheList(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Sequencers: 2, Replicas: 2})
+	for owner, name := range map[string]string{"sequencer-0": "sequencer-1", "host-0-0": "host-0-1"} {
+		env := c.Start(owner, idle)
+		learn(t, env, 1)
+		c.Stop(owner)
+		self, _ := c.File.Node(name)
+		config := node.Config{Self: self, Cluster: c.File, FS: env.FS, Dir: env.Dir, Log: env.Log}
+		if folder, err := node.OpenFolder(config, 1, nil); err == nil {
+			t.Errorf("%s took the folder of %s", name, owner)
+			folder.Close()
+		} else if !strings.Contains(err.Error(), "the folder of "+owner) {
+			t.Error(err)
+		}
+
+		// The folder of one that was removed may hold the last copy.
+		config.Cluster = new(*c.File)
+		config.Cluster.Version, config.Cluster.Nodes = 1, slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == owner })
+		folder, err := node.OpenFolder(config, 1, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		folder.Close()
+	}
+}
+
 // A gateway's lane believes what another gateway says of a transaction's sender.
 func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{Gateways: 3})
