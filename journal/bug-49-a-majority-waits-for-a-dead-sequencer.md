@@ -16,7 +16,8 @@ A sequencer that can prove that it has forgotten nothing needs only a quorum (`c
 2. **Peers that have kept running vouch that no life came between.** Each sequencer counts, in its process's memory alone, how often the life that surveys it under a name has changed.
    A life that has recovered notes in its memo each peer's life, and that one's count. The next life takes a peer as a *voucher* if the same life of it answers, with a count that is higher by exactly one.
    It must be one of the voters that its disk names, and make a quorum of them with the vouchers, of which it needs at least one.
-3. **The voters must not have changed.** Neither its own log nor a voucher's may hold a change of voters that is not known to be committed. A voucher must have recovered, and have applied no change beyond the commit on this disk.
+3. **The voters must not have changed.** Neither its own log nor a voucher's may hold a change of voters that is not known to be committed. A voucher must have recovered, and have applied no change of voters beyond the commit on this disk (`Report.VotersSince`).
+   Other changes of the list do not count. A snapshot may hide a change that was undone, so it counts as one, unless its sender says since when there has been none.
 
 It then ends its survey after 0.3 s without a floor, and waits for no learner. It does not vote in the memo's term, nor in any that it heard of: its peers' votes can have made it lead before its own disk had the term.
 
@@ -46,10 +47,23 @@ It is refused unless a majority is left whose disks are not known to be empty or
 and in the second, going on loses records that the missing one still has. That was [bug 132](bug-132-a-majority-moves-and-returns.md). It takes a majority of old disks, so counts that are kept on disk could keep the letter of the promises.
 But they would turn a wait that one command ends into a loss, so they were not built. A lone voter is the same case: elsewhere it may have given its learner a vote.
 
-A peer also fails to vouch where nothing is wrong: if the list of nodes has changed while the sequencer was away, if the peer has fetched a snapshot meanwhile, which might hide a change,
-or if it restarted while the sequencer's last life could not hear it. That is `TestARestartedProcessGoesOnAfterItHasBeenAway`, which is expected to fail in those three cases.
+## Peers that failed to vouch where nothing was wrong
+`TestARestartedProcessGoesOnAfterItHasBeenAway` had three such cases.
 
-These stay in the README's known issues. Their tests are expected to fail: `TestAMajorityCarriesOnByItselfAfterALossOfPower`, the last case of `TestAMajorityWithIntactDisksCarriesOn` (four of five at once),
+- **The list of nodes changed while the sequencer was away: fixed,** unless the voters did. The argument above uses only changes of voters, but a peer reported its last change of any kind. It now reports the last that changed the voters.
+- **The peer fetched a snapshot: fixed.** The sender says over which committed records it knows the voters to be unchanged. That stays true however late it is heard.
+  A sender knows it only back to the snapshot that it started from, so one that has itself restarted meanwhile may not help. To keep the number in the snapshot would mend that, and was not built.
+- **The peer restarted while the sequencer's last life could not hear it: open,** and that case is expected to fail. With the peer's count gone, it looks the same as if the sequencer had run elsewhere meanwhile,
+  been counted by the peer's old life, saved records with the missing ones, and returned to its old machine and disk. So no rule on what is kept now can go on.
+  That is no proof that nothing could: a peer that has proved itself intact might inherit its counts from its memo. That is close to the first proof, which was broken four times, and it was not built. The cost is a wait that `give-up` ends.
+
+The two fixes add one field to `Report`, and 16 bytes to the message that offers a snapshot. A peer of an earlier release sends neither, and is judged as before. Their cases fail without them.
+Every simulated run now fails if a node has missed a change of voters, and `TestRandomMovesWhileTheListOfNodesChanges` mixes both kinds of change with moves. They were tested in the simulation, and not with real processes.
+The snapshot's case of `TestNobodyVouchesAcrossAChangeThatWasUndone` turned out to fetch none. It now does, and fails if a snapshot is taken to hide nothing. Its other case fails if an applied change is not counted.
+
+## What stays open
+
+The waits above stay in the README's known issues. Their tests are expected to fail: `TestAMajorityCarriesOnByItselfAfterALossOfPower`, the last case of `TestAMajorityWithIntactDisksCarriesOn` (four of five at once),
 `TestProcessesThatAllRestartTogetherGoOn`, `TestASequencerThatWasAddedAndNeverRanStopsNoRestart` and `TestRestartedProcessesGoOnAmidAChangeOfVoters`.
 
 ## Tests
@@ -121,4 +135,4 @@ A tester who had not written them read them, and ran nothing for this.
 - **For a loss of power the argument holds, and is a proof.** The two stories leave the same disks and memories, and one of them is within the promises. Only something outside the sequencers that can't be put back could tell them apart.
 - **The argument against binding a name to a machine holds.** A name that is drawn at random into the machine's memory, and bound anew at each boot, would answer its first point. It fails on the second: machines that a majority has left never hear of the new binding.
 - **For processes that all restart together it is a choice, not a proof,** as the page says. Each known way loses records if a majority returns to old disks, or rests on a clock. To wait is the right choice, since one command ends a wait.
-- Nothing shows that the three cases in which a peer fails to vouch have no fix. They are open because none has been made.
+- Nothing shows that the three cases in which a peer fails to vouch have no fix. They were open because none had been made. Two have been since.

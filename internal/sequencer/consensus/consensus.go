@@ -119,6 +119,7 @@ type Node struct {
 
 	// votersSince is the last record applied that changed the voters, or that may have: a snapshot can hide a change that was undone.
 	votersSince uint64
+	unchanged   span // what the sender of the last snapshot knew of that
 
 	continuity continuity
 	slowLinks  slowLinks
@@ -177,6 +178,7 @@ func (n *Node) Step(m Message) {
 	case m.Report != nil:
 		n.hear(m.From, m.Report)
 	case m.Raft != nil && n.admit(m.Raft):
+		n.hearUnchanged(m.Raft)
 		_ = n.raft.Step(m.Raft) // it refuses only replies from former members
 		n.noteContact(m.Raft)
 	}

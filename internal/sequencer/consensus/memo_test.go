@@ -524,11 +524,11 @@ func TestRestartedProcessesGoOnAmidAChangeOfVoters(t *testing.T) {
 	w.progress(added, others[0], others[1])
 }
 
-// Nothing is forgotten, and with the peer the restarted node has a quorum. But in two cases the peer can't vouch.
+// Nothing is forgotten, and with the peer the restarted node has a quorum. But a peer that has restarted can't vouch.
 func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
 	for _, meanwhile := range []string{"nothing happens", "the list of nodes changes", "a learner is added", "the peer restarts", "the peer fetches a snapshot"} {
 		t.Run(meanwhile, func(t *testing.T) {
-			if meanwhile == "the peer restarts" || meanwhile == "the peer fetches a snapshot" {
+			if meanwhile == "the peer restarts" {
 				known.Bug(t, 49)
 			}
 			w, leader, others := withMemos(t, 1, 5)
@@ -558,6 +558,9 @@ func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
 				w.part(away)
 			}
 			w.progress(leader, peer)
+			if fetched := peer.disk.Snapshot.GetMetadata().GetIndex() > 1; fetched != (meanwhile == "the peer fetches a snapshot") {
+				t.Fatalf("the peer has fetched a snapshot: %v", fetched)
+			}
 			others[2].Node, others[3].Node = nil, nil
 			w.start(away)
 			w.heal()
@@ -594,10 +597,15 @@ func TestNobodyVouchesAcrossAChangeThatWasUndone(t *testing.T) {
 				for range 5 {
 					w.tick()
 				}
+				w.quiet(5)
+				holder.save(Stored{State: holder.state})
 				holder.compact()
 			}
 			w.cut[[2]uint64{holder.id, laggard.id}], w.cut[[2]uint64{laggard.id, holder.id}] = false, false
 			w.progress(holder, laggard)
+			if fetched := laggard.disk.Snapshot.GetMetadata().GetIndex() > 1; fetched != bySnapshot {
+				t.Fatalf("the laggard has fetched a snapshot: %v", fetched)
+			}
 			laggard.Step(late)
 			w.isolate(laggard)
 			w.progress(holder, mover)

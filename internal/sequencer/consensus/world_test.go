@@ -179,6 +179,11 @@ func (w *world) serve(m *machine) {
 			w.log[r.Index], w.end = r, max(w.end, r.Index)
 		}
 		m.applied = r
+		for i := m.votersSince; r.Kind != Proposed && i < r.Index; i++ {
+			if earlier, ok := w.log[i]; ok && !slices.Equal(earlier.Members.Voters, r.Members.Voters) {
+				w.t.Fatalf("node %d has missed a change of voters between records %d and %d", m.id, i, r.Index)
+			}
+		}
 	}
 	for _, token := range out.Reads {
 		if w.counts["reads"]++; m.applied.Index < w.reads[token] {
