@@ -7,7 +7,8 @@ A tester swapped the folders of two sequencers, and of two hosts of one group, o
 A folder's label had its node's role and group, but not its name.
 
 ## Fix
-The label has the name, and a node or a restore refuses the folder of another that its cluster file lists. That of a removed node is still taken, since it may hold a last copy.
+The label has the name, and a node refuses the folder of another that its cluster file lists. That of a removed node is still taken, since it may hold a last copy.
+The restore of a host goes by its group, and so neither checks nor writes a name. The first form of the fix overlooked that, and the tests of backups failed.
 
 ## Test
 `TestAReplicasFolderIsRefusedWhileThatIsOnTheList` fails without the fix.

@@ -34,7 +34,7 @@ const labelPatience = 250 * time.Millisecond
 type label struct {
 	Format  compat.Version
 	Genesis string // a hash of the settings that never change
-	Name    string `json:",omitempty"`
+	Name    string `json:",omitempty"` // empty from the restore of a group, which is for any of its hosts
 	Role    cluster.Role
 	Group   entry.Group
 	Roster  protocol.Roster
@@ -59,7 +59,7 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 		return roster, fmt.Errorf("%s is the folder of a %s, not of a %s", e.Dir, found.Role, want.Role)
 	case found.Group != want.Group:
 		return roster, fmt.Errorf("%s holds group %d, not %d", e.Dir, found.Group, want.Group)
-	case found.Name != want.Name && slices.ContainsFunc(roster.Nodes, func(n cluster.Node) bool { return n.Name == found.Name }):
+	case want.Name != "" && found.Name != want.Name && slices.ContainsFunc(roster.Nodes, func(n cluster.Node) bool { return n.Name == found.Name }):
 		// One that has been removed needs its folder no more, and that may hold a last copy.
 		return roster, fmt.Errorf("%s is the folder of %s, not of %s", e.Dir, found.Name, want.Name)
 	case found.Roster.Version > roster.Version:
