@@ -34,3 +34,6 @@ It has its stub again beside the real node, and asks that node what it claims. I
 
 A second reader went through the keeper and the reading of indexes, and found no way to remove the last copy: of two removals that name each other as keeper, the second is refused.
 Readiness had the hole that removal no longer has: see [the review of bug 89](bug-89-history-ready-on-an-empty-disk.md#review).
+
+`TestAHistoryNodeIsNotRemovedForADamagedIndexOfDroppedBlocks` later came to drop every segment that begins at block 1, and not only the first, since both nodes may have sealed one.
+A tester who did not write that change found it as strict: no check or limit differs. It passed three times of three, and failed three of three with the reading of dropped blocks' indexes taken out.

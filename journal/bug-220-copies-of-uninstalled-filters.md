@@ -22,3 +22,6 @@ One small message to each gateway for each filter that is uninstalled.
 
 ## Review
 A tester only read this change, and saw that its test does not pass without it: it waits until it is stopped.
+
+Another tried it on separate processes. A client took its share of 21 filters at three gateways. Three were added, it uninstalled all, and those three were removed. It could then install 21 again, and none with the fix taken out.
+No uninstalled filter could be polled. With one gateway frozen, the first call to uninstall took 2 s, and the next five 10 ms or less.

@@ -64,4 +64,9 @@ The tester who found it wrote the first fix. A second tester tried that on real 
 - A history node copied the other side in four runs of four, in one of them with the sequencer down. Each of the three recoveries that followed was refused. No backup was seen to copy it: the one run that was tried did not end in the 8 s that it was given.
 - Sides with a gap were joined in three runs of three. Without the other side's store, no receipt was null.
 
-A developer wrote the second fix.
+A developer wrote the second fix. A third tester tried it on real processes, above all for refusals of one log that never had two sides, and found none.
+- Eight networks, with a shared folder, stores of their own or a bucket, were lost 90 times in all, and had a group restored without a recovery 61 times. Between those came moves, dropped history, damage, wiped history nodes and killed commands.
+  Recoveries were often repeated, or given old stores. No command or node spoke of sides, no restored host stopped the log or stayed out, and all receipts and state that were checked were right.
+  Five runs ended early: two at [bug 290](bug-290-a-damaged-last-segment-in-a-bucket.md), two at the damage that its page ends with, and one at "still runs", most likely since another network had taken the port.
+- One log's backups and stores lost random runs of segments and indexes, or had them damaged. Of 181 recoveries 129 passed, with their restores, and the rest named missing or damaged blocks. None asked for `--join-gaps`.
+- The same with two sides, 406 times: 214 were refused for their sides and 51 for missing or damaged blocks. None of the 141 that passed left objects of both sides in the backup. Those networks were not started.

@@ -26,3 +26,6 @@ A bucket that does not answer, or a folder that is not mounted, gives no error t
   So if the network has been idle since the backup, a damaged segment of empty blocks in a bucket should still stop the recovery, with "reading the nonces from". Neither `--until-gap` nor a survivor's good copy would help, but moving that segment out of the bucket would.
   That is older than this fix, and changes and loses nothing. The test avoids it by its second backup. It did show, and is fixed as [bug 275](bug-275-damaged-empty-blocks-in-a-bucket.md).
 - The test does not look for the warning, so it would also pass if the check no longer read that block.
+
+A tester later ran it on separate processes. Each segment and index of a bucket up to the ledger's block was damaged in turn, by zeros and by a flipped bit. All 26 recoveries and restores passed, and ten gave the warning.
+After each by zeros the network was started, and its state and nonces were right.

@@ -15,3 +15,7 @@ Every segment after the ledger's block is read through too, before anything else
 
 ## Cost
 Those segments are read twice.
+
+## Review
+A tester damaged, in turn, each segment and index of an idle network's bucket up to the first segment after the ledger's block: by zeros and, but for that last one, by a flipped bit. Every recovery and restore passed. With that first segment gone, history named the gap, as it should.
+Random recoveries under load found one more case, in which the ledger has read the damaged segment already: [bug 290](bug-290-a-damaged-last-segment-in-a-bucket.md).

@@ -16,3 +16,8 @@ The round or the command then fails, and a running backup tries again.
 
 ## Cost
 A segment takes a request for each 4 MiB. These commands fail on a link to the bucket of under about 200 KB/s.
+
+## Review
+Another tester ran the first case again: the one round failed, and the running backup logged an error and kept its ledger fresh. History was then dropped, and the recovery passed.
+A proxy also stalled, half-way, a segment for `weft recover` and for `weft restore`, and a listing for `weft recover`. Each failed within 22 s and passed when it was run again. A recovery whose write of the label got no answer passed after 63 s.
+Receipts and state were right afterwards. No segment was as large as 4 MiB.

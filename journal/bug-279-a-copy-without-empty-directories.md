@@ -14,3 +14,8 @@ A folder that has a label is not away either (`history/objects/folder.go`). The 
 
 ## Cost
 None.
+
+## Review
+Another tester ran the first case again, and recovered and restored from a backup and a survivor that both lacked every empty directory. All receipts were right. A running history node made `unfinished` again.
+No lost mount was taken for a store. With an empty folder in its store's place, a history node said that it was away and wrote nothing, also after a restart, and went on once it was back.
+A recovery and a restore refused a backup whose history was empty, had only directories, or was a dangling link, or whose `segments` was one. A recovery refused an empty folder for `--history`. The test fails without the fix.

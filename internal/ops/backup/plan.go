@@ -146,6 +146,11 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 		if err := p.sealed.Refresh(ctx, true); err != nil {
 			return 0, err
 		}
+		if changed, err := p.checkEdges(ctx); err != nil {
+			return 0, err
+		} else if changed {
+			continue
+		}
 		if err := p.salvage(ctx); err != nil {
 			return 0, err
 		}
@@ -167,9 +172,27 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 	}
 }
 
+func (p *plan) maySalvage() bool { return len(p.remnants) > 0 || len(p.unsealed) > 0 }
+
+// checkEdges reads through each segment that a salvage would go on from, if its last block is damaged. In a bucket,
+// nothing else may have called for that. It reports whether one was replaced or left out.
+func (p *plan) checkEdges(ctx context.Context) (changed bool, _ error) {
+	if !p.maySalvage() {
+		return false, nil
+	}
+	damaged, end := map[uint64]bool{}, p.sealed.End().LastBlock
+	for _, gap := range append(gapsOf(p.sealed), catalog.Gap{First: end + 1}) {
+		if edge := gap.First - 1; edge > 0 {
+			_, err := p.sealed.Block(ctx, edge) // the salvage reports any other error
+			damaged[edge] = isDamage(err)
+		}
+	}
+	return p.all.readThrough(ctx, func(o *replica) bool { return o.ref.Level == 0 && damaged[o.ref.LastBlock] })
+}
+
 // salvage fills each gap as far as the remnants allow, and then adds all that they have after history's end.
 func (p *plan) salvage(ctx context.Context) error {
-	if len(p.remnants) == 0 && len(p.unsealed) == 0 {
+	if !p.maySalvage() {
 		return nil
 	}
 	mayEnd := true

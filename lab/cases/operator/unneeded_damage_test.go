@@ -76,3 +76,32 @@ func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T)
 		t.Errorf("the counter is at %d, not 2: %v", count, err)
 	}
 }
+
+// The ledger has read the bucket's last segment, which has no entries. Only the sealing of what a survivor has needs it.
+func TestASurvivorMakesUpForADamagedLastSegmentInABucket(t *testing.T) {
+	store := objectstest.Bucket(t)
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: time.Hour, HistoryStore: store})
+	backup, out, counter := filepath.Join(t.TempDir(), "backup"), t.TempDir(), n.deployCounter()
+	receipt := n.count(counter)
+	n.sealNow(blockOf(receipt))
+	n.sealNow(n.sealed("history-0") + 1)
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.Do(launch.Kill, launch.All)
+	n.Stop()
+
+	bucket, err := objects.Open(store)
+	n.Must(err)
+	listed, err := bucket.List(t.Context(), segment.Segments, "")
+	n.Must(err)
+	last := listed[len(listed)-1]
+	n.Must(bucket.Put(t.Context(), last.Name, bytes.NewReader(make([]byte, last.Bytes)), last.Bytes))
+	n.Weft("recover", "--from", backup, "--out", out, "--log", n.Dir)
+	n.restoreAndStart(backup, out)
+	n.sealNow(blockOf(n.count(counter)))
+	if now := n.differs(receipt); now != "" {
+		t.Errorf("the receipt is now %s", now)
+	}
+	if count, err := n.countOf(counter); err != nil || count != 2 {
+		t.Errorf("the counter is at %d, not 2: %v", count, err)
+	}
+}
