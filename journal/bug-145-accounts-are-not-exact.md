@@ -72,3 +72,18 @@ The third row needs one: a team that clears its own slot and one that clears ano
 
 Either way each sequencer would keep a record of every slot of every group. On the hosts instead, the owner would be part of each value, witness and outcome, and the payer part of each entry. That was not built.
 `TestClearedStateIsCreditedToTheTeamThatPaidForIt`, in `lab/cases/clients`, shows this row, and is expected to fail.
+
+## Review of the corrections
+
+A tester compared four accounts with their receipts on real processes: two teams with keys, a sponsor and the anonymous team. There were three gateways, three sequencers and two groups.
+The calls were hot, cold, dear or reverted, their nonces came out of order, and half went out twice, each to any gateway. Between checks, a gateway was killed, paused or cut off, or all were killed; the leader was killed, paused or wiped;
+a gateway died with the leader, or while a group was down; and every node was killed at once. Two runs had about 40,000 transactions each. Their sequencers were patched to take a snapshot every 2 s, and to log each correction and a hash of their books and totals.
+
+- Transactions and gas were exact after every fault. So was state, in the run that cleared none. A shorter run of that kind on the unchanged programs was exact too.
+- Nothing was corrected while the network was healthy. No node crashed, and the sequencers agreed in all 7,260 comparisons of those hashes. They never had more than 34 books. Thousands of teams were not tried.
+- **State was not exact in the run that filled and cleared the same slots through several gateways.** Each team was 400 to 700 bytes too high after the first 9 s, with no fault and no correction, and that did not grow later.
+  It fits the credit that arrives before its charge, which the guide lists, and which a book can't see. The guide's "exact" now says so.
+- With one gateway, slots that were cleared just before it or the sequencers were paused, or the sequencers killed, were credited once.
+- Creations, direct and by a hot factory, were exact after a gateway's death, before and after a recovery. But the recovered account had 670 of 800 transactions: the backup was taken under load, and has the teams as of an earlier moment than its log's end.
+
+The new tests passed ten times, and the one with real processes three times. `TestATransactionIsChargedThoughItsGatewayIsKilled` is stricter than the one it replaced, which took any charge, and it fails without the correction.

@@ -16,3 +16,6 @@ The same holds where the answer is "unknown", which quotes the refusal. No other
 
 ## Cost
 None. The second client still has to send again, and learns that somebody else had sent those bytes and was not admitted.
+
+## Review
+Another tester ran the script on real processes: "try again" 17 times and the hash 3 times, and never the team's name. The test passed ten times, and fails without the fix. The answer "unknown" was only read.

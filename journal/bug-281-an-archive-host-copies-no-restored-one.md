@@ -16,3 +16,9 @@ A history node that is down is waited for, since it may have more. If history's 
 
 ## Cost
 If the missing start of history is put back later, that host does not have it until it is given an empty disk again.
+
+## Review
+Another tester ran the first one's script, which passed, and the test three times. It fails without the fix. While history was down, the empty host waited.
+
+One more cost showed in a group that also had an archive host with all of the past. While that one was down, the empty host copied the restored one, where it used to wait, and kept the shorter past after the other's return.
+Nothing was lost: `weft node remove` refused to take the whole one away, and with an empty disk again the new host copied it. The guide now says so.

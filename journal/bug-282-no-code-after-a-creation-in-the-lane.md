@@ -14,3 +14,6 @@ On that report, the pool notes the entry as the writer of the code of each contr
 
 ## Cost
 None.
+
+## Review
+A tester ran the test ten times, and saw it fail without the fix. A busy factory made 600 contracts on real processes, with gateways killed, and every call succeeded. The first call of such a contract was not tried there.

@@ -15,3 +15,8 @@ The clock stands still during the replay. The network still has one minute in al
 
 ## Cost
 None to the network.
+
+## Review
+A tester who had not made the change read it, and ran its test ten times. The test is as strict. Only `checker.Check` is off the clock, which has just the record, and which the old limit could not interrupt either.
+Progress, receipts, blocks and digests must all come before it, within the same minute. Reading the state afterwards gets only what was left of that minute, and a limit that has run out stays so.
+The nodes run on during the replay, as they did before. The tester did not run the seeds.

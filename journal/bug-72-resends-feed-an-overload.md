@@ -180,3 +180,12 @@ Each row is one run. No receipt was for another transaction or out of its sender
 
 So shuffled chains of five times the room stood nearly still. That has been [traced since](#chains-that-come-out-of-order). Most calls were put off, and most refusals were for want of room behind an earlier nonce.
 The first two runs also had 4,000 transactions behind real gaps. It took 24 s until each had been told "nonce too high", as it did before the fix, since a refusal that falls while its resend is put off reaches nobody.
+
+### The chains again
+
+A tester sent shuffled chains of 4,000 to 18,000 transactions, each at random through one of two IP addresses and two or three gateways, with `waiting` at 600 to 1,500. Half called a hot contract. The hosts were paused for the first 4 s.
+About half or more of the transactions that were refused, and had had no other answer, were given up for a rival with the same nonce. So one that ran after all would have kept its rival out. The rest were sent again, which takes the way past the signature's check.
+In three of the four runs leaders were killed or paused during the drain. In the last, a quarter of the calls had a time-out of 1.5 s, so 6,500 answers were "unknown" or "saved".
+
+All 46,000 nonces got receipts, in 6 to 49 s a run, with the right hash and sender and in order. None of the 63,164 that were given up ran. That a forged signature can't use a remembered sender was only read: the gateway hashes the bytes itself.
+The three tests in `shuffled_test.go` passed ten times, and fail with both halves taken out.
