@@ -36,3 +36,8 @@ To keep the commit index in the first memo was rejected: it would stop a dev net
 A second developer attacked the argument, by reading, and it holds: where the machines have restarted too, nothing in reach differs from a healthy network.
 - **Waiting for a witness,** such as a majority of the relays or one host of each group, only moves the case. The lost records may have been seen by one gateway alone. And the log could not start while a group is down, against P5.
 - **The memo as a witness** was the one thing that would narrow it. That is the fix above.
+
+A tester looked for false alarms of the fix on real processes, and found two, which are fixed: [bug 289](bug-289-a-copy-stopped-the-original.md) and [bug 296](bug-296-an-outvoted-memo-stopped-the-true-log.md).
+There was none after restarts of two or three sequencers, with and without a wipe and load; after 75 s of quiet with a retention of 4 s, and again with history down; with `weft dev` on an older copy; on a new log with the old certificates; or after two recoveries in a row.
+A lone sequencer on an old disk, from before the network grew, was stopped by its own memo, and the true log went on once it was wiped.
+The changes to the tests of bug 266 and to the lab's loss of power were read. They only drop the memos, and every check is as it was.

@@ -161,9 +161,17 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	for _, a := range answers {
 		examine(a.from.Name, a.Proof)
 	}
-	examine("the machine of "+s.env.Self.Name, *s.witness.proof.Load())
+	// A log that had gone back to before a proof would have no newer list of nodes than that. So a proof with
+	// an older list is either of this log, or of one that an outvoted sequencer led. No wipe takes it out of a memo.
+	revision := s.proofs.named.Load().Revision()
+	recall := func(name string, p protocol.Proof) {
+		if p.Roster >= revision {
+			examine("the machine of "+name, p)
+		}
+	}
+	recall(s.env.Self.Name, *s.witness.proof.Load())
 	for _, a := range answers {
-		examine("the machine of "+a.from.Name, a.Recalled)
+		recall(a.from.Name, a.Recalled)
 	}
 	s.post(func() { l.checking, l.canvassed = false, err == nil })
 }

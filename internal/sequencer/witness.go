@@ -18,7 +18,7 @@ type witness struct {
 
 func (w *witness) open(env *node.Env) {
 	var last protocol.Proof
-	if w.memo = env.OpenProofMemo(); !w.memo.Load(&last) {
+	if w.memo = env.OpenProofMemo(); !w.memo.LoadOwn(&last) { // a copy of the network has the same log's name, and other batches
 		last = protocol.Proof{}
 	}
 	w.keep(last) // a memo that is empty would never be swept

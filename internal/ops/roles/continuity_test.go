@@ -475,3 +475,30 @@ func leadApart(t *testing.T, lasts uint64) {
 	}
 	l.says("", l.sequencers...)
 }
+
+// To wipe the outvoted sequencer leaves its memo, with a transaction of its own log. On a quiet network no later one replaces that.
+func TestTheMemoOfAnOutvotedSequencerDoesNotStopTheTrueLog(t *testing.T) {
+	l, first, old := grown(t)
+	whole, last := l.File, l.save()
+	l.stop(l.sequencers...)
+	l.File, l.Memos = first, true
+	l.putBack(map[string]vfs.FS{"sequencer-0": old["sequencer-0"]})
+	l.outgrow(last.Seq + 3*entry.BlocksPerSecond)
+	astray := l.save()
+
+	l.File = whole
+	l.putBack(map[string]vfs.FS{"sequencer-0": vfs.NewCrashableMem()})
+	l.start(l.sequencers[1:]...)
+	l.outgrow(astray.Seq)
+	l.says("", l.sequencers...)
+	added := cluster.Node{Name: "lane-0", Role: cluster.Lane, Addr: "127.0.0.1:1", Ops: "127.0.0.1:2"}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, _, err := peers.AskLeader(ctx, l.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: []cluster.Node{added}}); err != nil {
+		t.Fatal(err)
+	}
+	l.putBack(l.stop(l.sequencers...))
+	if got := l.save().Position; got != last.Position+1 {
+		t.Errorf("the log went on at position %d, after %d", got, last.Position)
+	}
+}

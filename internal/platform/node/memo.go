@@ -75,6 +75,13 @@ func (m *Memo) Load(value any) bool {
 	return m != nil && m.read(&content) && content.Boot == m.boot
 }
 
+// LoadOwn is Load, but only for a value that was saved by a node with the same folder.
+// Two copies of a network on one machine share their memos.
+func (m *Memo) LoadOwn(value any) bool {
+	content := memoContent{Value: value}
+	return m != nil && m.read(&content) && content.Boot == m.boot && content.Dir == m.dir
+}
+
 // Save replaces the value, or else drops it. It waits for no disk. If it fails, the old value may be left.
 func (m *Memo) Save(value any) error {
 	if m == nil {

@@ -33,6 +33,12 @@ func TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot(t *testing.T) {
 	if !m.Load(&got) || got != "short" {
 		t.Errorf("it has %q", got)
 	}
+	if !m.LoadOwn(&got) {
+		t.Error("it is not the node's own")
+	}
+	if m.dir += "-copy"; m.LoadOwn(&got) || !m.Load(&got) {
+		t.Error("a node in another folder takes it for its own, or can't load it")
+	}
 	if m.boot = "another"; m.Load(&got) {
 		t.Error("it has outlasted a boot")
 	}

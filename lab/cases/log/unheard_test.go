@@ -3,6 +3,8 @@
 package log_test
 
 import (
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -34,4 +36,27 @@ func TestALogStopsThoughEveryDiskHasGoneBack(t *testing.T) {
 	if got := n.mustSend(counterCall(1, 0)).count(); got != 3 {
 		t.Errorf("the first call after the copy is number %d", got)
 	}
+}
+
+// A copy of a network has the same certificates and the same log's name, so its sequencers use the same memos.
+func TestACopyOfANetworkDoesNotStopTheOriginal(t *testing.T) {
+	n := start(t, devnet.Config{Shape: tiny})
+	var saved savedCalls
+	saved.bump(n, 1)
+	n.Stop()
+	dir := filepath.Join(t.TempDir(), "copy")
+	n.Must(exec.Command("cp", "-a", n.Dir, dir).Run())
+	n.Launch(devnet.Config{Dir: n.Dir})
+	n.AwaitReady(launch.All)
+	n.clients = n.Clients(0)
+	n.Do(launch.Kill, launch.All)
+
+	other := start(t, devnet.Config{Dir: dir})
+	other.mustSend(counterCall(1, 0))
+	other.Stop()
+
+	n.Do(launch.Start, launch.All)
+	n.AwaitReady(launch.All)
+	saved.bump(n, 1)
+	saved.check(n, 0)
 }

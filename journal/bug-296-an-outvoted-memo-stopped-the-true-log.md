@@ -1,0 +1,22 @@
+# Bug 296: the memo of an outvoted sequencer stopped the true log
+
+## How it showed
+A tester of the fix of [bug 96](bug-96-a-log-goes-on-unheard.md) let a real network grow from one sequencer to three. The first then ran alone, on a disk and a cluster file from before that and without its memos, for 10 s, and took a transaction.
+It was wiped, as [the guide](../docs/nodes.md#when-sequencers-wait) says, and the true log went on. A relay was added, and the sequencers were restarted. They said that saved transactions were lost, and stopped.
+With one transaction before the relay was added, they went on.
+
+## Cause
+That fix caused it. A wipe leaves the memo, and on a quiet network nothing replaces its proof, which was of the outvoted sequencer's own log.
+The leader knows such a proof by its older list of nodes, together with a time after the newest list began (`wasLeftBy`). After one more change of the list, that time no longer showed it.
+
+## Fix
+The leader passes over a proof from a machine's memory if that has an older list of nodes than its log. A log that has gone back to before a proof has no newer list than the proof, so it is still stopped.
+
+## Tests
+`TestTheMemoOfAnOutvotedSequencerDoesNotStopTheTrueLog` fails without the fix. With it, the log went on in the tester's case too.
+
+## Cost
+If a log has gone back unheard, and has then changed its list of nodes, a machine's memory no longer stops it. Any node that has seen the lost records still does.
+
+## Review
+The tester who found it made the fix.
