@@ -28,3 +28,8 @@ A log has room for eight million replacements. Two logs have the same series onc
 That rule stays within one series, where it helps if the log has gone back.
 
 **To have the log name the one valid certificate** was not built. A node that lags would refuse the new one, and a sequencer that waits on an old disk could then not be told to give up on another.
+
+## Review
+A tester founded three real logs in turn with one folder of certificates, and kept a copy of each certificate. With `operator.serial` lost, and the certificate or its key, a replacement revoked them all.
+So it did after five replacements that were sent a signal within 0.25 s, with one sequencer down, and they stayed revoked when all sequencers restarted. `weft certs` then made one that worked, and so did a replacement with an earlier log's `operator.serial`.
+The two tests of an earlier log fail without the rule of series. They were read too: they ask all that they asked before, of four certificates in place of one.

@@ -30,3 +30,11 @@ The four tests in `lab/cases/hosts/far_behind_test.go` have real processes. Each
 ## Cost
 Each of those nodes calls each sequencer once a second, and a history node each relay. One that can't reach the leader for 5 s is not ready, and nor is a host that is overloaded by that much.
 `weft status` shows a node that is only behind as *lagging*. What nodes answer to other nodes is as before.
+
+## Review
+A tester asked every node of a real network for `/readyz` several times a second. All stayed ready through 75 s of quiet and 20 s of load, and all the others did while the leader, a relay or a history node was killed or paused, or both relays were dead.
+The one exception was a single answer of a host while a relay was paused. After each fault all were ready within 1.3 s.
+A host, a relay, a history node and a sequencer, leading or not, that were cut off together were last ready 4.8 s later. If they were also paused for 5.5 s, none was ready afterwards.
+With the leader's word made to last for good, three of the four tests failed.
+
+Hosts that reach a relay and no sequencer go on working, and clients get their receipts. But they are not ready, so `weft status` calls their group *down*.
