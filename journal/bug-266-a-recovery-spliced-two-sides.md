@@ -48,9 +48,22 @@ These fail without it, on real processes: `TestAHistoryNodeDoesNotCopyTheOtherSi
 **Cost.** Three formats change: a segment's blocks, a host's store, and the listing of segments. Each seal, copy and listing makes a few more small reads, and a listing waits up to a second for each of two if a disk hangs.
 An honest recovery needs `--join-gaps` if over 257 blocks and their index are lost, and no store has both ends. A host that is restored from the lost side of a log that has gone back now stops that log, as any witness does.
 
+## The third fix
+Across a gap of over 257 blocks without an index, a node copied the other side, and a recovery then took its store's having both ends for proof. On real processes, that recovery passed without a warning.
+
+**A store does not vouch for what it never compared** (`history/catalog/seams.go`). Before it takes a segment or an index that nothing links with its own, it notes that gap, a *seam*, in an empty object. That holds for a writer too.
+While the store has neither segments nor indexes for all of a seam, a recovery wants other evidence there, or `--join-gaps`. The notes go with the objects in a restore, a recovery, and a move by `weft dev`.
+A store that had all blocks and lost some has no seam, and vouches as before.
+
+`TestARecoveryDoesNotTakeTheWordOfANodeThatCopiedAcrossALongGap`, on real processes, `TestAStoreDoesNotVouchAcrossAGapThatItNeverCompared` and `TestACopyLeavesASeamOnlyWhereNothingLinksIt` fail if no note is written.
+
+**Cost.** A new kind of note, and one more listing of each store in a recovery or a restore. An honest recovery needs `--join-gaps` if a store was given the two ends of such a gap, and no other vouches for them.
+That goes for every later recovery too, until the note is deleted. No copy is refused. Nobody but its author has tried this fix.
+
 ## What is not compared
 Each of these takes two sides, and also the loss of what would show them. `TestACopyTakesNoOtherSideAcrossAnyGap` shows the first two, and is expected to fail. The others were reasoned about.
-- **A gap of over 257 blocks, of which neither store has an index.** A node or a backup copies across it, and a recovery then takes that store's word.
+- **A gap of over 257 blocks, of which neither store has an index.** A node still copies across it, and then serves the receipts of both sides: the third fix guards only the recovery.
+  `weft restore` and `weft dev` note no new seam when they merge two stores. The two stores show the same whether they are of one side or of two, so no check of today's objects can tell.
   To refuse such a copy would leave the newest segments with one copy after every honest loss of that size, just when history is known to lose things. To link across any gap, each segment would have to list every leader's tenure since the genesis. Neither was built.
 - **Sides whose blocks have the same times,** as when a release forks the log, which is outside the fault model. They are told apart only where segments overlap or meet, or a snapshot's proof ends a block.
 - A snapshot or a ledger whose last block is in such a long gap, or is [damaged](bug-269-damage-that-no-restore-needs.md).

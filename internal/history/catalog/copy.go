@@ -249,6 +249,9 @@ func (c *Catalog) copyIndex(ctx context.Context, from *rpc.Peer, ref segment.Ref
 	if err := segment.VerifyIndex(ctx, object, ref.Bytes, nil); err != nil {
 		return object.explain(err)
 	}
+	if err := c.noteSeam(ctx, ref); err != nil {
+		return err
+	}
 	data := &remoteStream{ctx: ctx, object: object}
 	err := c.put(ctx, ref, data)
 	if data.failure != nil {

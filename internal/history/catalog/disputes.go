@@ -97,11 +97,12 @@ func AddDisputes(ctx context.Context, store objects.Store, names ...string) erro
 	return nil
 }
 
-// CopyDisputes gives a store those of another.
+// CopyDisputes gives a store those of another, and the notes of its seams.
 func CopyDisputes(ctx context.Context, from, to objects.Store) error {
 	listed, err := from.List(ctx, damageNotes, "")
 	for i := 0; i < len(listed) && err == nil; i++ {
-		if _, ok := parseDispute(listed[i].Name); ok {
+		_, isDispute := parseDispute(listed[i].Name)
+		if _, isSeam := parseSeam(listed[i].Name); isDispute || isSeam {
 			err = AddDisputes(ctx, to, listed[i].Name)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 const compareTimeout = time.Second
 
 // Add stores a segment that a node has sealed or copied, unless it is of another side of the log than its neighbours here. That is entry.ErrFork.
-// So a store holds one side, which readers and recoveries rely on. A neighbour that can't be read is not compared: damage must not stop history.
+// So a store holds one side between its seams, which readers and recoveries rely on. A neighbour that can't be read is not compared: damage must not stop history.
 func (c *Catalog) Add(ctx context.Context, ref segment.Ref, data []byte) error {
 	select {
 	case c.adding <- struct{}{}:
@@ -28,6 +28,7 @@ func (c *Catalog) Add(ctx context.Context, ref segment.Ref, data []byte) error {
 	if err != nil {
 		return err
 	}
+	linked := false
 	for _, own := range c.current.Load().around(ref) {
 		side, _ := read(ctx, c, own, func(f *segment.File) (segment.Side, error) {
 			return segment.Compare(ctx, segment.Object{Ref: own, File: f}, segment.Object{Ref: ref, File: file})
@@ -35,9 +36,15 @@ func (c *Catalog) Add(ctx context.Context, ref segment.Ref, data []byte) error {
 		if side == segment.OtherSide {
 			return fmt.Errorf("%w: %s is of another side than %s in %v", entry.ErrFork, ref.Name(), own.Name(), c.store)
 		}
+		linked = linked || side == segment.SameSide
 	}
 	if err := ctx.Err(); err != nil { // it may have cut a comparison short
 		return err
+	}
+	if !linked {
+		if err := c.noteSeam(ctx, ref); err != nil {
+			return err
+		}
 	}
 	return c.Put(ctx, ref, data)
 }

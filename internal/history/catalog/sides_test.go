@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/entry"
@@ -16,6 +17,10 @@ import (
 type holding struct{ dropped, segments [][2]uint64 }
 
 func (h holding) of(t *testing.T, side segmenttest.Side) *catalog.Catalog {
+	return open(t, h.store(t, side))
+}
+
+func (h holding) store(t *testing.T, side segmenttest.Side) objects.Store {
 	store := newStore(t)
 	c := open(t, store)
 	for _, blocks := range h.dropped {
@@ -30,7 +35,7 @@ func (h holding) of(t *testing.T, side segmenttest.Side) *catalog.Catalog {
 		ref, data := side.Segment(blocks[0], blocks[1])
 		must(t, c.Put(t.Context(), ref, data))
 	}
-	return open(t, store)
+	return store
 }
 
 func TestACopyTakesOnlyItsOwnSideOfTheLog(t *testing.T) {
@@ -74,6 +79,28 @@ func TestASegmentOfAnotherSideIsNotAdded(t *testing.T) {
 	}
 	ref, data = segmenttest.Side{}.Segment(11, 20)
 	must(t, c.Add(t.Context(), ref, data))
+}
+
+func TestACopyLeavesASeamOnlyWhereNothingLinksIt(t *testing.T) {
+	early, late := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}, [][2]uint64{{401, 410}}
+	seam := []catalog.Gap{{First: 21, Last: 400}}
+	for name, c := range map[string]struct {
+		own, offered holding
+		want         []catalog.Gap
+	}{
+		"a segment after a long gap":  {holding{segments: early}, holding{segments: late}, seam},
+		"an index before a long gap":  {holding{segments: late}, holding{early, late}, seam},
+		"a segment after a short gap": {holding{segments: early}, holding{segments: [][2]uint64{{200, 210}}}, nil},
+		"a long gap with an index":    {holding{segments: early}, holding{[][2]uint64{{1, 100}, {101, 200}, {201, 300}, {301, 400}}, late}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := c.own.store(t, segmenttest.Side{})
+			must(t, copyFrom(t, open(t, store), c.offered.of(t, segmenttest.Side{})))
+			if seams, err := catalog.Seams(t.Context(), store); err != nil || !slices.Equal(seams, c.want) {
+				t.Errorf("the seams are %v: %v", seams, err)
+			}
+		})
+	}
 }
 
 func TestACopyTakesNoOtherSideAcrossAnyGap(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 // checkOneSide refuses objects from both sides of a fork, or of a log that has gone back. Those have one log's name, and a catalog would splice them.
 //
 // It goes back from the last segment, and compares each object with those that have passed. Across a long gap there may be nothing to compare.
-// An object then passes if its store also has a later one that has passed, since no node puts two sides into one store; or else only if
+// An object then passes if its store also has a later one that has passed, and no seam between the two; or else only if
 // unlinkedPass is set. That store's word is all that is asked for an object which is not worth reading.
 func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bool, unlinkedPass bool) error {
 	end := u.lastBlock()
@@ -26,11 +26,11 @@ func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bo
 	slices.SortStableFunc(all, func(a, b *replica) int {
 		return cmp.Or(cmp.Compare(min(b.ref.LastBlock, end), min(a.ref.LastBlock, end)), cmp.Compare(a.ref.Level, b.ref.Level))
 	})
-	var passed []*opened // the segment that begins first, and then the indexes
-	trusted := map[objects.Store]bool{}
+	var passed []*opened                     // the segment that begins first, and then the indexes
+	lastPassed := map[objects.Store]uint64{} // the last block of the store's object that has passed most recently
 	for _, r := range all {
 		next, holders := &opened{replica: r}, u.holders(r.ref)
-		vouched := passed == nil || slices.ContainsFunc(holders, func(s objects.Store) bool { return trusted[s] })
+		vouched := passed == nil || slices.ContainsFunc(holders, func(s objects.Store) bool { return u.vouches(s, r.ref.LastBlock, lastPassed[s]) })
 		if !vouched || worthReading(r) {
 			for _, later := range passed {
 				side, err := next.compare(ctx, later)
@@ -44,11 +44,11 @@ func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bo
 			}
 		}
 		if !vouched && !unlinkedPass {
-			return fmt.Errorf("nothing shows that %v and %v are of one side of the log: blocks are missing between them, and no store has both. "+
+			return fmt.Errorf("nothing shows that %v and %v are of one side of the log: blocks are missing between them, and no store vouches for both. "+
 				"If the log has never forked or gone back, add --join-gaps. Otherwise leave out the stores and survivors of the side that you give up", next, passed[0])
 		}
 		for _, s := range holders {
-			trusted[s] = s != u.Store // the drafts may come from several survivors
+			lastPassed[s] = r.ref.LastBlock
 		}
 		switch {
 		case passed == nil || r.ref.Level > 0:
@@ -58,6 +58,13 @@ func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bo
 		}
 	}
 	return nil
+}
+
+// vouches reports whether a store's word links one of its blocks with a later one, which is 0 if there is none.
+// The drafts have no word, since they may come from several survivors.
+func (u *union) vouches(store objects.Store, block, later uint64) bool {
+	parts := func(s seam) bool { return s.store == store && block < s.First && s.Last < later }
+	return later > 0 && store != u.Store && !slices.ContainsFunc(u.seams, parts)
 }
 
 // holders returns the stores that have an object, whole or damaged.

@@ -76,6 +76,57 @@ func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
 	}
 }
 
+// A store that has lost the middle of its history vouches for both ends. One that took them across a gap does not, until that is filled.
+func TestAStoreDoesNotVouchAcrossAGapThatItNeverCompared(t *testing.T) {
+	own, goneBack := segmenttest.Side{}, segmenttest.Side{Name: 1, LateSeconds: 5}
+	early, late := [][2]uint64{{1, 10}, {11, 20}}, [][2]uint64{{401, 410}, {411, 420}}
+	for name, c := range map[string]struct {
+		held, added holding
+		dropped     bool // the segments before block 411, once they have a merged index
+		refused     bool
+	}{
+		"another side after its own":  {holding{own, nil, early}, holding{goneBack, nil, late}, false, true},
+		"another side before its own": {holding{own, nil, late}, holding{goneBack, nil, early}, false, true},
+		"another side in a gap":       {holding{own, nil, [][2]uint64{{1, 20}, {801, 810}}}, holding{goneBack, nil, late}, false, true},
+		"its own side, unlinked":      {holding{own, nil, early}, holding{own, nil, late}, false, true},
+		"after a short gap":           {holding{own, nil, early}, holding{own, nil, [][2]uint64{{200, 210}}}, false, false},
+		"at the edge of a loss":       {holding{own, nil, [][2]uint64{{1, 20}, {401, 410}}}, holding{own, nil, [][2]uint64{{21, 30}, {411, 420}}}, false, false},
+		"filled, and then dropped": {holding{own, nil, [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}},
+			holding{own, nil, [][2]uint64{{401, 410}, {411, 420}, {21, 100}, {101, 200}, {201, 400}}}, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, store := t.Context(), c.held.store(t)
+			sealed := catalog.New(store, &cluster.File{})
+			err := sealed.Refresh(ctx, true)
+			for _, blocks := range c.added.segments {
+				ref, data := c.added.side.Segment(blocks[0], blocks[1])
+				err = errors.Join(err, sealed.Add(ctx, ref, data))
+			}
+			for merged := c.dropped; merged && err == nil; {
+				merged, err = sealed.Merge(ctx, catalog.All)
+			}
+			for _, ref := range sealed.Segments(0) {
+				if c.dropped && ref.LastBlock < 411 {
+					err = errors.Join(err, store.Delete(ctx, ref.Name()))
+				}
+			}
+			heir := objects.Folder(vfs.NewMem(), "/heir") // as a restore makes it
+			if err = errors.Join(err, heir.Create(ctx), catalog.CopyDisputes(ctx, store, heir), new(Backup).copyObjects(ctx, store, heir)); err != nil {
+				t.Fatal(err)
+			}
+			for _, s := range []objects.Store{store, heir} {
+				u, all := &union{replicas: map[string][]*replica{}}, func(*replica) bool { return true }
+				if err := errors.Join(u.add(ctx, s, catalog.Lineage{}), u.checkOneSide(ctx, all, true)); err != nil {
+					t.Fatalf("with the operator's word, %v gives %v", s, err)
+				}
+				if err := u.checkOneSide(ctx, all, false); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "--join-gaps") {
+					t.Errorf("%v gives %v", s, err)
+				}
+			}
+		})
+	}
+}
+
 func TestALedgerOfAnotherSideIsRefused(t *testing.T) {
 	b := &Backup{Cluster: &cluster.File{}}
 	catalogOf := func(h holding) (*catalog.Catalog, objects.Store) {

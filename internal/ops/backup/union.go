@@ -37,6 +37,13 @@ type union struct {
 	mu       sync.Mutex
 	replicas map[string][]*replica // by name; the first is the one in use
 	damaged  []*replica
+	seams    []seam
+}
+
+// A seam is a gap across which a store does not vouch for its objects.
+type seam struct {
+	store objects.Store
+	catalog.Gap
 }
 
 func listRefs(ctx context.Context, store objects.Store, directories ...string) (refs []segment.Ref, _ error) {
@@ -59,6 +66,13 @@ func (u *union) add(ctx context.Context, store objects.Store, lineage catalog.Li
 	refs, err := listRefs(ctx, lineage.In(store), segment.Segments, segment.Indexes)
 	for _, ref := range refs {
 		u.replicas[ref.Name()] = append(u.replicas[ref.Name()], &replica{store: store, ref: ref})
+	}
+	if err != nil {
+		return err
+	}
+	gaps, err := catalog.Seams(ctx, lineage.In(store))
+	for _, gap := range gaps {
+		u.seams = append(u.seams, seam{store, gap})
 	}
 	return err
 }

@@ -255,6 +255,41 @@ func TestARestoredHostDoesNotFollowTheOtherSide(t *testing.T) {
 	})
 }
 
+// The node with the first side returns after the second has lost all that would tell them apart. The backup has that loss too.
+func TestARecoveryDoesNotTakeTheWordOfANodeThatCopiedAcrossALongGap(t *testing.T) {
+	t.Parallel()
+	n, backup, _, second := goneBackAfter(t, func(n *network, _ string, first *side) { n.awaitSealed(first.run(n, 4)) })
+	sealed := refsIn(n.ownStore("history-0"), segment.Segments)
+	end := sealed[len(sealed)-1].LastBlock
+	second.run(n, 8)
+	for range 3 { // each within the time that one wait may take
+		from := n.sealed("history-1")
+		n.Until("more is sealed", func() bool { return n.sealed("history-1") > max(from, end)+entry.AncestryDepth/2 })
+	}
+	last := n.count(second.counter)
+	n.Until("the second side is sealed", func() bool { return n.sealed("history-1") >= blockOf(last) })
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.Do(launch.Kill, "history-1")
+	for _, store := range []string{n.ownStore("history-1"), filepath.Join(backup, "history")} {
+		n.Must(os.RemoveAll(filepath.Join(store, segment.Indexes)))
+		for _, ref := range refsIn(store, segment.Segments) {
+			if ref.FirstBlock <= end+entry.AncestryDepth+1 {
+				n.Must(os.Remove(filepath.Join(store, ref.Name())))
+			}
+		}
+	}
+	n.Do(launch.Start, "role:history")
+	n.Until("the first side's node has copied the second", func() bool {
+		return slices.ContainsFunc(refsIn(n.ownStore("history-0"), segment.Segments), func(r segment.Ref) bool { return r.LastBlock >= blockOf(last) })
+	})
+	n.Stop()
+	command := []string{"recover", "--from", backup, "--out", t.TempDir()}
+	if said, err := n.TryWeft(append(command, "--history", n.ownStore("history-0"))...); err == nil || !strings.Contains(said, "--join-gaps") {
+		t.Fatalf("the recovery says %s", said)
+	}
+	n.Weft(command...)
+}
+
 func TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
