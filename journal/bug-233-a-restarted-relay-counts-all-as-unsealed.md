@@ -19,7 +19,7 @@ To save the last answer on the disk was considered. A sequencer with a new disk 
 `TestARelayThatHasNotHeardFromHistoryCountsOnlyWhatIsBeyondTheRetention` fails without the fix. It also demands the refusal once the backlog is real. The tester's case was run again: 8 of 8 transactions ran.
 
 ## Cost
-Such a relay reports sealing as behind up to a retention later than one that has heard from history.
+Such a relay reports sealing as behind up to a retention later than one that has heard from history. For `weft status` that was [bug 287](bug-287-the-status-passed-with-nothing-sealed.md).
 
 ## Review
 A tester who had not written it found nothing. With real processes, 40 MB retained and a backlog of 16 MiB, two of three history nodes were killed, and then all three sequencers were killed and restarted in turn, twice. Transactions ran.

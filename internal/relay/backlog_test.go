@@ -3,6 +3,7 @@ package relay_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -41,5 +42,28 @@ func TestARelayThatHasNotHeardFromHistoryCountsOnlyWhatIsBeyondTheRetention(t *t
 	}
 	if why := restartAt(4 * retention); !strings.Contains(why, "over 1 MiB of the log wait") {
 		t.Errorf("pruning has been held up for longer than the retention, but it says %q", why)
+	}
+}
+
+// History has never answered, and the retention is far from over.
+func TestARelayThatHasNotHeardFromHistorySaysThatSealingTrails(t *testing.T) {
+	t.Parallel()
+	const name = "sequencer-0"
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Groups: 4, History: 1})
+	c.File.RetentionSeconds = 3600
+	r := &rig{Cluster: c, t: t, log: logtest.New(c.File, 1), client: c.Dial(certs.Operator), fed: map[string]*relay.Relay{}}
+	r.embed(name)
+	for r.log.Head().Block < uint64((2*c.File.SealInterval()+time.Minute)/entry.BlockInterval) {
+		r.grow(1, 1)
+	}
+	for _, when := range []string{"before", "after"} {
+		if _, err := ask(r, name, protocol.Find, &protocol.FindRequest{Seq: r.log.Head().Seq}); err != nil {
+			t.Fatal(err)
+		}
+		if r.fed[name].StalledSealing() == 0 {
+			t.Errorf("%s a restart, it does not say that sealing trails", when)
+		}
+		r.Stop(name)
+		r.embed(name)
 	}
 }

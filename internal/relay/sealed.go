@@ -147,13 +147,23 @@ func (r *Relay) Full() string {
 // unsealed is how much of the log, as far as the archive has it, waits for history.
 // A relay that has not heard from history counts what has come since its pruning was held up, which is about when history went away.
 func (r *Relay) unsealed() (blocks, bytes uint64) {
-	_ = r.withArchive(func(a *logstore.Archive) error { // without one, nothing waits
-		head, sealed := a.Head(), r.recent.seal()
-		if !sealed.known {
-			if block, position, err := a.WithinRetention(); err == nil { // otherwise all of the archive counts
+	sealed := r.recent.seal()
+	if !sealed.known {
+		_ = r.withArchive(func(a *logstore.Archive) error { // otherwise all of the archive counts
+			block, position, err := a.WithinRetention()
+			if err == nil {
 				sealed.block, sealed.position = block, position
 			}
-		}
+			return err
+		})
+	}
+	return r.beyond(sealed)
+}
+
+// beyond is how much of the archive comes after a seal.
+func (r *Relay) beyond(sealed seal) (blocks, bytes uint64) {
+	_ = r.withArchive(func(a *logstore.Archive) error { // without one, nothing waits
+		head := a.Head()
 		prunedBlock, prunedPosition := a.Pruned()
 		blocks = head.Block - min(max(sealed.block, prunedBlock), head.Block)
 		entries := head.Position - min(max(sealed.position, prunedPosition), head.Position)
@@ -164,8 +174,9 @@ func (r *Relay) unsealed() (blocks, bytes uint64) {
 }
 
 // stalledSealing returns how far history trails the log, if two segments and a change of writer don't explain that.
+// It goes by history's word alone, since the status must not pass on a guess.
 func (r *Relay) stalledSealing() time.Duration {
-	blocks, _ := r.unsealed()
+	blocks, _ := r.beyond(r.recent.seal())
 	if behind := time.Duration(blocks) * entry.BlockInterval; behind > 2*r.env.Cluster.SealInterval()+takeOverTime {
 		return behind
 	}

@@ -109,7 +109,7 @@ func (s *survey) judgeWaits(r *Report) {
 		r.add(true, "%d transactions have been held up at %s for over %v. Most wait for %s", count, member.Name, protocol.HeldUpAfter, what)
 	}
 	if leader := s.replies[r.Leader]; leader != nil && leader.UnsealedMs > 0 {
-		r.add(true, "Sealing trails the log by %v, so nothing more is pruned: see the history nodes", seconds(leader.UnsealedMs))
+		r.add(true, "Sealing trails the log by %v, as far as the leader has heard, so nothing more is pruned: see the history nodes", seconds(leader.UnsealedMs))
 	}
 }
 
