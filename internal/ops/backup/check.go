@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"syscall"
 	"time"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -74,14 +72,9 @@ func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, erro
 	return false, nil
 }
 
-// isDamagedSnapshot reports whether an error of inspect is the snapshot's fault.
+// isDamagedSnapshot reports whether an error of inspect is the snapshot's fault. Of the system's errors, only a missing file and a bad sector are.
 func isDamagedSnapshot(ctx context.Context, err error) bool {
-	for _, other := range []error{compat.ErrUnknown, syscall.ENOSPC, syscall.EMFILE, fs.ErrPermission} {
-		if errors.Is(err, other) {
-			return false
-		}
-	}
-	return err != nil && ctx.Err() == nil
+	return ctx.Err() == nil && (database.IsDamage(err) || errors.Is(err, syscall.EIO))
 }
 
 // scrubHistory reads all of the copy through, and has the history nodes replace what is damaged or missing.
