@@ -103,6 +103,13 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 	}
 	if block != nil && block.Number != nil {
 		s.env.Block = uint64(*block.Number)
+		if 0 < s.env.Block && s.env.Block < at.Block { // BLOCKHASH then reaches further back than the ancestry of at
+			span, err := b.span(ctx, head, s.env.Block)
+			if err != nil {
+				return nil, err
+			}
+			s.env.Ancestry = span.Ancestry
+		}
 	}
 	if block != nil && block.Time != nil {
 		s.env.Time = uint64(*block.Time)
