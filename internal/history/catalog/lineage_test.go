@@ -78,3 +78,17 @@ func TestSegmentsThatAreMergedInCountOnlyIfTheyAreOfTheLogsPast(t *testing.T) {
 		})
 	}
 }
+
+// The guide lets an operator delete the segments up to the last index of the running log. A lost log's may end later.
+func TestOnlyTheRunningLogsIndexesSayWhatMayBeDropped(t *testing.T) {
+	own := segment.Ref{FirstBlock: 21, LastBlock: 60, Log: ownLog, Level: 1}
+	lost := segment.Ref{FirstBlock: 1, LastBlock: 70, Log: oldLog, Level: 2}
+	for index, want := range map[segment.Ref][]catalog.Gap{own: nil, lost: {{First: 61, Last: 70}}} {
+		store := catalog.Lineage{Log: ownLog, Past: catalog.Ends{oldLog: 20}}.In(newStore(t))
+		putEmpty(t, store, own, lost, segment.Ref{FirstBlock: 1, LastBlock: 20, Log: oldLog, Level: 1})
+		putEmpty(t, store, blocks(ownLog, index.LastBlock+1, 80)...)
+		if got := open(t, store).Unindexed(); !slices.Equal(got, want) {
+			t.Errorf("with the segments up to the end of %s dropped, no index has the blocks %v", index.Name(), got)
+		}
+	}
+}
