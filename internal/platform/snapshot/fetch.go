@@ -137,6 +137,7 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 		}
 		p = &plan{Source: source.Name, Snapshot: *snapshot}
 		if err := r.savePlan(p); err != nil {
+			release(ctx, peer, p) // nobody can resume it, and the source offers only a few at once
 			return err
 		}
 	}
@@ -156,10 +157,15 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 	if err := r.fs.Rename(r.dir, dir); err != nil {
 		return err
 	}
+	release(ctx, peer, p)
+	return SyncFolder(r.fs, r.fs.PathDir(dir))
+}
+
+// release tells the source that a snapshot is no longer needed. If that is not heard, its lease ends.
+func release(ctx context.Context, peer *rpc.Peer, p *plan) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, _ = protocol.DropSnapshot.Call(ctx, peer, &protocol.SnapshotID{ID: p.ID}) // else its lease ends
-	return SyncFolder(r.fs, r.fs.PathDir(dir))
+	_, _ = protocol.DropSnapshot.Call(ctx, peer, &protocol.SnapshotID{ID: p.ID})
 }
 
 // check reads the copy through. The chunks' sums cover only the transfer: the source makes them from whatever its disk returns.

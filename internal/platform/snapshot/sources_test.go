@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,4 +94,24 @@ func TestLeavesASourceWhoseDiskHangs(t *testing.T) {
 	_, err := s.fetch(ctx, func() {})
 	must(t, err)
 	s.check(t, 2)
+}
+
+// A source offers only eight snapshots at once, and a receiver that has no plan will never come back for its own.
+func TestAReceiverWithAFullDiskUsesUpNoSnapshots(t *testing.T) {
+	s := newScene(t)
+	full := &node.Env{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))}
+	s.sources = s.sources[:1]
+	for range 8 {
+		if err := snapshot.Fetch(t.Context(), full, s.sources, "/copy", nil); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
+	}
+	_, err := s.fetch(t.Context(), func() {})
+	must(t, err)
+	s.check(t, 9)
 }
