@@ -15,6 +15,8 @@ So the walk reached the pruned part of the log, or else the entry that was spare
 - If a host still needs an entry that is pruned, it first looks up the settlements of the tasks that wait, and then asks history for that entry's outcome. See [bug 32](bug-32-a-recomputation-that-cannot-finish.md).
 
 ### Without history
+Since [bug 291](bug-291-dropped-history-had-a-groups-input.md), relays do this in every network.
+
 A chain in which *every* settlement lacks its inputs may reach what was pruned before the group stopped. A client can make one, by calling a contract that its previous transaction created.
 History covers that. Without history the host said what it lacked, and stayed down for good.
 

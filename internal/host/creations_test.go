@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"context"
 	"math/big"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -25,8 +27,31 @@ import (
 // No settlement can state such an input. The last is in group 1, whose host starts when all that has been pruned.
 // There is no history, and no other host.
 func TestAGroupReturnsAtTheEndOfALongChainOfCreations(t *testing.T) {
+	returnAfterCreations(t, newSparingLog(t))
+}
+
+// The same with a history node, which has sealed all that the relay prunes. Then the operator has dropped it.
+func TestAGroupReturnsAtTheEndOfAChainThatHistoryHasDropped(t *testing.T) {
+	l := newSparingLogWith(t, 1)
+	l.Start("history-0", func(ctx context.Context, env *node.Env) error {
+		protocol.Sealed.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.SealedReply, error) {
+			return &protocol.SealedReply{Block: 1 << 20, EndBlock: 1 << 20, Position: 1 << 20, Confirmed: true}, nil
+		})
+		protocol.ReadThrough.Handle(env.Server, func(_ context.Context, r *protocol.ReadThroughRequest) (*protocol.ReadThroughReply, error) {
+			return &protocol.ReadThroughReply{Through: r.Last}, nil
+		})
+		protocol.Await.Handle(env.Server, func(_ context.Context, r *protocol.AwaitRequest) (*entry.Outcome, error) {
+			return nil, rpc.Errorf(rpc.Pruned, "position %d is no longer in history's store", r.Position)
+		})
+		<-ctx.Done()
+		return nil
+	})
+	returnAfterCreations(t, l)
+}
+
+func returnAfterCreations(t *testing.T, l *sparingLog) {
 	const links, late = 200, "host-1-0"
-	c := &creations{sparingLog: newSparingLog(t), values: map[entry.Key]common.Hash{}, code: map[common.Hash][]byte{}}
+	c := &creations{sparingLog: l, values: map[entry.Key]common.Hash{}, code: map[common.Hash][]byte{}}
 	c.startRelay()
 	c.idle(15) // the first era is empty, so group 1 can follow from the genesis
 	for range links - 1 {

@@ -111,8 +111,10 @@ type counterState map[entry.Key]common.Hash
 func (s counterState) Get(k entry.Key) (common.Hash, bool)             { return s[k], true }
 func (s counterState) Code(common.Address, common.Hash) ([]byte, bool) { return callingCounter, true }
 
-func newSparingLog(t *testing.T) *sparingLog {
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: 2, Replicas: 3})
+func newSparingLog(t *testing.T) *sparingLog { return newSparingLogWith(t, 0) }
+
+func newSparingLogWith(t *testing.T, historyNodes int) *sparingLog {
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: 2, Replicas: 3, History: historyNodes})
 	c.File.RetentionSeconds = 10
 	l := &sparingLog{
 		Cluster: c, t: t, client: c.Dial(certs.Operator), relayName: c.File.WithRole(cluster.Sequencer)[0].Name,

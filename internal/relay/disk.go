@@ -179,12 +179,10 @@ func (r *Relay) prune(ctx context.Context) time.Duration {
 	return pruneInterval
 }
 
-// pruneEra drops the oldest era. History has the inputs of every entry. Without it, the archive must keep enough to find them.
+// pruneEra drops the oldest era. The archive keeps enough to find the inputs of every entry that stays.
+// History has those too, but only until the operator drops them, which no relay can foresee.
 func (r *Relay) pruneEra(ctx context.Context) error {
 	durable := r.durablePositions(ctx)
-	if len(r.env.Network.History()) > 0 {
-		return r.archive.Prune(durable)
-	}
 	executor := execute.New(r.env.Cluster.ChainID)
 	return r.archive.PruneAlone(durable, func(w *entry.Work, library func(common.Hash) ([]byte, bool)) (*entry.Outcome, error) {
 		var message *evm.Message

@@ -67,7 +67,7 @@ func (a *Archive) OldestEraHash() (hash uint64) {
 // and for a while after, because later attempts may name it as their previous.
 func (a *Archive) Prune(durable []entry.Position) error { return a.prune(durable, nil) }
 
-// PruneAlone is Prune for a network without history, where nobody else has what an entry wrote once hosts have pruned that.
+// PruneAlone is Prune that does not count on history, which may be absent or dropped, for what an entry wrote once hosts have pruned that.
 // Every entry that stays can still be run from the archive alone, whichever group stops later. See chains.go.
 func (a *Archive) PruneAlone(durable []entry.Position, run Runner) error {
 	return a.prune(durable, run)
