@@ -1,6 +1,6 @@
 # Bug 145: charges can be lost, made twice, or credited to the wrong team
 
-**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). The wrong team can still be credited. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
+**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). The wrong team can still be credited, a team that never pauses at a gateway stays charged twice, and a recovery can leave an account too low. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 150: a missing nonce holds up later ones, for up to a minute
 
-**Open. The wait itself can't be mended.**
+**Open. The wait itself can't be mended.** In [one case](#review), later nonces are refused where they should wait.
 
 ## How it showed
 
