@@ -68,14 +68,16 @@ func (n *Node) changesVoters() bool {
 	}
 	entries, err := n.memory.Entries(n.handed.Index+1, last+1, math.MaxUint64)
 	must(err)
-	return slices.ContainsFunc(entries, func(e *pb.Entry) bool {
-		if e.GetType() != pb.EntryConfChange {
-			return false
-		}
-		var change pb.ConfChange
-		must(proto.Unmarshal(e.Data, &change))
-		return change.GetNodeId() != 0 && change.GetType() != pb.ConfChangeAddLearnerNode
-	})
+	return slices.ContainsFunc(entries, isChangeOfVoters)
+}
+
+func isChangeOfVoters(e *pb.Entry) bool {
+	if e.GetType() != pb.EntryConfChange {
+		return false
+	}
+	var change pb.ConfChange
+	must(proto.Unmarshal(e.Data, &change))
+	return change.GetNodeId() != 0 && change.GetType() != pb.ConfChangeAddLearnerNode
 }
 
 // applyChange applies a committed change and returns the data that it carried.

@@ -40,6 +40,7 @@ type continuity struct {
 	kept     *Memo // as Output last gave it; nil at first, as each life must replace the last one's
 	settled  bool  // this life has recovered, durably
 	vouchers map[uint64]Voucher
+	changeAt uint64 // no record after this that the log has held in this life changes the voters
 
 	// The last life's memo, and what the disk said at the start. They are set only if the disk bears the memo out.
 	last   Memo
@@ -55,9 +56,18 @@ func (n *Node) recall(memo *Memo, stored Stored) {
 	}
 	borneOut := memo != nil && (n.has(memo.End) || slices.ContainsFunc(memo.Instead, n.has))
 	c.Forgot = stored.Snapshot == nil || memo != nil && (memo.Forgot || !borneOut && !n.mayHaveDropped(memo))
-	if borneOut && !c.Forgot && slices.Contains(n.members.Voters, n.ID) && !n.changesVoters() {
+	if n.changesVoters() {
+		c.changeAt = c.End.Index
+	} else if borneOut && !c.Forgot && slices.Contains(n.members.Voters, n.ID) && n.hasVotersOf(memo) {
 		c.last, c.voters, c.commit = *memo, n.members.Voters, n.handed.Index
 	}
+}
+
+// hasVotersOf reports whether the disk has no change of voters that the memo's author lacked. A disk that has one may be a copy
+// from a later life elsewhere, which surveyed a quorum of the earlier voters, and so need have met none of the vouchers.
+func (n *Node) hasVotersOf(memo *Memo) bool {
+	covers := func(end protocol.LogEnd) bool { return n.has(end) && n.votersSince <= end.Index }
+	return covers(memo.End) || slices.ContainsFunc(memo.Instead, covers)
 }
 
 // mayHaveDropped reports whether a disk that lacks the memo's end can be a later one, on which a leader has replaced that record.
@@ -116,6 +126,11 @@ func (n *Node) has(end protocol.LogEnd) bool {
 
 // noteWrite is called before the log in memory has the write. The process may be killed once the disk has it, and before Saved.
 func (n *Node) noteWrite(w *Write) {
+	for _, e := range w.Entries {
+		if isChangeOfVoters(e) {
+			n.continuity.changeAt = max(n.continuity.changeAt, e.GetIndex())
+		}
+	}
 	var first protocol.LogEnd
 	if meta := w.Snapshot.GetMetadata(); meta.GetIndex() > 0 {
 		first = protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}
@@ -150,6 +165,9 @@ func (n *Node) newMemo() *Memo {
 	}
 	c.Term = n.raft.BasicStatus().GetTerm()
 	m := c.Memo
+	if c.changeAt > n.handed.Index { // a later life elsewhere may survey the present voters, and then see the change committed
+		m.Vouchers = nil
+	}
 	switch {
 	case r.surveyed:
 	case c.Forgot: // it has promised nothing yet, so the next disk is judged as this one was

@@ -109,7 +109,12 @@ func TestAVoucherDoesNotCountAmongLaterVoters(t *testing.T) {
 }
 
 // One node moves among three machines, with its disk or to what is there, while voters come and go. No other disk is ever old.
-func TestRandomMovesWhileVotersChange(t *testing.T) { moveAtRandom(t, (*world).changeAtRandom) }
+func TestRandomMovesWhileVotersChange(t *testing.T) { moveAtRandom(t, (*world).changeAtRandom, false) }
+
+// The disk that it finds may be any that it has had, on any machine.
+func TestRandomMovesToCopiesFromOtherMachines(t *testing.T) {
+	moveAtRandom(t, (*world).changeAtRandom, true)
+}
 
 // Changes that leave the voters alone come between the others. They must hide none.
 func TestRandomMovesWhileTheListOfNodesChanges(t *testing.T) {
@@ -123,10 +128,10 @@ func TestRandomMovesWhileTheListOfNodesChanges(t *testing.T) {
 				_, _ = leader.ProposeChange(pb.ConfChangeUpdateNode, 0, nil) // it may not lead
 			}
 		}
-	})
+	}, false)
 }
 
-func moveAtRandom(t *testing.T, change func(*world, *machine)) {
+func moveAtRandom(t *testing.T, change func(*world, *machine), mixes bool) {
 	for seed := uint64(20); seed < 20+*seeds/15; seed++ { // 23 showed bug 139
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -136,7 +141,9 @@ func moveAtRandom(t *testing.T, change func(*world, *machine)) {
 			}
 			w.loss, w.delay = 0.1*w.rand.Float64(), 0.7*w.rand.Float64()
 			mover, at, left := w.machines[0], 0, [3]machine{}
+			var copies []Stored
 			for range 300 {
+				copies = append(copies, mover.disk)
 				m := w.machines[w.rand.IntN(len(w.machines))]
 				switch fault := w.rand.IntN(20); {
 				case m.Node == nil || fault == 0:
@@ -160,6 +167,8 @@ func moveAtRandom(t *testing.T, change func(*world, *machine)) {
 					at = (at + 1 + w.rand.IntN(2)) % 3
 					if w.rand.IntN(3) == 0 {
 						left[at].disk = mover.disk
+					} else if mixes {
+						left[at].disk = copies[len(copies)-1-w.rand.IntN(min(len(copies), 6))]
 					}
 					w.moveBack(mover, left[at])
 				case fault <= 16:
@@ -219,4 +228,43 @@ func TestALaggardThatAnsweredFromElsewhereVouchesForNobody(t *testing.T) {
 	w.moveBack(laggard, leftLaggard)
 	w.moveBack(mover, leftMover)
 	w.stall(mover)
+}
+
+// The mover runs elsewhere among four voters, and does not need the laggard. One is removed, and its disk is copied. That copy
+// then meets the first machine's memo: it has the memo's record, and three voters, of whom the laggard has counted no life.
+func TestAMemoProvesNothingOfALaterDiskWithOtherVoters(t *testing.T) {
+	w, holder, others := withMemos(t, 1, 4)
+	mover, removed, laggard := others[0], others[1], others[2]
+	w.isolate(laggard)
+	left := w.move(mover)
+	if _, err := holder.ProposeChange(pb.ConfChangeRemoveNode, removed.id, nil); err != nil {
+		t.Fatal(err)
+	}
+	w.progress(holder, mover)
+	left.disk, removed.Node = mover.disk, nil
+	w.progress(holder, mover)
+
+	w.flight = nil
+	w.part(mover, laggard)
+	w.moveBack(mover, left)
+	w.stall(mover)
+	w.heal()
+	w.progress(holder, mover, laggard)
+}
+
+// The disk may come back from elsewhere with that change committed, and would then seem to have the memo's voters.
+func TestAMemoNamesNoVouchersAmidAChangeOfVoters(t *testing.T) {
+	w, leader, others := withMemos(t, 1, 4)
+	w.isolate(others[0])
+	w.isolate(others[1])
+	if _, err := leader.ProposeChange(pb.ConfChangeRemoveNode, others[0].id, nil); err != nil {
+		t.Fatal(err)
+	}
+	if w.quiet(2); leader.memo.Vouchers != nil || others[2].memo.Vouchers != nil {
+		t.Errorf("the memos are %+v and %+v", leader.memo, others[2].memo)
+	}
+	w.heal()
+	if w.progress(leader, others[1], others[2]); leader.memo.Vouchers == nil {
+		t.Error("the vouchers did not come back")
+	}
 }

@@ -208,3 +208,45 @@ func TestNobodyVouchesOnceASequencerHasComeAndGone(t *testing.T) {
 	n.Do(launch.Start, others...)
 	n.keepsWaiting(mover, holder, &saved)
 }
+
+// One of four moves, and another is removed. Then the first machine gets a copy of the disk from after that, which is old by now.
+func TestACopyFromAnotherMachineIsNotVouchedForAmongFewerVoters(t *testing.T) {
+	shape := tiny
+	shape.Sequencers = 4
+	n := start(t, devnet.Config{Shape: shape}, testnet.WithLinks)
+	var saved savedCalls
+	saved.bump(n, 2)
+	time.Sleep(announced)
+	holder, others := n.roles()
+	mover, removed, laggard := others[0], others[1], others[2]
+	back := n.leave(mover)
+	mend := n.Links.Part([]string{laggard}, []string{holder, mover, removed})
+	n.rejoin(mover)
+	n.Operate("node", "remove", removed)
+	saved.bump(n, 1)
+	old := n.copyDisk(mover)
+	saved.bump(n, 4)
+
+	n.Do(launch.Pause, holder)
+	back(false)
+	n.rollBack(old)
+	mend()
+	n.Do(launch.Start, mover)
+	n.keepsWaiting(mover, holder, &saved)
+}
+
+// Nodes change while one of three is down, and then the leader dies.
+func TestASequencerRestartsBesideADeadOneThoughOtherNodesHaveChanged(t *testing.T) {
+	n := start(t, devnet.Config{Shape: tiny})
+	var saved savedCalls
+	saved.bump(n, 2)
+	time.Sleep(announced)
+	dead, left := n.roles()
+	n.Do(launch.Kill, left[0])
+	n.Operate("node", "add", "gateway-1", "--role", "gateway")
+	saved.bump(n, 2)
+	n.Do(launch.Kill, dead)
+	n.rejoin(left[0])
+	saved.bump(n, 1)
+	saved.check(n, 0)
+}
