@@ -18,11 +18,12 @@ A sequencer that can prove that it has forgotten nothing needs only a quorum (`c
    It must be one of the voters that its disk names, and make a quorum of them with the vouchers, of which it needs at least one.
 3. **The voters must not have changed.** Neither its own log nor a voucher's may hold a change of voters that is not known to be committed. A voucher must have recovered, and have applied no change of voters beyond the commit on this disk (`Report.VotersSince`).
    Other changes of the list do not count. A snapshot may hide a change that was undone, so it counts as one, unless its sender says since when there has been none.
+   Nor may the disk have a change of voters that the memo's author had not applied ([bug 297](bug-297-a-later-disk-met-an-earlier-memo.md)).
 
 It then ends its survey after 0.3 s without a floor, and waits for no learner. It does not vote in the memo's term, nor in any that it heard of: its peers' votes can have made it lead before its own disk had the term.
 
 ## Why that is safe
-Take the first proof that is wrong. Let L be the memo's author, V the voters on the disk, and M the first life after L that ended its survey, and so could make promises.
+Take the first proof that is wrong. Let L be the memo's author, V the voters on the disk, which by rule 3 were L's, and M the first life after L that ended its survey, and so could make promises.
 
 - M was not vouched for. Each life replaces its machine's memo, and inherits no vouchers, so M did not have L's. With the memo of an earlier life its proof would have been wrong, and before this one.
 - So M heard all the voters, or more than half of them besides itself. Each voucher has run since before L ended. If M heard one, that one has counted M, and its count is too high. It remains to show that M heard one.
