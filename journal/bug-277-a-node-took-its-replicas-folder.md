@@ -15,3 +15,7 @@ The restore of a host goes by its group, and so neither checks nor writes a name
 
 ## Cost
 One more field of the label. A label without it is taken as before, and gets it when it is next saved. A replica can no longer be started on a copy of another's folder: on an empty one it copies by itself.
+
+## Review
+With real processes, a tester swapped the folders of two hosts. The one that was started refused, and both ran once they had their own again. Nothing was refused wrongly in a replacement under a new name or the same,
+in restarts of `weft dev`, or in a backup, a recovery and the restore of a whole machine.

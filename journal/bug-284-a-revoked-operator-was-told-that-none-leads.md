@@ -15,3 +15,6 @@ The wait ends at the refusal, and gives its words. The status then has that as i
 
 ## Cost
 None.
+
+## Review
+With real processes, a tester used the old certificate after `weft operator replace`. `weft node list` was refused in 0.1 s with the reason, and `weft status` gave that first. The new certificate worked.

@@ -16,3 +16,7 @@ A gateway's address for clients and a node's zone are not compared. An operator 
 
 ## Cost
 After such an edit by hand, `weft node`, `weft upgrade` and `weft operator replace` are refused until the leader runs with the same file.
+
+## Review
+A tester looked for honest commands that are refused, with real processes, and found none. `weft node` worked after `weft dev` had been resumed with one more gateway, after additions, replacements and removals,
+after `weft dev` had had to change every metrics port, and after a recovery.

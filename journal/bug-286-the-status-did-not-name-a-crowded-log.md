@@ -14,3 +14,6 @@ It reports that too, and the status has it as a severe problem.
 
 ## Cost
 One more field of `LogHealth`.
+
+## Review
+A tester read the change and found no fault. It was not tried with real processes.

@@ -137,3 +137,11 @@ A tester who had not written them read them, and ran nothing for this.
 - **The argument against binding a name to a machine holds.** A name that is drawn at random into the machine's memory, and bound anew at each boot, would answer its first point. It fails on the second: machines that a majority has left never hear of the new binding.
 - **For processes that all restart together it is a choice, not a proof,** as the page says. Each known way loses records if a majority returns to old disks, or rests on a clock. To wait is the right choice, since one command ends a wait.
 - Nothing shows that the three cases in which a peer fails to vouch have no fix. They were open because none had been made. Two have been since.
+
+### Of vouching across changes of the list and snapshots
+A tester who had not written those two fixes found no fault in them, but one in the proof as it was before them: [bug 297](bug-297-a-later-disk-met-an-earlier-memo.md), which is fixed.
+- By reading: a snapshot's span is about committed records, so a stale, repeated or reordered one stays true, and one that does not reach the snapshot is not used. A change that is undone counts twice, and a sequencer's name can't be added again.
+- With a snapshot taken to hide nothing, `TestNobodyVouchesAcrossAChangeThatWasUndone` fails. The changed tests are stricter than before: two cases are no longer expected to fail, and the random runs draw what they drew.
+- With the fix of bug 297, `TestRandomMovesOfAllNodes` passed with 300 seeds, and `TestRandomMovesToCopiesFromOtherMachines` with 60.
+- With real processes, a sequencer restarted beside a dead leader though a gateway had been added while it was away: `TestASequencerRestartsBesideADeadOneThoughOtherNodesHaveChanged`. It still waited on an old disk, and after a voter had come and gone.
+  The case of the snapshot has run only in the simulation.
