@@ -15,3 +15,9 @@ The status goes by history's word alone (`stalledSealing`). The rule for refusin
 
 ## Cost
 After a restart of the leader, the status fails until enough history nodes have answered, and its figure is then all of the log that the leader keeps.
+
+## Review
+A tester who had not written it found nothing. With real processes, both of the first tester's cases now exit 1.
+On a healthy network that was over 150 s old, with a retention of 30 days, the status passed every time once the nodes were ready: after each sequencer was restarted or wiped, after all were restarted, after the whole network was killed, and after a recovery.
+With one of three history nodes dead or paused, restarted sequencers did not say that sealing trails. With all three dead they said so at once, which is the cost above, and the status passed as soon as history was back.
+The test passed five times, and fails without the fix.

@@ -19,3 +19,4 @@ A sequencer that is given an old disk under another path has no proof from its m
 
 ## Review
 The tester who found it made the fix.
+A second tester ran that case again on real processes, and the log went on. With all disks put back under the same paths, the memo still stopped the log. The test passed five times, and fails without the fix.

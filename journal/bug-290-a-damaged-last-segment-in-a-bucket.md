@@ -12,7 +12,7 @@ If there is anything to seal, those blocks are read first (`checkEdges`, in `ops
 So the fix acts only where the recovery would have failed.
 
 ## Test
-`TestASurvivorMakesUpForADamagedLastSegmentInABucket`, on real processes, is that case. It fails without the fix. The tester's case now passes, with every receipt right. A damaged segment before a gap was not tried.
+`TestASurvivorMakesUpForADamagedLastSegmentInABucket`, on real processes, is that case. It fails without the fix. The tester's case now passes, with every receipt right.
 
 ## Cost
 One more small read for each gap, and one for the end.
@@ -23,3 +23,6 @@ With no survivor, that segment was the only copy of its blocks. The recovery pas
 ## Review
 The tester who found it wrote this fix.
 In 17 random recoveries of a bucket with it, one was rightly refused, since the relay had pruned the damaged blocks. One passed over damage that nothing read, which history found later: a bucket's older segments are still not read through.
+
+A second tester found nothing, with real processes and a bucket of six segments. The damage was in the last segment, the last two, one before a gap, that and the last, or all six. Once the recovery was also interrupted four times, within its first 0.2 s.
+Each time the network came back with every receipt right, took a transaction, and passed `weft verify`. The test passed five times, and fails without the fix.

@@ -20,3 +20,5 @@ If a log has gone back unheard, and has then changed its list of nodes, a machin
 
 ## Review
 The tester who found it made the fix.
+A second tester ran that case again on real processes, and the log went on. Then all disks of a network were put back to before a transaction, with a relay added before the copy, between the copy and the transaction, or after both.
+The memo stopped the log each time, and did not when no transaction was lost. The test passed five times, and fails without the fix.

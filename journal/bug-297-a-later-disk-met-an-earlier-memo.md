@@ -21,4 +21,7 @@ The random moves had never put one machine's old disk on another. `TestRandomMov
 A sequencer has no proof if it is brought back with a whole disk from elsewhere on which the voters have changed, or which has a later snapshot than the memo's record. It then surveys as after a loss of power.
 
 ## Review
-Its finder made the fix, and nobody else has yet tried to break it.
+Its finder made the fix.
+A second tester read it, and looked for what it costs, on real processes under load. A sequencer was replaced 41 times, with another killed at about the time of each change. After each, one sequencer was killed and another restarted beside it.
+The log went on every time, every receipt was right, and `weft verify` passed. The new tests passed three times, and the three named first fail without the fix. `TestRandomMovesToCopiesFromOtherMachines` passes without it too, with the default seeds.
+Old disks from other machines were tried only through those tests.
