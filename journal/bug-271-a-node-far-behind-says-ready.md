@@ -37,4 +37,4 @@ The one exception was a single answer of a host while a relay was paused. After 
 A host, a relay, a history node and a sequencer, leading or not, that were cut off together were last ready 4.8 s later. If they were also paused for 5.5 s, none was ready afterwards.
 With the leader's word made to last for good, three of the four tests failed.
 
-Hosts that reach a relay and no sequencer go on working, and clients get their receipts. But they are not ready, so `weft status` calls their group *down*.
+Hosts that reach a relay and no sequencer go on working, and clients get their receipts. But they are not ready, so `weft status` called their group *down*: [bug 300](bug-300-a-working-group-was-called-down.md), since fixed.

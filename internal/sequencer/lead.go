@@ -146,6 +146,10 @@ func (in *inbox) fail(r *round, err error) {
 
 func (s *sequencer) serveClients() {
 	protocol.Submit.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
+		if request.Move != nil || request.Team != nil { // those have methods of their own, which say who may call
+			reply(nil, rpc.Errorf(rpc.Denied, "a submission may not change places or teams"))
+			return
+		}
 		if err := cmp.Or(s.vetCaller(ctx), s.checkTrust(request.Trust)); err != nil {
 			reply(nil, err)
 			return

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/mover"
@@ -11,7 +12,11 @@ import (
 
 func (s *sequencer) serveMoves() {
 	serveRead(s, protocol.Moves, (*order.Machine).Moves)
-	protocol.Move.HandleInline(s.env.Server, func(_ context.Context, request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
+	protocol.Move.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
+		if rpc.CallerRole(ctx) != cluster.Operator && (request.Page == nil || request.Cancel) {
+			reply(nil, rpc.Errorf(rpc.Denied, "only the operator may begin or cancel a move"))
+			return
+		}
 		if !s.inbox.isOpen() { // its list of nodes may be old
 			reply(nil, errNotLeader)
 			return

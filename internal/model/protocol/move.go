@@ -7,7 +7,7 @@ import (
 
 // The leading sequencer answers these.
 var (
-	// Move puts a step of a move in the log. Sending it again is safe.
+	// Move puts a step of a move in the log. Sending it again is safe. A sequencer may only send pages.
 	Move = rpc.Define[MoveRequest, MoveReply](20, "Move", sequencer, operator)
 	// Moves returns the placement and the moves under way, as of the call or later.
 	Moves = rpc.Define[MovesRequest, MovesReply](21, "Moves", sequencer, relay, host, gateway, lane, history, operator)

@@ -23,6 +23,9 @@ var (
 // Behind is why a node is not ready that works, but is too far behind the leader.
 const Behind = "catching up with the log: it lacks some of what was saved 5 s ago"
 
+// NoLeaderHeard is why a node is not ready that works, but can't tell how far behind it is.
+const NoLeaderHeard = "catching up with the log: no leading sequencer has said where that ends"
+
 // A HealthReply is a node's own account of itself. Each role fills in what it has.
 type HealthReply struct {
 	NotReady    string  // why, or empty

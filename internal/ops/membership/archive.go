@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
@@ -13,11 +14,13 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 )
 
-// checkArchive makes sure, before an archive host goes, that another has its group's old state, or that history could build one.
+// checkArchive makes sure, before an archive host goes or leaves its machine, that another has its group's old state,
+// or that history could build one.
 // It makes that node the request's keeper, so that the leader refuses if it has been removed meanwhile.
 func (e *Editor) checkArchive(ctx context.Context, request *protocol.ChangeRequest) error {
 	leaving, _ := e.File.Node(request.Remove)
-	if !leaving.Archive || len(request.Add) > 0 { // or else it only gets another address
+	keepsDisk := slices.ContainsFunc(request.Add, func(n cluster.Node) bool { return n.Name == leaving.Name && n.Machine() == leaving.Machine() })
+	if !leaving.Archive || keepsDisk {
 		return nil
 	}
 	for began := time.Now(); ; {

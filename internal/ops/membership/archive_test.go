@@ -42,3 +42,26 @@ func TestTwoArchiveHostsThatCountOnEachOtherDoNotBothGo(t *testing.T) {
 	_, err := ask(o.ctx, o.Editor, protocol.ChangeNodes, late)
 	o.refused(err, "removed meanwhile")
 }
+
+func TestTheLastArchiveHostDoesNotLeaveItsMachine(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1})
+	const name = "archive-0"
+	o.must(o.Add(o.ctx, []cluster.Node{{Name: name, Role: cluster.Host, Archive: true}}, "", true))
+	o.do(launch.Kill, "history-0")
+	before, err := o.File.Node(name)
+	o.must(err)
+
+	elsewhere := before
+	elsewhere.Addr, elsewhere.Ops = "192.0.2.1:7000", "192.0.2.1:7001"
+	request := &protocol.ChangeRequest{Remove: name, Add: []cluster.Node{elsewhere}} // as Replace makes it, which would then wait for the node
+	o.refused(o.change(o.ctx, request), "old state")
+
+	o.must(o.Replace(o.ctx, name, cluster.Node{Name: name}, "", false)) // other ports, and the same disk
+	if after, _ := o.File.Node(name); after.Addr == before.Addr {
+		t.Errorf("it is still at %s", after.Addr)
+	}
+	request.Force = true
+	o.must(o.change(o.ctx, request))
+	request.Force = false
+	o.must(o.change(o.ctx, request)) // the command may be repeated
+}

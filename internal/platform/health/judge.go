@@ -123,7 +123,7 @@ func (s *survey) node(member *peers.Member, block uint64) Node {
 func (g *Group) judge() {
 	var lags []int
 	for _, host := range g.Hosts {
-		if host.State == OK || host.State == Lagging {
+		if host.State == OK || host.State == Lagging || host.Why == protocol.NoLeaderHeard { // a relay is enough to serve
 			lags = append(lags, host.LagMs)
 		}
 	}

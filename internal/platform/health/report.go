@@ -14,11 +14,11 @@ type State string
 
 const (
 	OK         State = "ok"
-	Degraded   State = "degraded"   // a group: it works, but one of its hosts does not
+	Degraded   State = "degraded"   // a group: it works, but one of its hosts is not ready
 	Lagging    State = "lagging"    // a host, or a group's best host, is over LagLimitMs behind
 	Rebuilding State = "rebuilding" // a node: it is copying a snapshot
 	NotReady   State = "not ready"  // a node: it answers, and says why it does not work
-	Down       State = "down"       // a node does not answer; a group has no host that is ready
+	Down       State = "down"       // a node does not answer; a group has no host that works
 )
 
 // LagLimitMs is how long an entry may wait for a host before that is worth telling.

@@ -44,7 +44,7 @@ func (l *Lag) NotReady() string {
 	case isRecent(l.heard.Load()):
 		return protocol.Behind
 	}
-	return "catching up with the log: no leading sequencer has said where that ends"
+	return protocol.NoLeaderHeard
 }
 
 // Watch returns when the context ends. has reports whether the node has all that it should of the log up to a head.
