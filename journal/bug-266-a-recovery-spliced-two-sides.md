@@ -58,7 +58,12 @@ A store that had all blocks and lost some has no seam, and vouches as before.
 `TestARecoveryDoesNotTakeTheWordOfANodeThatCopiedAcrossALongGap`, on real processes, `TestAStoreDoesNotVouchAcrossAGapThatItNeverCompared` and `TestACopyLeavesASeamOnlyWhereNothingLinksIt` fail if no note is written.
 
 **Cost.** A new kind of note, and one more listing of each store in a recovery or a restore. An honest recovery needs `--join-gaps` if a store was given the two ends of such a gap, and no other vouches for them.
-That goes for every later recovery too, until the note is deleted. No copy is refused. Nobody but its author has tried this fix.
+That goes for every later recovery too, until the note is deleted. No copy is refused.
+
+**A tester** ran it on real processes in a network with one side. One of two history nodes was down for 42 s, the other's history was dropped, and both were started. The last backup was from before that gap, and then made two more rounds.
+With `indexes` kept, only the backup noted a seam, and the index filled it. Six recoveries from different stores and survivors passed, five of them without `--join-gaps`. So did their restores, and a recovery of the recovered network.
+With `indexes` deleted too, all three stores noted one. The backup's rounds passed without a word of it, but its recovery needed `--join-gaps`, even with every survivor, and so did the next recovery, from a new backup. That is the cost above.
+No node counted a note as damage, or was unready for it. The two tests without processes fail if no note is written. Two real sides, and a bucket, were not tried again.
 
 ## What is not compared
 Each of these takes two sides, and also the loss of what would show them. `TestACopyTakesNoOtherSideAcrossAnyGap` shows the first two, and is expected to fail. The others were reasoned about.

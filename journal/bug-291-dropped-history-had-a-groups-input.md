@@ -13,8 +13,15 @@ Relays always prune with `PruneAlone`. To do so only once something has been dro
 
 ## Tests
 `TestAGroupReturnsAtTheEndOfAChainThatHistoryHasDropped`, in `internal/host`, fails without the fix. It has real transactions, a real relay and a real host. Its history node is a stand-in, which vouches for every block and then gives none.
-No such chain was sent through a gateway, and nobody else has reviewed it.
 
 ## Cost
 What bug 31 costs without history, it now costs every network. Each pruning reads ten more seconds of the log, and a relay, also one in a sequencer, runs on one core the entries of chains that have lasted for over an eighth of the retention.
 If clients keep up more such chains than one core can run, pruning falls behind. Speed was not measured.
+
+## Review
+A tester sent the chain through a gateway, on real processes with history, a retention of 8 s and a round trip of 20 ms. Clients called a factory whose each child's code is a hash of the previous child's, some 50 links a second.
+Two groups took a value from it and were killed. From 30 to 55 s later history was dropped past that block, and they were started. In three runs both were back within a second, and every link and both stored values matched the tester's own sums.
+In one of those a sequencer got an empty disk meanwhile, and the other two were killed in turn. In another the chain lasted for 108 s and 5,300 links, and the relay's archive never had over 1.2 MB when it was looked at, nor a trend.
+
+Without the fix, both groups were still stuck 30 s after their return from an outage of 54 s. After one of 30 s, with fewer clients, they did come back, in 5 s.
+The new test fails without the fix. The older one that now shares its body demands the same as before. Pruning under a heavy load was not tried.

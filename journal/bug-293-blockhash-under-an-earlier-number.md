@@ -11,7 +11,10 @@ With an earlier number, `simulateAt` takes that block's ancestry. That serves `e
 With a later number, blocks after the call's own still have the hash zero, as in go-ethereum.
 
 ## Tests
-`TestBlockhashFollowsAnOverriddenNumber`, in `internal/gateway`, compares calls and traces with the hashes that are served, on real processes. It fails without the fix. Nobody else has reviewed it.
+`TestBlockhashFollowsAnOverriddenNumber`, in `internal/gateway`, compares calls and traces with the hashes that are served, on real processes. It fails without the fix.
 
 ## Cost
 Such a call looks up one more block, and fails if that is pruned and history can't give it, even if it never uses `BLOCKHASH`.
+
+## Review
+A tester made 46 calls on real processes with a retention of 4 s, with numbers from 0 to the head, at both edges of `BLOCKHASH`'s reach. Each gave the served hash, or zero where it should. The test fails without the fix. A dropped block was not tried.

@@ -14,7 +14,10 @@ To remove a lost log's objects in the recovery would not do: an old node or a me
 
 ## Tests
 `TestOnlyTheRunningLogsIndexesSayWhatMayBeDropped`, in `internal/history/catalog`, applies both rules to a store's listing. The old one leaves ten blocks without an index, and the new one none.
-It was not run on a recovered network, and nobody else has reviewed it.
+It was not run on a recovered network.
 
 ## Cost
 After a recovery nothing can be dropped until the new log has an index, which takes a few segments.
+
+## Review
+A tester read the rule and ran its test, but did not apply it to a recovered network.

@@ -11,7 +11,10 @@ A receiver that fails keeps its snapshot at the source, so as to resume. But one
 It releases the snapshot if it can't save the plan.
 
 ## Tests
-`TestAReceiverWithAFullDiskUsesUpNoSnapshots`, in `internal/platform/snapshot`, fails without the fix. Nobody else has reviewed it.
+`TestAReceiverWithAFullDiskUsesUpNoSnapshots`, in `internal/platform/snapshot`, fails without the fix.
 
 ## Cost
 None. Eight copies that are killed, each in another folder, still hold their snapshots for the lease, since they may resume.
+
+## Review
+A tester read the change, and saw its test pass three times, and fail without the fix. No real full disk was tried.
