@@ -16,4 +16,4 @@ The check is skipped only if the node stays on its machine, where it keeps its f
 ## Cost
 An operator who carries the folder along, or whose machine only has a new address, needs `--force` in that case.
 
-The leader checks only that the node which was counted on is still on the list. So, by reading, two commands at the same moment can still send two archive hosts that count on each other to other machines. Neither deletes a folder, or says that it may go.
+Two commands at the same moment could still send two archive hosts that count on each other to other machines: [bug 303](bug-303-two-archive-hosts-changed-machines-at-once.md), since fixed.

@@ -65,3 +65,22 @@ func TestTheLastArchiveHostDoesNotLeaveItsMachine(t *testing.T) {
 	request.Force = false
 	o.must(o.change(o.ctx, request)) // the command may be repeated
 }
+
+func TestTwoArchiveHostsThatCountOnEachOtherDoNotBothChangeMachines(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1})
+	toMachine := func(name, machine string) *protocol.ChangeRequest {
+		o.must(o.Add(o.ctx, []cluster.Node{{Name: name, Role: cluster.Host, Archive: true}}, "", true))
+		n, err := o.File.Node(name)
+		o.must(err)
+		n.Addr, n.Ops = machine+":7000", machine+":7001"
+		return &protocol.ChangeRequest{Remove: name, Add: []cluster.Node{n}}
+	}
+	first, late := toMachine("archive-0", "192.0.2.1"), toMachine("archive-1", "192.0.2.2")
+	o.do(launch.Kill, "history-0")
+	o.must(o.checkArchive(o.ctx, late))
+	late.Known = &protocol.Roster{Version: o.File.Version, Nodes: o.File.Nodes}
+	o.must(o.change(o.ctx, first))
+	_, err := ask(o.ctx, o.Editor, protocol.ChangeNodes, late)
+	o.refused(err, "has changed since")
+	o.refused(o.change(o.ctx, late), "could be lost") // as the command begins again
+}
