@@ -17,3 +17,6 @@ The check is skipped only if the node stays on its machine, where it keeps its f
 An operator who carries the folder along, or whose machine only has a new address, needs `--force` in that case.
 
 Two commands at the same moment could still send two archive hosts that count on each other to other machines: [bug 303](bug-303-two-archive-hosts-changed-machines-at-once.md), since fixed.
+
+## Review
+A tester saw the test pass three times, and fail without the fix, and ran the race above. No host was really started on another machine.

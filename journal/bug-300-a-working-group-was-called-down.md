@@ -15,3 +15,8 @@ The group is then *degraded*, or *lagging* if the relays say so. Each host is st
 
 ## Cost
 `weft status` exits 0 in that state, as it does for any other host that is not ready. If no sequencer leads at all, it still fails for that.
+
+## Review
+A tester saw the test pass three times, and fail without the fix. On real processes without load, a lone host was cut off from the sequencer, and then met a second fault.
+Its group was called *down* within 3 s when the host lost the relay too, when the relay was killed or lost the sequencer, and when the sequencer was killed.
+When the host lost the gateway the group stayed *degraded*: a group's state does not look at the links between gateways and hosts.

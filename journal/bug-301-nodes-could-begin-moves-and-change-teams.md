@@ -16,3 +16,8 @@ Roles are checked for each method, and these two methods carry more than one kin
 
 ## Cost
 None. A sequencer is still trusted with the pages of a move that the operator began, and as the leader with the log itself.
+
+## Review
+A tester saw both tests pass three times, and fail without the fix. Honest use still passed its tests: a move whose leader is cut off from the hosts, a move with kills at each step, a cancelled move, and a team that sponsors its contract.
+The rest was only read. No other method that a node may call changes nodes, teams or places, except `ChangeSponsorship`, by which a gateway speaks for a team about that team's own contracts.
+Only the operator's tools begin or cancel a move, and sequencers send only pages. A lane can still put a report of usage or a filter's cursor in a `Submit`, though the methods for those admit only gateways. Neither is the operator's alone.
