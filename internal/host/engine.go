@@ -64,6 +64,8 @@ type engine struct {
 	storeNow    signal
 	shared      atomic.Pointer[sharedOutcome] // a recent one, for the audit
 
+	readingAhead chan struct{} // has an element for each piece of code that is being loaded ahead
+
 	mu        sync.Mutex
 	graph     *schedule.Graph
 	lightRuns runQueue
@@ -95,6 +97,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: schedule.Watchers{},
 	}
+	e.readingAhead = make(chan struct{}, readAheadAtOnce)
 	e.settlements.Comparer = compare.New(h.env.Self.Group)
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
@@ -169,11 +172,14 @@ func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
 	defer e.executors.Put(x)
 	var ready []*schedule.Task
 	var chores []chore
-	for library, links := e.library, 0; t != nil; {
+	reader := &codeReader{engine: e}
+	for library, links := reader.code, 0; t != nil; {
 		if !e.unhurried(t) { // a batch fills one core for a moment, and needs no more
 			workers.Review()
 		}
+		reader.begin(t.Entry)
 		outcome := e.longRuns.run(x, t, library)
+		reader.end()
 		if outcome == nil {
 			return // the engine has stopped
 		}

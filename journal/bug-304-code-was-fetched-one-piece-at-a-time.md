@@ -1,0 +1,32 @@
+# Bug 304: a transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s
+
+## How it showed
+A tester's `weft-lab chaos --seed 174` at `f03633f` broke P5, on a machine with a load of about 80 on 32 cores. Three seconds after a loss of power to all nodes, group 2 was cut off from the log.
+An `eth_getLogs` of a contract in group 1, for blocks 0x6d and 0x6e, took 3.7 s. Its answer was right.
+
+## Cause
+The read waited for position 2943, which is in block 0x6e and in its own group.
+
+- The record has a receipt for each other position of those blocks before the read began. The answer to the send of 2943, block 0x6e and the read came within 4 ms of each other, 3.7 s later. Meanwhile the same blocks' logs of a contract in group 0 took 27 ms, and a range that includes them, of one in group 2 itself, 134 ms.
+- That entry is the hostile client's "the most code": `EXTCODESIZE` of 2,047 contracts, of which 1,358 are not in group 1. It is heavy, so only hosts run it.
+- History has the entry. Group 1 is its only participant, and all its witnesses are exact, so it needed no input from group 2.
+
+A host answers for a range's events once it has run all its entries up to the range's end. And a run fetched each piece of code that the host lacked from a relay when it got to it, one round trip after another.
+The logs don't time those, but 1,358 in 3.7 s is 2.7 ms each. Two transactions that took only those contracts' hashes, which needs no code, were answered in 38 and 67 ms later in the run.
+
+The checker was right, and is unchanged: the read touched no group that was down.
+
+## Fix
+Once a run has missed the cache of code eight times, the host loads the rest that the entry's witnesses name, 32 pieces at a time for all its runs together (`host/readahead.go`). That ends with the run.
+The run itself still asks for each piece as before, and waits for no other. So no outcome can change.
+
+## Tests
+In `internal/host`, `TestARunDoesNotTakeARoundTripForEachPieceOfCode` has a relay that answers only once sixteen requests are open together. It fails without the fix.
+`TestARunWaitsOnlyForTheCodeThatItNeeds` guards the fix: code that is claimed but not needed never comes, and the run ends all the same.
+
+RUNS
+
+## Cost
+A run that lacks eight pieces may have its host fetch code of which it only takes the hash, for as long as it lasts. A relay may have 32 more requests open from each host. No format or message changed.
+
+A read of a group's events still waits for that group's earlier entries, however dear they are. History's runs and traces of sealed entries still fetch code one piece at a time. Neither is on the way of recent events.
