@@ -24,9 +24,16 @@ The run itself still asks for each piece as before, and waits for no other. So n
 In `internal/host`, `TestARunDoesNotTakeARoundTripForEachPieceOfCode` has a relay that answers only once sixteen requests are open together. It fails without the fix.
 `TestARunWaitsOnlyForTheCodeThatItNeeds` guards the fix: code that is claimed but not needed never comes, and the run ends all the same.
 
-RUNS
+Seed 174 was run once more with the fix and passed, but on a far less loaded machine. That transaction's send took 0.24 s.
+It was also run once each way with `--rtt 2ms`. The send took 0.33 s with the fix. Without it, it timed out after 8 s and was answered at the third try, 16 s after the first.
+Those times include the gateway's prediction, and the faults fell differently. Both runs kept P5, so the broken promise itself was not seen again.
 
 ## Cost
 A run that lacks eight pieces may have its host fetch code of which it only takes the hash, for as long as it lasts. A relay may have 32 more requests open from each host. No format or message changed.
+One entry can name 48 MiB of code, and the cache has 64. So several such entries at once can evict each other's code, and that of busy contracts, which is then fetched again.
 
 A read of a group's events still waits for that group's earlier entries, however dear they are. History's runs and traces of sealed entries still fetch code one piece at a time. Neither is on the way of recent events.
+
+## Review
+A second developer read the fix, and looked for a claim whose code no relay has, since that would keep its place for good. There is none: the sequencer refuses such a witness, no code is the zero hash, and relays never prune code.
+They found no race either, and pointed out the cost to the cache.
