@@ -12,7 +12,12 @@ The leader checked only that the name of the node that was counted on was still 
 The leader refuses to let an archive host go, on the word of a check, if the list has changed since the command read it. The command then reads the list and checks again, as it does for a gateway's filters.
 
 ## Test
-`TestTwoArchiveHostsThatCountOnEachOtherDoNotBothChangeMachines` has real processes, and fails without the fix. The tester made this fix, and nobody else has tried to break it.
+`TestTwoArchiveHostsThatCountOnEachOtherDoNotBothChangeMachines` has real processes, and fails without the fix. The tester made this fix.
 
 ## Cost
 A command that any other change of the list overtakes makes its check again.
+
+## Review
+Another tester ran two real `weft node replace NAME NAME --machine …` commands at once, from two folders, with three sequencers and history paused. Without the fix both hosts were sent to other machines. With it, in two runs, one was, and the other command was refused: "the old state of group 0 could be lost".
+A replacement that raced the other host's removal was refused too. A removal during which a relay was added succeeded. No host was started on its new machine, and no leader was killed meanwhile.
+The test passed five times, and fails without the fix.

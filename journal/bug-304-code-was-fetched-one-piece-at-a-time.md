@@ -37,3 +37,20 @@ A read of a group's events still waits for that group's earlier entries, however
 ## Review
 A second developer read the fix, and looked for a claim whose code no relay has, since that would keep its place for good. There is none: the sequencer refuses such a witness, no code is the zero hash, and relays never prune code.
 They found no race either, and pointed out the cost to the cache.
+
+## On real processes
+A tester ran a transaction that logs the sum of the sizes of 2,000 contracts, with `--rtt 2ms`, just after the hosts had restarted. Its receipt and its `eth_getLogs` took 3.1 s without the fix and 0.25 s with it, three times each.
+In 18 more rounds a fault came while two such transactions were unanswered: one relay, both, both with all sequencers, or all hosts were killed or paused. Every sum was right, and came within 0.9 s plus the time that the sequencers or hosts were away. `weft verify` then found no mismatch.
+
+**The gain is gone once the code outgrows the cache.** With 8,000 contracts of 24 KiB in two groups, and 2,000 to a transaction, two runs gave:
+
+| At once | The slowest, before | With the fix | MiB that a host read, before | With the fix |
+|---|---|---|---|---|
+| 1 | 2.9 and 3.1 s | 0.5 and 0.5 s | 16 to 24 | 24 |
+| 4 | 6.6 and 4.6 s | 6.3 and 5.9 s | 61 to 107 | 165 to 177 |
+| 8 | 11.8 and 11.9 s | 13.4 and 11.0 s | 175 to 201 | 245 to 368 |
+
+The bytes are all of the process's reads, from sockets and files. A host's memory peaked at about 555 MiB either way, and every answer was right.
+So a client who may deploy that much can still hold up a group's logs for seconds, and makes its hosts read about twice as much as before. By reading, heavy runs that wait for their turn load ahead too, and evict what the running ones have yet to use.
+
+The first test fails without the fix. Both passed 20 times with the race detector.
