@@ -54,3 +54,7 @@ The bytes are all of the process's reads, from sockets and files. A host's memor
 So a client who may deploy that much can still hold up a group's logs for seconds, and makes its hosts read about twice as much as before. By reading, heavy runs that wait for their turn load ahead too, and evict what the running ones have yet to use.
 
 The first test fails without the fix. Both passed 20 times with the race detector.
+
+## Still open
+That case has its row in the README. `TestCodeThatWasLoadedAheadIsStillThereForItsRun` shows its cause, and is expected to fail.
+To hold each waiting run's code outside the cache would take 48 MiB a run, and to load ahead only for runs that have a core would need the two to know of each other. Neither was built.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/big"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/lab/known"
 )
 
 // inspector takes the EXTCODESIZE of each address in its calldata, one to a word.
@@ -98,4 +100,43 @@ func TestARunWaitsOnlyForTheCodeThatItNeeds(t *testing.T) {
 			<-ctx.Done()
 		}
 	})
+}
+
+// Two entries have their code loaded ahead, as they do while they wait for a core. Then the first runs.
+func TestCodeThatWasLoadedAheadIsStillThereForItsRun(t *testing.T) {
+	known.Bug(t, 304)
+	const contracts, codeBytes = 2000, 24 << 10
+	codes := map[common.Hash][]byte{}
+	var entries [2]entry.Claims
+	for i := range len(entries) * contracts {
+		code := binary.BigEndian.AppendUint32(make([]byte, codeBytes-4), uint32(i))
+		hash := crypto.Keccak256Hash(code)
+		codes[hash] = code
+		entries[i/contracts] = append(entries[i/contracts], entry.Claim{Key: entry.Key{Kind: entry.Code}, Witness: entry.Witness{Value: hash}})
+	}
+	var requests atomic.Int64
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1})
+	c.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
+		protocol.Code.Handle(env.Server, func(_ context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
+			requests.Add(1)
+			return &protocol.CodeReply{Code: codes[request.Hash]}, nil
+		})
+		<-ctx.Done()
+		return nil
+	})
+	e := idleEngine(t.Context(), t, c)
+	for _, claims := range entries {
+		e.readAhead(t.Context(), claims)
+	}
+	for len(e.readingAhead) > 0 {
+		time.Sleep(time.Millisecond)
+	}
+
+	requests.Store(0)
+	for _, claim := range entries[0] {
+		e.library(claim.Value)
+	}
+	if n := requests.Load(); n > readAheadAfter {
+		t.Errorf("the run fetched %d pieces of code again, one round trip after another", n)
+	}
 }
