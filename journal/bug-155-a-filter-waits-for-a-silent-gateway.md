@@ -50,3 +50,7 @@ A second developer attacked the argument, and found no way round it. The four an
 - **To say "filter not found".** That is the second answer, since the client's new filter begins after those events.
 
 Since [bug 219](bug-219-a-silent-keeper-knew-of-the-write.md), a filter whose holder has died in that moment also waits for a silent keeper. The check of the promises does not excuse that wait.
+
+Nor does it excuse this one, which `events` with seed 5 showed at `ae94d7a`. A gateway was cut off from the other gateways, but not from the log. It was killed in a poll, and started again behind the same cut.
+Polls of that filter failed at the other two for 7 s, until the cut was mended, and then went on with no skip or repeat. By reading, `inquire` could neither ask the holder nor find it dead.
+The argument above does not cover this case: the new process could say through the log that the old one has ended. That was not tried.

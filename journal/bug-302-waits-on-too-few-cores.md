@@ -1,0 +1,29 @@
+# Bug 302: the check's bounds on waits broke on too few cores
+
+**Nothing was fixed.** It is filed with [bug 288](bug-288-a-backlog-of-dear-calls.md), which is open. No answer was wrong, and nothing was lost.
+
+## How it showed
+Three runs of the check of the promises failed, with seed 5, on four cores that other work shared. Each scenario ran once more on a later commit, as did all the others, with less beside it.
+
+| Scenario | The nodes got about | Broken | At `ae94d7a` |
+|---|---|---|---|
+| `three-sequencers` | 1.3 cores | L1 and O4: a heavy send and two traces took 5.2 to 5.6 s | Passed. The longest wait was 0.8 s |
+| `disks` | 1.1 cores | L1 and O4: waits of up to 12.9 s, as wiped nodes rebuilt | Passed. The longest wait was 1.2 s |
+| `overload` | 2 cores | L5: neither flood drained in 45 s. L4: others waited for up to 37 s. S5: gaps were refused late. S4 and K5: 410 of the flood's sends, and `weft verify`, had not ended when the check gave up | Only L5, in the first flood |
+
+At `ae94d7a`, `torrents` broke L5 too: its backlog took just over 45 s, and the run had 9,637 void attempts. It had passed at `df3925c`.
+Other runs there went a little over a bound, with every core of the machine in use. [The review](../docs/review.md#the-whole-check-at-ae94d7a) lists them. Their cause was not traced.
+
+## Cause
+The check's load is the same on any machine, so on too few cores every queue grows. In the first two runs calls of all kinds were slow, also before the faults at which they were judged.
+Later in that run of `disks`, sends took 30 ms again, also beside a second wipe. That points to the cores, but no run varied only them.
+
+`overload`'s L5 is bug 288: the flood's calls on one key drained at about 18 a second. It is not new. At `714f2f6`, before the fixes from bug 271 on, the same run broke L5, L4 (23 s) and S5.
+
+The drain of `torrents` is the one that [bug 185](bug-185-a-healthy-lane-is-passed.md) left: a void takes its sender's later attempts with it. It is not shown to have bug 288's cause.
+
+## Fix and cost
+None was tried. No bound, load or seed was changed.
+
+## Test
+Bug 288's test is expected to fail. It shows the backlog on one key. Only the scenarios show the other waits, and only on a busy machine.
