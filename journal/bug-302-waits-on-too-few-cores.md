@@ -1,6 +1,6 @@
 # Bug 302: the check's bounds on waits broke on too few cores
 
-**Nothing was fixed.** It is filed with [bug 288](bug-288-a-backlog-of-dear-calls.md), which is open. No answer was wrong, and nothing was lost.
+**Nothing was fixed.** It is open, as is [bug 288](bug-288-a-backlog-of-dear-calls.md), which explains a part of it. No answer was wrong, and nothing was lost.
 
 ## How it showed
 Three runs of the check of the promises failed, with seed 5, on four cores that other work shared. Each scenario ran once more on a later commit, as did all the others, with less beside it.
@@ -26,4 +26,4 @@ The drain of `torrents` is the one that [bug 185](bug-185-a-healthy-lane-is-pass
 None was tried. No bound, load or seed was changed.
 
 ## Test
-Bug 288's test is expected to fail. It shows the backlog on one key. Only the scenarios show the other waits, and only on a busy machine.
+Bug 288's test is expected to fail. It shows the backlog on one key. So is `TestTheBoundsOnWaitsHoldOnOneCore`, which runs `three-sequencers` on one core. No test shows the waits whose cause was not traced.
