@@ -1,6 +1,6 @@
 # Bug 150: a missing nonce holds up later ones, for up to a minute
 
-**Open. The wait itself can't be mended.** In [one case](#review), later nonces are refused where they should wait.
+**Open. The wait itself can't be mended.** One case, in which later nonces were refused where they should wait, is [fixed](#a-gateway-that-has-not-needed-the-group).
 
 ## How it showed
 
@@ -27,4 +27,15 @@ A third developer built that on the scripted network, in its best form: a gatewa
 But with a group down, nonce 0 was refused for lack of room at one gateway and sent again 3 s later each time, while nonce 1 waited at another. That got "nonce too high" after 5 s. Without the change it runs when the group returns, after 16 s. So it was left out.
 
 That trial showed one more case. A gateway sees that a group is down only if it has asked that group for something. One that has not refuses a later nonce after 5 s, though the earlier one waits for that group at another gateway.
-The refusal is true, in that this submission never runs, and it names the nonce that is missing. But P5 would have it wait. No fix was built. `TestALaterNonceWaitsAtAGatewayThatHasNotNeededTheGroup` shows it, and is expected to fail.
+The refusal is true, in that this submission never runs, and it names the nonce that is missing. But P5 would have it wait.
+
+## A gateway that has not needed the group
+
+That last case is fixed. Once a sender's nonce has been missing for a second, the gateway holds a roll call: it asks every group that hosts any address for a witness, once a second. That is the question which has the other gateway park the earlier nonce.
+A gap is refused after 5 s only if a roll call of the last two seconds has ended, and no group has been suspected for 5 s. Those 5 s let the other gateway release what it has parked. The change only puts refusals off, so it can't make one untrue.
+
+It costs one witness a second from each group, for each gateway that lacks a nonce. And a nonce that really was left out is now refused late in any outage, where before that was so only at gateways which had met the outage.
+
+The tests are in `gateway/txpool/roll_call_test.go`. `TestALaterNonceOutlastsAnOutageThatItsGatewayHasNotMet`, in `lab/cases/pool`, is the case on real processes. Without the fix they get "nonce too high".
+
+A gateway still can't see trouble that only another has: one that is overloaded, is cut off from a group, or takes over 5 s to release its backlog. And the minute holds in a longer outage too, as S5 says.

@@ -75,6 +75,8 @@ func (o remote) Outputs(request *protocol.OutputsRequest, done func(*protocol.Ou
 
 func (o remote) GroupOf(address common.Address) entry.Group { return o.placement().GroupOf(address) }
 
+func (o remote) Samples() []common.Address { return o.placement().Samples() }
+
 var statusMarks = map[protocol.Status]string{
 	protocol.Duplicate: "is a duplicate", protocol.NonceUsed: "has a used nonce", protocol.NonceGap: "follows a gap",
 	protocol.Stale: "has a stale witness", protocol.UnknownCode: "needs its code",

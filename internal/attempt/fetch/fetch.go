@@ -183,11 +183,12 @@ func (f *Fetcher) WantCaughtUp(g entry.Group) *Fetch {
 	return f.Want(&entry.Key{Address: f.groups[g].address, Kind: entry.Nonce}, f.log.Head.Position)
 }
 
-// CheckOn asks for a witness only to see whether the address's group gives one.
-func (f *Fetcher) CheckOn(address common.Address) {
-	if _, suspected := f.Absent(address); !suspected {
-		f.Want(&entry.Key{Address: address, Kind: entry.Nonce}, 0)
+// CheckOn asks for a witness only to see whether the address's group gives one. It returns nil if that is suspected already.
+func (f *Fetcher) CheckOn(address common.Address) *Fetch {
+	if _, suspected := f.Absent(address); suspected {
+		return nil
 	}
+	return f.Want(&entry.Key{Address: address, Kind: entry.Nonce}, 0)
 }
 
 // Await calls then once all the fetches are over. There must be one that is not. Those that are repeated count once.

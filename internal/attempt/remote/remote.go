@@ -74,6 +74,8 @@ func (w *World) GroupOf(address common.Address) entry.Group {
 	return w.network.Placement().GroupOf(address)
 }
 
+func (w *World) Samples() []common.Address { return w.network.Placement().Samples() }
+
 func (w *World) Hung(g entry.Group) { w.network.Suspect(g) }
 
 func (w *World) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {

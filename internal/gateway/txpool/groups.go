@@ -43,6 +43,32 @@ type absentGroup struct {
 	last               *job // that was released
 }
 
+// A rollCall asks every group for a witness. A gateway otherwise hears only from the groups that its own jobs need,
+// but a nonce that it lacks may wait for any of them at another gateway.
+type rollCall struct {
+	isOpen  bool
+	beganAt time.Duration // the last that has ended
+}
+
+const rollCallEvery = time.Second
+
+// allGroupsAnswer reports whether a recent roll call has ended, and no group is suspected. It begins the next one if that is due.
+func (p *Pool) allGroupsAnswer() bool {
+	c, now := &p.rollCall, p.clock.Now()
+	if !c.isOpen && now-c.beganAt >= rollCallEvery {
+		var fetches []*fetch.Fetch
+		for _, address := range p.world.Samples() {
+			if f := p.fetcher.CheckOn(address); f != nil {
+				fetches = append(fetches, f)
+			}
+		}
+		if c.isOpen = fetches != nil; c.isOpen {
+			p.fetcher.Await(fetches, func() { c.isOpen, c.beganAt = false, now })
+		}
+	}
+	return now-c.beganAt < 2*rollCallEvery && !p.fetcher.Suspects()
+}
+
 // Jobs that have waited long come back all at once. So they are a flow of their own, for cores and for credit, and new jobs
 // do not queue behind them. There is one for each group, and one for nonces. Other flows have odd numbers.
 const lateNonceFlow = 2

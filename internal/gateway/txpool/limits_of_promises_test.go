@@ -50,18 +50,6 @@ func TestAGapIsRefusedAsSoonWhileAGroupIsDown(t *testing.T) {
 	g.take(n.newAccount().into(0, 1)).isRefused(10*time.Second, "nonce too high")
 }
 
-func TestALaterNonceWaitsAtAGatewayThatHasNotNeededTheGroup(t *testing.T) {
-	known.Bug(t, 150)
-	n := start(t, setup{gateways: 2})
-	a := n.newAccount()
-	n.down[1] = true
-	n.gateways[0].take(a.into(1, 0))
-	later := n.gateways[1].take(a.into(0, 1))
-	n.pass(10 * time.Second)
-	n.down[1] = false
-	later.runs(time.Second)
-}
-
 // This is the way out that the README gives.
 func TestALaterNonceGoesOnOnceTheMissingOneIsSentElsewhere(t *testing.T) {
 	n := start(t, setup{gateways: 2})

@@ -134,6 +134,8 @@ func (l *loop) GroupOf(address common.Address) entry.Group {
 	return placement.ByHash(address, groups)
 }
 
+func (l *loop) Samples() []common.Address { return placement.New(groups).Samples() }
+
 func (l *loop) Hung(entry.Group) {}
 
 func (l *loop) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {

@@ -54,6 +54,8 @@ type World interface {
 	FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error))
 	// Progress tries each of a group's hosts once, until one has got as far as enough. It returns the furthest that any has.
 	Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error))
+	// Samples returns one address of each group that hosts any.
+	Samples() []common.Address
 	// Balance reads an account's balance at the end of the log.
 	Balance(address common.Address, done func(entry.Witness, error))
 }
@@ -140,6 +142,7 @@ type Pool struct {
 	probes    probes
 	writes    writes
 	parked    parked
+	rollCall  rollCall
 	brakes    brakes
 	flows     map[flowKey]*flow
 	lane      laneLink

@@ -48,7 +48,7 @@ type room struct {
 	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
 	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
 	backlog    int
-	troubledAt time.Duration // when a job last reached backlogAge, unless that may have been for a gap in its nonces
+	troubledAt time.Duration // when a job last reached backlogAge, unless that may have been for a gap in its nonces; or when a group was last seen to be down
 }
 
 // A tally is the bytes that all clients have of one kind of room. One client alone may have size, and many together up to twice that.

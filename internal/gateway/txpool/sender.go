@@ -302,7 +302,13 @@ func (p *Pool) refuseAfterGap(s *sender) {
 	if s.jobs.Len() == 0 || len(s.jobs.At(s.next)) > 0 || s.free > s.next { // or it is saved, and has yet to be tried again
 		return
 	}
-	if now-p.room.troubledAt < gapPatience || now < s.first().client.lateUntil || p.fetcher.Suspects() {
+	if now-s.movedAt < backlogAge { // most gaps close by then, and cost no roll call
+		return
+	}
+	if p.fetcher.Suspects() { // when the group returns, other gateways need time to release what has waited for it
+		p.room.troubledAt = now
+	}
+	if !p.allGroupsAnswer() || now-p.room.troubledAt < gapPatience || now < s.first().client.lateUntil {
 		patience = longGapPatience
 	}
 	if now-s.movedAt < patience {

@@ -48,7 +48,7 @@ func (m *Map) With(placements ...entry.Placement) *Map {
 	next := &Map{m.groups, slices.Concat(m.log, placements), slices.Clone(m.spans)}
 	for _, p := range placements {
 		next.cut(p.Range.First)
-		next.cut(common.BigToAddress(new(big.Int).Add(p.Range.Last.Big(), common.Big1))) // the highest wraps to zero
+		next.cut(after(p.Range.Last))
 		spans := next.within(p.Range)
 		for i := range spans {
 			spans[i].newest = &tenure{p.Group, p.Since, spans[i].newest}
@@ -116,6 +116,37 @@ func (m *Map) GroupsOf(r entry.Range) []entry.Group {
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups)
+}
+
+// Samples returns one address of each group that hosts any.
+func (m *Map) Samples() (addresses []common.Address) {
+	seen, unseen := map[entry.Group]bool{}, m.groups // of those that a hash can give
+	note := func(address common.Address, g entry.Group) {
+		if !seen[g] {
+			seen[g], addresses = true, append(addresses, address)
+			if int(g) < m.groups {
+				unseen--
+			}
+		}
+	}
+	for i, s := range m.spans {
+		if s.newest != nil {
+			note(s.first, s.newest.group)
+			continue
+		}
+		for address := s.first; unseen > 0; {
+			note(address, ByHash(address, m.groups))
+			if address = after(address); address == m.spans[(i+1)%len(m.spans)].first {
+				break
+			}
+		}
+	}
+	return addresses
+}
+
+// after returns the next address. The highest wraps to zero.
+func after(address common.Address) common.Address {
+	return common.BigToAddress(new(big.Int).Add(address.Big(), common.Big1))
 }
 
 // Adopter returns the gateway that takes over a sender's attempts if their own has dropped them.
