@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/eth/tracers/logger"
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
@@ -285,13 +287,22 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 		}
 		return 0, failedRun{&evm.Result{Err: result.Err, Output: result.Output}}, nil
 	}
+	// Success is not enough, since a caller may go on after an inner call has run out of gas. A try must have the effects of that run.
+	wanted := effectsOf(result)
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
 	short, enough := max(least, result.PeakGas, result.GasUsed)-1, most
+	probed, valuesVary := false, false
 	for try, step := short+1, short/32; enough-short > max(1, enough/64); try, step = min(short+step, (short+enough)/2), 2*step {
-		s.message.Gas = try
-		if result, err = s.run(ctx); err != nil {
+		got, err := s.effectsWith(ctx, try)
+		if err == nil && !probed && got != wanted && got.shape == wanted.shape {
+			// A contract may record the gas that is left. Then only the shapes can be compared.
+			var nearly effects
+			nearly, err = s.effectsWith(ctx, most-most/128)
+			probed, valuesVary = true, nearly != wanted && nearly.shape == wanted.shape
+		}
+		if err != nil {
 			return 0, nil, err
-		} else if result.Err == nil {
+		} else if got == wanted || valuesVary && got.shape == wanted.shape {
 			enough = try
 		} else {
 			short = try
@@ -299,6 +310,43 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 	}
 	return enough, nil, nil
 }
+
+// effects sum up what a run leaves behind.
+type effects struct {
+	shape struct {
+		succeeded    bool
+		writes, logs int
+	}
+	digest uint64 // of the writes, in any order, and the logs
+}
+
+func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, error) {
+	s.message.Gas = gas
+	result, err := s.run(ctx)
+	if err != nil {
+		return effects{}, err
+	}
+	return effectsOf(result), nil
+}
+
+func effectsOf(result *evm.Result) (e effects) {
+	e.shape.succeeded, e.shape.logs = result.Err == nil, len(result.Logs)
+	for i := range result.Accesses {
+		if a := &result.Accesses[i]; a.After != a.Before {
+			e.shape.writes++
+			e.digest += maphash.Comparable(digestSeed, *a)
+		}
+	}
+	for _, log := range result.Logs {
+		e.digest = maphash.Comparable(digestSeed, [3]uint64{e.digest, maphash.Comparable(digestSeed, log.Address), maphash.Bytes(digestSeed, log.Data)})
+		for _, topic := range log.Topics {
+			e.digest = 31*e.digest + maphash.Comparable(digestSeed, topic)
+		}
+	}
+	return e
+}
+
+var digestSeed = maphash.MakeSeed()
 
 // maxAccessListRuns ends the search for a contract that touches something new with every list. The gas is still true of the list.
 const maxAccessListRuns = 16
@@ -318,14 +366,20 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 	if err != nil {
 		return nil, err
 	}
+	to := cmp.Or(s.message.To, new(crypto.CreateAddress(s.message.From, s.message.Nonce)))
+	warm := map[common.Address]struct{}{s.message.From: {}, *to: {}}
 	// A list changes what gas is left, and so perhaps what is touched. As in go-ethereum, it grows until a run with it adds nothing.
 	var result *evm.Result
-	s.message.AccessList = accessList(&s.message, nil)
+	s.message.AccessList = union(logger.NewAccessListTracer(s.message.AccessList, warm).AccessList())
 	for runs := 1; ; runs++ {
-		if result, err = s.run(ctx); err != nil {
+		var touched types.AccessList
+		if result, touched, err = s.runListed(ctx, warm); err != nil {
 			return nil, err
 		}
-		grown := accessList(&s.message, result.Accesses)
+		if result.Err != nil && result.PeakGas == 0 || errors.Is(result.Err, evm.ErrInsufficientFunds) { // no code has run
+			return nil, fmt.Errorf("failed to apply transaction: %w", result.Err)
+		}
+		grown := union(s.message.AccessList, touched)
 		if len(grown) == len(s.message.AccessList) && grown.StorageKeys() == s.message.AccessList.StorageKeys() || runs == maxAccessListRuns {
 			break
 		}
@@ -338,36 +392,25 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 	return reply, nil
 }
 
-// accessList adds to the message's own. It leaves out what is warm anyway: precompiles, and the sender and the recipient unless their storage is used.
-func accessList(message *evm.Message, accesses []evm.Access) types.AccessList {
-	to := crypto.CreateAddress(message.From, message.Nonce)
-	if message.To != nil {
-		to = *message.To
+// runListed also returns what the run's opcodes named, but for the warm accounts whose storage it left alone.
+// Result.Accesses won't do: it has the accounts that the run creates, and lacks the key of an opcode that failed for gas.
+func (s *simulation) runListed(ctx context.Context, warm map[common.Address]struct{}) (*evm.Result, types.AccessList, error) {
+	// A run with a tracer has no budget, and does not note whether it looks at its block. So a plain one settles its class, block and state.
+	if _, err := s.run(ctx); err != nil {
+		return nil, nil, err
 	}
-	var keys []entry.Key
-	for _, given := range message.AccessList {
-		keys = append(keys, entry.Key{Address: given.Address, Kind: entry.Code})
-		for _, slot := range given.StorageKeys {
-			keys = append(keys, entry.Key{Address: given.Address, Kind: entry.Storage, Slot: slot})
-		}
-	}
-	for _, access := range accesses {
-		keys = append(keys, access.Key)
-	}
-	list, rows, listed := types.AccessList{}, map[common.Address]int{}, map[entry.Key]bool{}
-	for _, key := range keys {
-		if evm.IsPrecompile(key.Address) || key.Kind != entry.Storage && (key.Address == message.From || key.Address == to) {
-			continue
-		}
-		row, ok := rows[key.Address]
-		if !ok {
-			row, rows[key.Address] = len(list), len(list)
-			list = append(list, types.AccessTuple{Address: key.Address, StorageKeys: []common.Hash{}})
-		}
-		if key.Kind == entry.Storage && !listed[key] {
-			listed[key] = true
-			list[row].StorageKeys = append(list[row].StorageKeys, key.Slot)
-		}
-	}
-	return list
+	var touched types.AccessList
+	result, err := s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		tracer := logger.NewAccessListTracer(nil, warm)
+		result := machine.Trace(env, &s.message, overridden{state, s.overrides}, tracer.Hooks())
+		touched = tracer.AccessList()
+		return result
+	})
+	return result, touched, err
+}
+
+// union is sorted. It leaves out precompiles, which are warm anyway.
+func union(lists ...types.AccessList) types.AccessList {
+	all := slices.DeleteFunc(slices.Concat(lists...), func(row types.AccessTuple) bool { return evm.IsPrecompile(row.Address) })
+	return logger.NewAccessListTracer(all, nil).AccessList()
 }

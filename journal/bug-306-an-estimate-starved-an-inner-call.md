@@ -1,0 +1,27 @@
+# Bug 306: with its estimate, a transaction succeeded without doing all its work
+
+## How it showed
+The tester of [bug 305](bug-305-access-lists-differed.md) also saw six estimates differ from go-ethereum's. A developer then ran 8,000 random calls, on go-ethereum's state, with the gas that Weft had estimated.
+None failed. But 333 left another state than with all their gas, and with go-ethereum's estimate 282 of those were right.
+
+## Cause
+The search took any run that succeeded for enough, and tried first exactly what the call had used. An inner call gets only 63/64 of what is left, so it then runs out of gas.
+A caller that ignores the failure, as with `try` or a relayer's `call`, can finish on the last 1/64. The receipt says success, and the inner call's writes and events are missing.
+go-ethereum has the same test, but begins with 1/63 to spare, which usually hides it.
+
+## Fix
+A try is enough only if it has the writes and the logs of the run with all the gas (`leastGas`, in `ethapi/call.go`).
+A contract may record the gas that is left, and would then be given all of it. So if values differ, one more run is made with nearly all the gas. If they differ there too, only the numbers of writes and logs are compared.
+
+A first attempt compared only those numbers. That left 13 of the 333.
+
+## What still differs
+Neither node looks for the very least gas, so their numbers are seldom equal. Weft's is over 1/64 above go-ethereum's only where that one starves an inner call.
+An inner call that changes nothing, or only values in a contract that records its gas, may still be starved.
+
+## Tests
+In `internal/gateway`, `TestEstimatesAreEnoughForGoEthereumAndCloseToItsOwn` compares errors, numbers and the resulting state for 1,000 random calls, and passed once with 8,000.
+`TestAnEstimateCoversACallWhoseFailureIsIgnored` sends such a transaction. Both fail without the fix. `TestAnEstimateIsCloseForAContractThatRecordsItsGas` guards the exception.
+
+## Cost
+A few more runs for such contracts. One that does more when it has more gas is given enough for all of it. No format or message changed.
