@@ -1,6 +1,6 @@
 # Bug 145: charges can be lost, made twice, or credited to the wrong team
 
-**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). The wrong team can still be credited, a team that never pauses at a gateway stays charged twice, and a recovery can leave an account too low. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
+**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). So are the accounts [at a recovery](#a-recovery-counts-again). The wrong team can still be credited, and a team that never pauses at a gateway stays charged twice. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
 
 ## How it showed
 
@@ -87,3 +87,20 @@ a gateway died with the leader, or while a group was down; and every node was ki
 - Creations, direct and by a hot factory, were exact after a gateway's death, before and after a recovery. But the recovered account had 670 of 800 transactions: the backup was taken under load, and has the teams as of an earlier moment than its log's end.
 
 The new tests passed ten times, and the one with real processes three times. `TestATransactionIsChargedThoughItsGatewayIsKilled` is stricter than the one it replaced, which took any charge, and it fails without the correction.
+
+## A recovery counts again
+
+**Cause.** The backup copies the teams every 20 s, or at the start of its one round, and the recovered log ends somewhere else. Usually that is later, and the accounts lacked the rest. If history trails, it is earlier, and they had transactions that are lost.
+History could not mend that, since it knew no payer. To copy the teams again at the end of a round would only have turned the first error into the second.
+
+**Fix.** Each entry has the number of the team that pays, and history's record has its growth. No outcome reads either. An export of the teams says up to which position it knows how entries have ended, and which of those it does not.
+`weft recover` posts the export's books, which leaves just what was settled, and charges for the rest from history (`ops/backup/accounts.go`, `sequencer/teams/recount.go`). It does that once and saves the result, so every sequencer gets the same seed.
+The backup also keeps the last export that its history has passed. If the newest is beyond the recovered log, the settings come from that, and the accounts from the older. A transaction that was saved but has not run keeps its payer, and is charged when it does.
+
+**Left.** Entries that history has dropped or lost can't be charged, and with no export from before the log's end nothing can be taken off. Both give a warning, and never fail a recovery. A team that is newer than the export does not exist afterwards, so nobody pays for it.
+History still has no IP address, so shares and debts of gas get nothing added.
+
+**Tests.** `TestARecoveredAccountIsThatOfTheRecoveredLog`, in `lab/cases/operator`, compares an account with the receipts on real processes, after a backup under load. Without the fix it had 0 of 240 transactions with older teams, and 270 with newer ones.
+`TestARecoveryChargesForWhatWasUnderWay`, in `sequencer/order`, has a transaction in each state at the export.
+
+**Cost.** One to three bytes in each entry. Five in each record of history before compression, and about 25 for each contract that grew or shrank. The formats of both changed. The backup's file of teams is twice as large, and a recovery reads the segments since the export once more. The speed was not measured.

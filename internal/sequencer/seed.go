@@ -14,6 +14,11 @@ import (
 	"weft.dev/weft/internal/sequencer/order"
 )
 
+// NewRecount is order.NewRecount, for the tools that recover a network.
+func NewRecount(settings, accounts *protocol.TeamsExport) (*order.Recount, error) {
+	return order.NewRecount(settings, accounts)
+}
+
 // Seed replaces a stopped sequencer's data with the start of a new Raft log, whose first snapshot continues
 // a ledger where it ends. All the sequencers of the cluster file are its voters, and must get the same seed or none.
 func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger, teams *protocol.TeamsExport) error {

@@ -51,6 +51,7 @@ type Record struct {
 	GasUsed uint64
 	Logs    []entry.Log
 	Output  []byte
+	Growth  entry.Growth // without its Created. It is what a recovery charges the entry's Payer for
 }
 
 type codes struct{ Code [][]byte }
@@ -71,6 +72,7 @@ type footer struct {
 // RecordOf returns the record of a run.
 func RecordOf(w *entry.Work, o *entry.Outcome) *Record {
 	r := &Record{Entry: w.Entry, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output}
+	r.Growth = entry.Growth{Permanent: o.Growth.Permanent, Clearable: o.Growth.Clearable}
 	for i := range w.Entry.Claims {
 		if w.Entry.Claims[i].Writer != 0 {
 			r.Inputs = append(r.Inputs, w.Inputs[i])

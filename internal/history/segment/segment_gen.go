@@ -112,8 +112,8 @@ func (z *Block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -138,6 +138,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Output)
+	o, err = z.Growth.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Growth")
+		return
+	}
 	return
 }
 
@@ -149,8 +154,8 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -224,6 +229,11 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Output")
 		return
 	}
+	bts, err = z.Growth.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Growth")
+		return
+	}
 	o = bts
 	return
 }
@@ -240,7 +250,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0003 := range z.Logs {
 		s += z.Logs[za0003].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Output)
+	s += msgp.BytesPrefixSize + len(z.Output) + z.Growth.Msgsize()
 	return
 }
 

@@ -111,6 +111,10 @@ type Entry struct {
 	PreviousGroup Group // a participant of Previous
 
 	Moves []Move // almost always none
+
+	// Payer is the sequencers' number for the team that pays for the transaction, or 0 if none does.
+	// No outcome depends on it. It is here so that a recovery can bring the teams' accounts up to history's end.
+	Payer uint16
 }
 
 // Size estimates the entry's bytes in memory, which is more than on the wire. Pages and queues are cut by it, so it must count every list.

@@ -414,8 +414,8 @@ func (z *ContractBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -436,6 +436,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint16(o, z.Payer)
 	return
 }
 
@@ -447,8 +448,8 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Place.UnmarshalMsg(bts)
@@ -497,6 +498,11 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Payer, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
 	o = bts
 	return
 }
@@ -507,6 +513,7 @@ func (z *Entry) Msgsize() (s int) {
 	for za0001 := range z.Moves {
 		s += z.Moves[za0001].Msgsize()
 	}
+	s += msgp.Uint16Size
 	return
 }
 

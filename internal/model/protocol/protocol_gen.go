@@ -15684,9 +15684,9 @@ func (z *TeamUsage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamsExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Format"
-	o = append(o, 0x83, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+	o = append(o, 0x85, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	// string "ClockMs"
 	o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x4d, 0x73)
@@ -15694,6 +15694,15 @@ func (z *TeamsExport) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "State"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
 	o = msgp.AppendBytes(o, z.State)
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "Unsettled"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
+	for za0001 := range z.Unsettled {
+		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0001]))
+	}
 	return
 }
 
@@ -15737,6 +15746,39 @@ func (z *TeamsExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "State")
 				return
 			}
+		case "Position":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0003)
+			}
+		case "Unsettled":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsettled")
+				return
+			}
+			if cap(z.Unsettled) >= int(zb0004) {
+				z.Unsettled = (z.Unsettled)[:zb0004]
+			} else {
+				z.Unsettled = make([]entry.Position, zb0004)
+			}
+			for za0001 := range z.Unsettled {
+				{
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unsettled", za0001)
+						return
+					}
+					z.Unsettled[za0001] = entry.Position(zb0005)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15751,7 +15793,7 @@ func (z *TeamsExport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TeamsExport) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint8Size + 8 + msgp.Int64Size + 6 + msgp.BytesPrefixSize + len(z.State)
+	s = 1 + 7 + msgp.Uint8Size + 8 + msgp.Int64Size + 6 + msgp.BytesPrefixSize + len(z.State) + 9 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
 	return
 }
 

@@ -186,4 +186,7 @@ type TeamsExport struct {
 	Format  compat.Version // of such snapshots
 	ClockMs int64          // the log's clock, to which the times in State refer
 	State   []byte
+	// State knows how each entry up to Position has ended, but for those in Unsettled, which is sorted.
+	Position  entry.Position
+	Unsettled []entry.Position
 }

@@ -29,6 +29,8 @@ type savedTeams struct {
 	// Log is whose they are, or 0 in an old file. End is that of the survivor's Raft log from which a recovery took them, or zero if the leader gave them.
 	Log uint64
 	End protocol.LogEnd
+	// Passed, if any, is an earlier export that history has passed. A recovery that ends before Export takes the accounts from it.
+	Passed *protocol.TeamsExport
 }
 
 // saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.
@@ -55,6 +57,9 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	teams := savedTeams{Time: time.Now(), Log: k.id.Log}
 	if teams.Export, _, err = peers.AskLeader(ctx, k.net, protocol.ExportTeams, &protocol.None{}); err != nil {
 		return fmt.Errorf("asking for the teams: %w", err)
+	}
+	if before, err := k.loadTeams(); err == nil {
+		teams.Passed = lastUpTo(k.sealed.End().Last, before.Passed, before.Export)
 	}
 	return errors.Join(k.root().in(teamsFile).writeChecked(teams), stale)
 }

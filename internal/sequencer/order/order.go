@@ -194,7 +194,9 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	}
 	m.stamp(e)
 	m.mirror(e)
-	m.senders.add(&attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node, Payer: s.Payer})
+	added := &attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node, Payer: s.Payer}
+	m.senders.add(added)
+	e.Payer = m.teams.NumberOf(added.Payer.Team) // which is now that of the first attempt
 	if voids == 0 {
 		m.teams.Placed(s.Payer, m.clockMs)
 	}

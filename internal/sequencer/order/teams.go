@@ -1,8 +1,14 @@
 package order
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/teams"
 )
 
 // Teams answers protocol.Teams.
@@ -12,11 +18,63 @@ func (m *Machine) Teams(request *protocol.TeamsRequest) *protocol.TeamsReply {
 
 // ExportTeams returns a function, safe to call from any goroutine, that encodes the teams as they are now.
 func (m *Machine) ExportTeams() (encode func() *protocol.TeamsExport) {
-	state, clockMs := m.teams.State(), m.clockMs
+	state, clockMs, position, unsettled := m.teams.State(), m.clockMs, m.head.Position, slices.Collect(maps.Keys(m.senders.unsettled))
 	return func() *protocol.TeamsExport {
-		data, _ := state.MarshalMsg(nil) // nothing in it can fail to encode
-		return &protocol.TeamsExport{Format: compat.SequencerSnapshot.Oldest, ClockMs: clockMs, State: data}
+		slices.Sort(unsettled)
+		return exportOf(state, clockMs, position, unsettled)
 	}
+}
+
+func exportOf(state teams.State, clockMs int64, position entry.Position, unsettled []entry.Position) *protocol.TeamsExport {
+	data, _ := state.MarshalMsg(nil) // nothing in it can fail to encode
+	return &protocol.TeamsExport{Format: compat.SequencerSnapshot.Oldest, ClockMs: clockMs, State: data, Position: position, Unsettled: unsettled}
+}
+
+func importTeams(exported *protocol.TeamsExport) (*teams.Registry, error) {
+	if err := compat.SequencerSnapshot.Check(exported.Format); err != nil {
+		return nil, err
+	}
+	var state teams.State
+	if _, err := state.UnmarshalMsg(exported.State); err != nil {
+		return nil, fmt.Errorf("order: malformed teams: %w", err)
+	}
+	return teams.Restore(state), nil
+}
+
+// A Recount brings exported accounts up to the end of a recovered log.
+type Recount struct {
+	teams   *teams.Registry
+	clockMs int64
+}
+
+// NewRecount takes the teams' settings from one export, and their accounts from the same or an earlier one.
+// The caller then charges, in order, each entry whose end that one does not know.
+func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
+	newest, err := importTeams(settings)
+	if err != nil {
+		return nil, err
+	}
+	base, err := importTeams(accounts)
+	if err != nil {
+		return nil, err
+	}
+	base.CloseBooks()
+	if err := newest.TakeAccounts(base); err != nil {
+		return nil, err
+	}
+	return &Recount{newest, settings.ClockMs}, nil
+}
+
+// Charge takes an entry with its outcome.
+func (r *Recount) Charge(e *entry.Entry, verdict entry.Verdict, gas uint64, growth *entry.Growth) {
+	if verdict != entry.Void {
+		r.teams.Charge(e.Payer, gas, growth)
+	}
+}
+
+// Export returns the teams as of the log's end.
+func (r *Recount) Export(end entry.Position) *protocol.TeamsExport {
+	return exportOf(r.teams.State(), r.clockMs, end, nil)
 }
 
 // serveTeams returns nil unless the request is about teams.

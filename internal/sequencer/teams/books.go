@@ -37,7 +37,7 @@ func (r *Registry) Placed(payer protocol.Payer, clockMs int64) {
 func (r *Registry) Settled(payer protocol.Payer, gas uint64, growth *entry.Growth, clockMs int64) {
 	if b := r.open(payer, clockMs); b != nil {
 		b.Unfinished--
-		b.Error.add(1, protocol.Usage{Transactions: int64(min(gas, 1)), Gas: int64(gas), StateBytes: growth.Permanent}, growth.Clearable)
+		b.Error.add(1, usageOf(gas, growth), growth.Clearable)
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 
 const (
 	// With these, a list of all teams stays within limits.ListBytes.
-	maxTeams      = 50_000
+	maxTeams      = 50_000  // and a team's number fits entry.Entry.Payer
 	maxKeys       = 16      // of one team
 	maxSponsored  = 100_000 // by all teams
 	maxRepliedIPs = 50_000  // in all the accounts of one reply

@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// lastUpTo returns the furthest export that is not beyond a position, or nil. Of equals it takes the later.
+func lastUpTo(end entry.Position, exports ...*protocol.TeamsExport) (last *protocol.TeamsExport) {
+	for _, export := range exports {
+		if export != nil && export.Position <= end && (last == nil || export.Position >= last.Position) {
+			last = export
+		}
+	}
+	return last
+}
+
+// recount returns the teams with the accounts as of the recovered log's end. It is done once, and not by each restore, so that all sequencers get the same.
+//
+// No outcome depends on the accounts, so no recovery fails for their sake: it warns, and goes on with what it has.
+func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
+	end := p.ledger.Head.Position
+	saved, _ := p.loadTeams() // if that fails, the teams are a survivor's
+	base := lastUpTo(end, teams.Export)
+	if base == nil || teams.Log != p.base.Log { // a survivor of an earlier log may have run beyond where that was ended
+		base = cmp.Or(lastUpTo(end, saved.Passed, saved.Export), base)
+	}
+	if base == nil {
+		p.Log.Warn("the teams' accounts include transactions that are lost", "upTo", teams.Export.Position)
+		base = teams.Export
+	}
+	recount, err := sequencer.NewRecount(teams.Export, base)
+	if err != nil {
+		p.Log.Warn("the teams' accounts stay as they were saved", "error", err)
+		return teams
+	}
+	positions := func(yield func(entry.Position) bool) {
+		for _, at := range base.Unsettled {
+			if at > end || !yield(at) {
+				return
+			}
+		}
+		for at := base.Position + 1; at <= end && yield(at); at++ {
+		}
+	}
+	var file *segment.File // of segments[0], once it is opened
+	var unread int
+	segments, opened := p.sealed.Segments(0), false
+	for at := range positions {
+		if i := slices.IndexFunc(segments, func(ref segment.Ref) bool { return ref.Last >= at }); i > 0 {
+			segments, opened = segments[i:], false
+		}
+		if !opened {
+			file, opened = p.openWhole(ctx, segments[0]), true
+		}
+		if file == nil || at < segments[0].First {
+			unread++
+		} else if r, err := file.Record(ctx, at); err != nil {
+			unread++
+		} else {
+			recount.Charge(r.Entry, r.Verdict, r.GasUsed, &r.Growth)
+		}
+	}
+	if unread > 0 {
+		p.Log.Warn("the teams' accounts lack entries that history has lost or dropped", "entries", unread)
+	}
+	teams.Export, teams.Passed = recount.Export(end), nil
+	return teams
+}
+
+// openWhole returns nil if the segment can't be read.
+func (p *plan) openWhole(ctx context.Context, ref segment.Ref) (file *segment.File) {
+	data, err := readSegment(ctx, p.all, ref)
+	if err == nil {
+		file, err = segment.Open(ctx, &wholeSegment{data: data, pages: map[int64][]byte{}}, ref.Bytes)
+	}
+	if err != nil {
+		p.Log.Warn("can't read a segment for the teams' accounts", "name", ref.Name(), "error", err)
+		return nil
+	}
+	return file
+}
