@@ -1,6 +1,6 @@
 # Bug 145: charges can be lost, made twice, or credited to the wrong team
 
-**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). So are the accounts [at a recovery](#a-recovery-counts-again). The wrong team can still be credited, and a team that never pauses at a gateway stays charged twice. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
+**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). So are the accounts [at a recovery](#a-recovery-counts-again). The wrong team can still be credited. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
 
 ## How it showed
 
@@ -104,3 +104,15 @@ History still has no IP address, so shares and debts of gas get nothing added.
 `TestARecoveryChargesForWhatWasUnderWay`, in `sequencer/order`, has a transaction in each state at the export.
 
 **Cost.** One to three bytes in each entry. Five in each record of history before compression, and about 25 for each contract that grew or shrank. The formats of both changed. The backup's file of teams is twice as large, and a recovery reads the segments since the export once more. The speed was not measured.
+
+## Rounds that overlap
+
+**Cause.** A book can be posted only when all its transactions have ended, and a gateway began a new round only when a team had none under way. For a busy team that was never.
+
+**Fix.** Every report begins a new round, and each admission keeps the round in which it began (`gateway/quota/rounds.go`). A report has a part for each round that is still open. So an earlier round runs out and is corrected, whatever comes after it.
+A transaction that is admitted again stays in its round, since its earlier submission may yet be placed. A team has at most eight rounds open at a gateway. At that bound the newest goes on until an earlier one has run out, which only delays its correction.
+
+**Tests.** `TestAnAccountIsCorrectedWhileItsTeamGoesOn`, in `lab/cases/clients`, kills the leader while 32 senders of the team keep going. Without the fix, 1 and 6 of 200 transactions stayed charged twice in two runs.
+`TestATeamThatNeverPausesIsCorrected`, in `gateway/quota`, does it on a fake clock, below and above the bound, and fails without the fix too.
+
+**Cost.** A busy team has about five books for each gateway instead of one, as a team that pauses had already, and usually two parts in a report. A gateway keeps one more map entry for each transaction under way.

@@ -88,15 +88,20 @@ func (m *Meter) takeUnsent() (report []protocol.TeamUsage) {
 	for room := reportItems; room > 0 && len(m.unsent) > 0; {
 		t := m.unsent[0]
 		m.unsent = m.unsent[1:]
-		var used protocol.TeamUsage
-		used, room = t.unsent.take(room - 1)
-		used.Team, used.Round = t.Name, t.round
-		report = append(report, used)
-		if room > 0 {
-			t.unsent, t.listed = charges{}, false
-			if m.admitted[t] == 0 {
-				t.round++
+		for _, r := range t.open {
+			if room == 0 {
+				break
 			}
+			var used protocol.TeamUsage
+			used, room = r.unsent.take(room - 1)
+			used.Team, used.Round = t.Name, r.number
+			if report = append(report, used); room > 0 {
+				r.unsent = charges{}
+			}
+		}
+		if room > 0 {
+			t.listed = false
+			t.turn()
 		} else {
 			m.unsent = append(m.unsent, t)
 		}
@@ -108,14 +113,19 @@ func (m *Meter) takeUnsent() (report []protocol.TeamUsage) {
 func (t *team) adopt(account *protocol.Account, now time.Time) {
 	t.total, t.stateByIP = account.Total, account.StateByIP
 	t.gas.reset(account.GasDebt, t.Quota, now)
+	for _, r := range t.open {
+		t.addUnsent(&r.unsent)
+	}
+}
 
-	t.total.Add(t.unsent.rest)
-	owed := func(gas int64) int64 { return protocol.OwedAt(t.Quota.GasPerSecond, gas, t.unsent.gasPerSecond) }
-	t.gas.add("", owed(t.unsent.rest.Gas))
-	for _, bytes := range t.unsent.clearable {
+func (t *team) addUnsent(unsent *charges) {
+	t.total.Add(unsent.rest)
+	owed := func(gas int64) int64 { return protocol.OwedAt(t.Quota.GasPerSecond, gas, unsent.gasPerSecond) }
+	t.gas.add("", owed(unsent.rest.Gas))
+	for _, bytes := range unsent.clearable {
 		t.total.StateBytes += bytes
 	}
-	for ip, used := range t.unsent.byIP {
+	for ip, used := range unsent.byIP {
 		t.total.Gas += used.Gas
 		t.gas.add(ip, owed(used.Gas))
 		t.addStateOf(ip, used.StateBytes)

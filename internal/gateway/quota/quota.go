@@ -72,10 +72,8 @@ type team struct {
 
 	stakes map[string]*stake // by payer.ip
 
-	unsent charges
+	rounds
 	listed bool // in Meter.unsent
-	// round changes only when no admission is open and nothing is unsent, so all of a transaction's charges are reported under that of its submission.
-	round uint64
 }
 
 type key struct {
@@ -87,6 +85,7 @@ type key struct {
 type payer struct {
 	*team
 	ip string // of a client without a key; empty if the client showed one
+	in *round // once it has been admitted
 }
 
 // NewMeter returns a meter that knows only the anonymous team until it is Run.
@@ -135,9 +134,9 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 	if !ok {
 		return nil, protocol.Postponed
 	}
+	p.in = m.beginAdmission(p.team, expected.tx)
 	p.add(deposit)
-	m.admitted[p.team]++
-	if delete(m.fellBack, expected.tx); p != first {
+	if delete(m.fellBack, expected.tx); p.team != first.team {
 		m.fellBack[expected.tx] = true
 	}
 	return func(o *entry.Outcome) {
@@ -146,13 +145,20 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 		} else {
 			m.settle(p, staked, deposit, actualUse(o))
 		}
-		m.endAdmission(p.team)
+		m.endAdmission(p.team, expected.tx)
 	}, nil
 }
 
-func (m *Meter) endAdmission(t *team) {
+// beginAdmission returns the round that takes a transaction's charges until endAdmission. The caller holds the lock.
+func (m *Meter) beginAdmission(t *team, tx *evm.Tx) *round {
+	m.admitted[t]++
+	return t.enter(tx)
+}
+
+func (m *Meter) endAdmission(t *team, tx *evm.Tx) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	t.leave(tx)
 	if m.admitted[t]--; m.admitted[t] == 0 {
 		delete(m.admitted, t)
 	}
@@ -169,7 +175,7 @@ func (m *Meter) Charged(client string, tx *evm.Tx) protocol.Payer {
 	if m.fellBack[tx] {
 		t = m.teams[cluster.Anonymous]
 	}
-	return protocol.Payer{Life: m.life, Round: t.round, Team: t.Name}
+	return protocol.Payer{Life: m.life, Round: t.roundOf(tx).number, Team: t.Name}
 }
 
 // Extend follows Admit, and admits more than that was asked for, until release is called. spare is at least as much as more.
@@ -196,8 +202,12 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 		return spare, func() {}, nil
 	}
 	deposit := use{growth: entry.Growth{Permanent: more.StateBytes}}
+	p.in = m.beginAdmission(p.team, tx)
 	p.add(deposit)
-	return spare, func() { m.settle(p, wager{}, deposit, use{}) }, nil
+	return spare, func() {
+		m.settle(p, wager{}, deposit, use{})
+		m.endAdmission(p.team, tx)
+	}, nil
 }
 
 // settle replaces a deposit by what ran. The payer stays the same, even if the contract's sponsor has changed.
@@ -209,7 +219,7 @@ func (m *Meter) settle(p payer, staked wager, deposit, actual use) {
 	m.list(p.team)
 	p.add(difference)
 	if actual.gas > 0 {
-		p.count(protocol.Usage{Transactions: 1})
+		p.count(p.in, protocol.Usage{Transactions: 1})
 	}
 	delete(m.fellBack, deposit.tx)
 	if p.ip != "" {
@@ -217,9 +227,9 @@ func (m *Meter) settle(p payer, staked wager, deposit, actual use) {
 	}
 	for _, contract := range actual.growth.Created {
 		if deposit.isIndirect(contract) {
-			p.unsent.indirect = append(p.unsent.indirect, contract)
+			p.in.unsent.indirect = append(p.in.unsent.indirect, contract)
 		} else {
-			p.unsent.created = append(p.unsent.created, contract)
+			p.in.unsent.created = append(p.in.unsent.created, contract)
 		}
 	}
 }
@@ -228,13 +238,13 @@ func (m *Meter) settle(p payer, staked wager, deposit, actual use) {
 func (m *Meter) choose(p payer, to *common.Address, check func(payer) *protocol.Refusal) (payer, *protocol.Refusal) {
 	refusal := check(p)
 	if refusal != nil && p.ip != "" && to != nil && p.tentative[*to] {
-		anonymous := payer{m.teams[cluster.Anonymous], p.ip}
+		anonymous := payer{team: m.teams[cluster.Anonymous], ip: p.ip}
 		if second := check(anonymous); second == nil || second.Retry && !refusal.Retry {
 			p, refusal = anonymous, second
 		}
 	}
 	if m.list(p.team); refusal != nil {
-		p.count(protocol.Usage{Refused: 1})
+		p.count(p.current(), protocol.Usage{Refused: 1})
 	}
 	return p, refusal
 }
@@ -264,9 +274,9 @@ func (m *Meter) list(t *team) {
 }
 
 // count adds what belongs to no contract or IP address.
-func (t *team) count(used protocol.Usage) {
+func (t *team) count(in *round, used protocol.Usage) {
 	t.total.Add(used)
-	t.unsent.rest.Add(used)
+	in.unsent.rest.Add(used)
 }
 
 func (p payer) add(u use) {
@@ -278,8 +288,8 @@ func (p payer) add(u use) {
 	if p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
 		ip = "" // there is nothing to share
 	}
-	p.unsent.add(ip, u)
-	p.unsent.noteQuota(p.Quota.GasPerSecond)
+	p.in.unsent.add(ip, u)
+	p.in.unsent.noteQuota(p.Quota.GasPerSecond)
 	p.spend(ip, u.gas)
 	p.total.StateBytes += bytes
 	p.addStateOf(ip, bytes)

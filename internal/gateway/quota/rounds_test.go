@@ -6,6 +6,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // The sequencers compare a round's reports with its submissions, once they hear no more of it.
@@ -25,5 +26,77 @@ func TestARoundIsReportedUntilItsLastAdmissionHasEnded(t *testing.T) {
 	}
 	if m.listAdmitted(); m.takeUnsent() != nil || m.Charged(client, tx) == payer {
 		t.Error("the round goes on")
+	}
+}
+
+// runOn admits a transaction, and returns the function that ends it. own says whether this gateway's attempt is the log's first.
+func (n *network) runOn(t *testing.T, m *Meter, client string, u use, own bool) (end func()) {
+	u.tx = new(evm.Tx)
+	charge, refusal := m.admit(client, nil, u)
+	if refusal != nil {
+		t.Fatal(refusal.Message)
+	}
+	payer := m.Charged(client, u.tx)
+	if own {
+		n.registry.Placed(payer, n.ms)
+	}
+	return func() {
+		if own {
+			n.registry.Settled(payer, uint64(u.gas), &u.growth, n.ms)
+		}
+		charge(&entry.Outcome{Verdict: entry.Committed, GasUsed: uint64(u.gas), Growth: u.growth})
+	}
+}
+
+// report lets the time between two reports pass, and makes one as Run does. It returns how many parts that had.
+func (n *network) report(m *Meter) int {
+	n.ms, n.reports = n.ms+syncInterval.Milliseconds(), n.reports+1
+	m.listAdmitted()
+	parts := m.takeUnsent()
+	n.registry.Report(&protocol.UsageReport{Gateway: "gateway", Life: m.life, Number: n.reports, Teams: parts}, n.ms)
+	n.registry.Correct(n.ms, func(string) bool { return true })
+	m.update(n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion()}, n.ms))
+	return len(parts)
+}
+
+func TestATeamThatNeverPausesIsCorrected(t *testing.T) {
+	for _, lingering := range []int{1, 3, 4 * maxRounds} { // how many reports each transaction outlasts
+		n := newNetwork(1, cluster.NoQuota)
+		m := n.meters[0]
+		n.runOn(t, m, stranger, storing(100), false)() // another gateway's attempt was the first
+		var underWay []func()
+		const count = 200
+		for range count {
+			if underWay = append(underWay, n.runOn(t, m, stranger, storing(100), true)); len(underWay) > lingering {
+				underWay[0]()
+				underWay = underWay[1:]
+			}
+			if parts := n.report(m); parts > maxRounds {
+				t.Fatalf("a report has %d parts", parts)
+			}
+		}
+		want := protocol.Usage{Transactions: int64(count - lingering), Gas: count, StateBytes: 100 * count}
+		if got := m.teams[cluster.Anonymous].total; got != want {
+			t.Errorf("with %d under way the account has %+v, want %+v", lingering, got, want)
+		}
+	}
+}
+
+func TestATransactionThatIsAdmittedAgainKeepsItsPayer(t *testing.T) {
+	n, tx := newNetwork(1, cluster.NoQuota), new(evm.Tx)
+	m := n.meters[0]
+	earlier, _ := m.admit(stranger, nil, use{gas: 1000, tx: tx})
+	payer := m.Charged(stranger, tx)
+	for range 3 {
+		n.report(m)
+		charge, _ := m.admit(stranger, nil, use{gas: 1000, tx: tx})
+		if earlier(nil); m.Charged(stranger, tx) != payer {
+			t.Fatalf("the payer went from %+v to %+v", payer, m.Charged(stranger, tx))
+		}
+		earlier = charge
+	}
+	earlier(nil)
+	if n.report(m); len(m.teams[cluster.Anonymous].open)+len(m.teams[cluster.Anonymous].seats) > 0 {
+		t.Errorf("this is left: %+v", m.teams[cluster.Anonymous].rounds)
 	}
 }

@@ -137,7 +137,8 @@ type TeamUsage struct {
 	GasPerSecond int64
 	// Indirect are those that came from a factory, or from a transaction that is valid on any chain. Anybody might have got there first.
 	Indirect []common.Address
-	// Round rises after each report that leaves nothing of the team's under way at the gateway. Earlier rounds can then be checked, though the team goes on.
+	// Round is that of the transactions' Payer. A report has a part for each of a team's rounds that is not over, oldest first.
+	// New transactions get a new round after each report, so earlier ones end and can be checked, though the team goes on.
 	Round uint64
 }
 

@@ -162,6 +162,7 @@ func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
 	r.state.Reports[report.Gateway] = lastReport{report.Life, report.Number}
 	r.state.Version++
 	var cleared []clearing
+	byIP := map[int][]protocol.IPUsage{} // of all of a team's rounds
 	for j := range report.Teams {
 		used := &report.Teams[j]
 		i, known := r.byName[used.Team]
@@ -170,14 +171,13 @@ func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
 		}
 		r.state.Teams[i].charge(used, clockMs)
 		r.state.Teams[i].Charged = r.state.Version
+		byIP[i] = append(byIP[i], used.ByIP...)
 		cleared = append(cleared, r.holdOrClear(i, used.Clearable)...)
 		cleared = append(cleared, r.reported(report, used, clockMs)...)
 	}
 	uncovered := r.credit(cleared)
-	for j := range report.Teams {
-		if i, known := r.byName[report.Teams[j].Team]; known {
-			r.state.Teams[i].countStateOfIPs(report.Teams[j].ByIP, uncovered[i])
-		}
+	for i, used := range byIP { // the order does not matter, since each touches only its own team
+		r.state.Teams[i].countStateOfIPs(used, uncovered[i])
 	}
 }
 

@@ -5,6 +5,7 @@ package clients_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -132,4 +133,49 @@ func TestAnAccountIsExactAfterFaults(t *testing.T) {
 	}
 	sends.Wait()
 	expectExact("a change of leader")
+}
+
+// Both gateways have the same transactions under way when the leader dies, and others of the team at every moment. Those add no state.
+func TestAnAccountIsCorrectedWhileItsTeamGoesOn(t *testing.T) {
+	contract := common.Address{0xcd} // fills the slot of its sender. With the sender's nonce, that is 200 bytes
+	genesis := map[common.Address]cluster.Account{contract: {Code: common.FromHex("60013355")}}
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 3, Gateways: 2}, Genesis: genesis}, testnet.WithLinks, func(n *testnet.Net) {
+		n.Links.Delay("gateway-0", 20*time.Millisecond)
+		n.Links.Delay("gateway-1", 20*time.Millisecond)
+	})
+	clients := addTeam(n, "a")
+	send := func(gateway int, raw hexutil.Bytes) {
+		if !testnet.Within(testnet.Patience, func() bool { receipt, _ := clients[gateway].Send(t.Context(), raw); return receipt.Status == 1 }) {
+			t.Error("a transaction has no receipt")
+		}
+	}
+	const steady, doubled = 32, 200
+	var background, sends sync.WaitGroup
+	var stopped atomic.Bool
+	defer background.Wait()
+	defer stopped.Store(true)
+	for i := range steady {
+		background.Go(func() {
+			for key, nonce := testnet.NewKey(), uint64(0); !stopped.Load(); nonce++ {
+				send(i%2, testnet.Dev.Sign(key, nonce, &contract, 100_000, nil))
+			}
+		})
+	}
+	_, err := n.Operator.Latest(t.Context())
+	n.Must(err)
+	leader := n.Operator.Leader().Name
+	for i := range doubled {
+		raw := testnet.Dev.Sign(testnet.NewKey(), 0, &contract, 100_000, nil)
+		for gateway := range 2 {
+			sends.Go(func() { send(gateway, raw) })
+		}
+		if time.Sleep(10 * time.Millisecond); i == 150 {
+			n.Do(launch.Kill, leader)
+		}
+	}
+	sends.Wait()
+	time.Sleep(4 * time.Second) // a right account must stay so
+	if want := int64(200 * (steady + doubled)); !testnet.Within(20*time.Second, func() bool { return useOf(n, "a").StateBytes == want }) {
+		t.Errorf("the account has %d bytes, want %d", useOf(n, "a").StateBytes, want)
+	}
 }
