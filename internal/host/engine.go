@@ -60,6 +60,7 @@ type engine struct {
 	pages       pageBudget
 	searching   sync.Mutex // for events
 	longRuns    longRuns
+	stalls      stalls
 	unstored    signal
 	storeNow    signal
 	shared      atomic.Pointer[sharedOutcome] // a recent one, for the audit
@@ -173,12 +174,12 @@ func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
 	var ready []*schedule.Task
 	var chores []chore
 	reader := &codeReader{engine: e}
-	for library, links := reader.code, 0; t != nil; {
+	for links := 0; t != nil; {
 		if !e.unhurried(t) { // a batch fills one core for a moment, and needs no more
 			workers.Review()
 		}
 		reader.begin(t.Entry)
-		outcome := e.longRuns.run(x, t, library)
+		outcome := e.longRuns.run(x, t, reader)
 		reader.end()
 		if outcome == nil {
 			return // the engine has stopped

@@ -61,7 +61,7 @@ func (e *engine) ask(g entry.Group, needs []schedule.Need) {
 }
 
 // awaitGroup asks a group for an outcome. It calls then once:
-// with nil if they do not have it, as soon as the group is suspected, or once the answer is overdue.
+// with nil if they do not have it, as soon as the group is suspected or stalled, or once the answer is overdue.
 func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then func(*entry.Outcome)) {
 	if e.doesWithout(g) {
 		then(nil)
@@ -77,7 +77,7 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 		}
 	}
 	overdue := time.AfterFunc(suspectAfter, func() {
-		for began := time.Now(); !e.env.Network.GroupSuspected(g) && !e.doesWithout(g); {
+		for began := time.Now(); !e.env.Network.GroupSuspected(g) && !e.doesWithout(g) && !e.env.Network.GroupStalled(g); {
 			if time.Since(began) >= peers.OutcomeOverdue && ctx.Err() == nil {
 				e.passOver(g, request)
 				break
@@ -99,7 +99,7 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 // doesWithout reports whether a group is not worth asking now.
 func (e *engine) doesWithout(g entry.Group) bool {
 	_, overdue := e.overdue.Load(g)
-	return overdue || e.env.Network.KnownSuspected(g)
+	return overdue || e.env.Network.KnownSuspected(g) || e.env.Network.KnownStalled(g)
 }
 
 // passOver has the engine do without a group until it has answered a request that is overdue. So a group

@@ -19,8 +19,10 @@ const (
 type longRuns chan struct{}
 
 // run returns nil if the library gave up.
-func (l longRuns) run(x *execute.Executor, t *schedule.Task, library execute.Library) *entry.Outcome {
-	msg := t.Data.(*evm.Message)
+func (l longRuns) run(x *execute.Executor, t *schedule.Task, reader *codeReader) *entry.Outcome {
+	msg, library, running := t.Data.(*evm.Message), reader.code, &reader.engine.stalls.running
+	running.Add(1)
+	defer running.Add(-1)
 	if !heavy(t) {
 		return x.Run(&t.Work, msg, library)
 	}
@@ -29,7 +31,9 @@ func (l longRuns) run(x *execute.Executor, t *schedule.Task, library execute.Lib
 	if outcome, overBudget := x.RunWithin(lightGas, &t.Work, msg, library); !overBudget {
 		return outcome
 	}
+	running.Add(-1)
 	l <- struct{}{}
+	running.Add(1)
 	defer func() { <-l }()
 	return x.Run(&t.Work, msg, library)
 }

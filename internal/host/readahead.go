@@ -46,6 +46,9 @@ func (r *codeReader) code(hash common.Hash) ([]byte, bool) {
 		ctx, r.stop = context.WithCancel(e.ctx)
 		go e.readAhead(ctx, r.claims)
 	}
+	e.stalls.running.Add(-1)
+	defer e.stalls.running.Add(1)
+	defer e.stalls.begin()()
 	return e.library(hash)
 }
 

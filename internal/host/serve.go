@@ -30,6 +30,13 @@ func (h *host) serve() {
 			reply(nil, h.notReady())
 		}
 	})
+	protocol.Stall.HandleInline(h.env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.StallReply, error)) {
+		if e := h.engine.Load(); e != nil {
+			reply(&protocol.StallReply{WaitedMs: e.stalls.length().Milliseconds()}, nil)
+		} else {
+			reply(nil, h.notReady())
+		}
+	})
 	protocol.Await.HandleInline(h.env.Server, func(_ context.Context, request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
 		if e := h.engine.Load(); e != nil {
 			e.await(request, reply)
@@ -206,7 +213,9 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 		e.expect(p)
 	default:
 		go func() {
-			switch result, err := e.store.Result(p); {
+			ended := e.stalls.begin()
+			result, err := e.store.Result(p)
+			switch ended(); {
 			case err != nil:
 				reply(nil, err)
 			case result == nil:

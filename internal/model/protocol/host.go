@@ -34,6 +34,8 @@ var (
 	Slots = rpc.Define[SlotsRequest, SlotsReply](67, "Slots", gateway, lane, operator)
 	// Progress says at once how far a host has got with running its entries, also while it is behind the log.
 	Progress = rpc.Define[None, ProgressReply](74, "Progress", gateway, operator)
+	// Stall says at once whether a host has stopped for want of its disk or a relay.
+	Stall = rpc.Define[None, StallReply](75, "Stall", host, gateway, lane, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
@@ -60,6 +62,11 @@ type WitnessReply struct {
 // that lack an input. It has entry.Forever if the host has all of the log, and no such entry waits for a core.
 type ProgressReply struct {
 	Light, Heavy entry.Position
+}
+
+// A StallReply says for how long a host has been waiting for one piece of code or one stored outcome. It has 0 while the host runs any entry.
+type StallReply struct {
+	WaitedMs int64
 }
 
 // A ReadRequest names keys of one group and a saved position.

@@ -66,6 +66,7 @@ type Network struct {
 	roster       rosterLink
 	covered      atomic.Uint64 // see Cover
 	healthChecks healthChecks
+	stallChecks  healthChecks
 	backlogs     backlogs
 	code         codeUploads
 	log          atomic.Uint64
@@ -94,6 +95,7 @@ func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
 
 func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool) *Network {
 	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
+	n.stallChecks.groups = map[entry.Group]*healthCheck{}
 	if strict {
 		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
 	}

@@ -14,11 +14,11 @@ import (
 )
 
 // OutcomeOverdue is how long a group may take over an outcome before the caller looks for it elsewhere too.
-// Hosts whose disks hang still answer pings, and may even give witnesses, so nobody need suspect them.
+// Hosts whose disks hang still answer pings, and may even give witnesses, so nobody need suspect them. Not all of those can tell that they are stalled.
 const OutcomeOverdue = time.Second
 
 // Outcome returns the outcome of a saved entry, with its logs. It needs no particular group:
-// if the lead is suspected or overdue the other participants are asked, and if they are, another host recomputes it.
+// if the lead is suspected, stalled or overdue the other participants are asked, and if they are, another host recomputes it.
 func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
 	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, done) })
 }
@@ -34,7 +34,7 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 	s.ctx = &flagged{Context: ctx, over: &s.over}
 	s.request.Position = place.Position
 	leadsStart := pingTimeout / 2
-	if n.KnownSuspected(place.Groups[0]) { // or each link of a chain would wait for it again
+	if n.KnownSuspected(place.Groups[0]) || n.KnownStalled(place.Groups[0]) { // or each link of a chain would wait for it again
 		leadsStart = 0
 	}
 	widening := time.AfterFunc(leadsStart, s.widen)
@@ -139,7 +139,7 @@ func (b *backlogs) served(g entry.Group, before, known time.Time) time.Time {
 	return known
 }
 
-// widen asks more groups as others come to be suspected or overdue. To do so sooner would only spread a busy group's work.
+// widen asks more groups as others come to be suspected, stalled or overdue. To do so sooner would only spread a busy group's work.
 func (s *search) widen() {
 	n, groups := s.network, s.place.Groups
 	s.served = n.backlogs.served(groups[0], s.began, s.served)
@@ -148,7 +148,7 @@ func (s *search) widen() {
 		if g != groups[0] { // it was asked only after the lead
 			overdue *= 2
 		}
-		return time.Since(s.served) < overdue && !n.GroupSuspected(g)
+		return time.Since(s.served) < overdue && !n.GroupSuspected(g) && !n.GroupStalled(g)
 	}
 	switch {
 	case s.ctx.Err() != nil:

@@ -69,6 +69,9 @@ func hungLead(t *testing.T) (*cluster.File, string, *tls.Config) {
 		protocol.Await.Handle(server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
 			return &entry.Outcome{Position: request.Position}, behave(ctx)
 		})
+		protocol.Stall.Handle(server, func(context.Context, *protocol.None) (*protocol.StallReply, error) {
+			return new(protocol.StallReply), nil
+		})
 		node.Addr, _ = authority.Serve(server, node.Name, node.Role)
 		file.Nodes = append(file.Nodes, node)
 	}
@@ -95,7 +98,7 @@ func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
 	}
 }
 
-// The lead answers pings, and nothing else.
+// The lead answers pings, and does not know that it has stopped, as when outcomes that its disk does not take have filled its memory.
 func TestNoOutcomeWaitsForALeadThatHasJustHung(t *testing.T) {
 	known.Bug(t, 149)
 	n := New(hungLead(t))

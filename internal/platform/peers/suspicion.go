@@ -80,10 +80,12 @@ func (checks *healthChecks) current(g entry.Group) *healthCheck {
 }
 
 // KnownSuspected reports, without waiting, whether the group is suspected now.
-func (n *Network) KnownSuspected(g entry.Group) bool {
-	n.healthChecks.mu.Lock()
-	defer n.healthChecks.mu.Unlock()
-	v := n.healthChecks.current(g)
+func (n *Network) KnownSuspected(g entry.Group) bool { return n.healthChecks.known(g) }
+
+func (checks *healthChecks) known(g entry.Group) bool {
+	checks.mu.Lock()
+	defer checks.mu.Unlock()
+	v := checks.current(g)
 	return v != nil && v.suspected
 }
 
@@ -100,7 +102,11 @@ func (n *Network) Suspect(g entry.Group) {
 
 // GroupSuspected is Suspected for a group's hosts.
 func (n *Network) GroupSuspected(g entry.Group) bool {
-	checks := &n.healthChecks
+	return n.healthChecks.share(g, func() bool { return Suspected(n.Hosts(g)) })
+}
+
+// share returns the result of the check that is in force or under way, or else makes one.
+func (checks *healthChecks) share(g entry.Group, check func() bool) bool {
 	checks.mu.Lock()
 	if v := checks.current(g); v != nil {
 		checks.mu.Unlock()
@@ -111,7 +117,7 @@ func (n *Network) GroupSuspected(g entry.Group) bool {
 	checks.groups[g] = v
 	checks.mu.Unlock()
 
-	suspected := Suspected(n.Hosts(g))
+	suspected := check()
 	checks.mu.Lock()
 	defer checks.mu.Unlock()
 	if v.suspected, v.until = suspected, time.Now().Add(slack.stretch(pingTimeout)/2); suspected {
