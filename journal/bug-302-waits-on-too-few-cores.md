@@ -16,7 +16,7 @@ Other runs there went a little over a bound, with every core of the machine in u
 
 ## Cause
 The check's load is the same on any machine, so on too few cores every queue grows. In the first two runs calls of all kinds were slow, also before the faults at which they were judged.
-Later in that run of `disks`, sends took 30 ms again, also beside a second wipe. That points to the cores, but no run varied only them.
+Later in that run of `disks`, sends took 30 ms again, also beside a second wipe. That points to the cores, and so do the later runs below.
 
 `overload`'s L5 is bug 288: the flood's calls on one key drained at about 18 a second. It is not new. At `714f2f6`, before the fixes from bug 271 on, the same run broke L5, L4 (23 s) and S5.
 
@@ -25,5 +25,14 @@ The drain of `torrents` is the one that [bug 185](bug-185-a-healthy-lane-is-pass
 ## Fix and cost
 None was tried. No bound, load or seed was changed.
 
+## With cores to spare, and without
+At `2ae37aa`, on a quiet machine with four cores for each, the runs whose waits were not traced were made once more: `outage-and-more`, `standstill`, `lanes` and `overload` with seed 83, and `torrents` with seed 5.
+All five passed, so there was nothing to trace. One run each does not prove that the full machine was the only cause, since a seed does not fix the timing.
+
+At the same commit `three-sequencers` ran with seed 5 and only the cores varied. On two it passed. On one it broke L1 and O4 (5.5 s), L5 (36 s) and S5 (30 s), and gave no wrong answer.
+
 ## Test
-Bug 288's test is expected to fail. It shows the backlog on one key. So is `TestTheBoundsOnWaitsHoldOnOneCore`, which runs `three-sequencers` on one core. No test shows the waits whose cause was not traced.
+Bug 288's test is expected to fail. It shows the backlog on one key. So is `TestTheBoundsOnWaitsHoldOnOneCore`. No test shows the waits whose cause was not traced.
+
+That test was wrong at first. It ran all of `three-sequencers` on one core, and gave up after three minutes, so it could fail with "context deadline exceeded" before any wait was judged.
+Now the network shares one core with a busy loop for 25 s, under the usual load and with no fault, and then has its cores back. The same judge sees the whole record. In 47 s it broke L5 (8.0 s) and S5 (26 s).

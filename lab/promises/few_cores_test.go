@@ -3,31 +3,40 @@
 package main
 
 import (
-	"context"
 	"os"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/known"
 )
 
-// The whole network and its clients share one core.
+// For 25 s the whole network and its clients share one core with a busy loop. Then they get their cores back, or the backlog would take minutes.
 func TestTheBoundsOnWaitsHoldOnOneCore(t *testing.T) {
 	known.Bug(t, 302)
-	core := regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindSubmatch(must(os.ReadFile("/proc/self/status")))[1]
-	must(exec.Command("taskset", "-acp", string(core), strconv.Itoa(os.Getpid())).Output())
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	i := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == "three-sequencers" })
-	r, err := perform(ctx, scenarios[i], 5, options{scale: 1}, t.TempDir(), t.Output())
-	if err != nil {
-		t.Fatal(err)
+	allowed := regexp.MustCompile(`Cpus_allowed_list:\s*((\d+)\S*)`).FindStringSubmatch(string(must(os.ReadFile("/proc/self/status"))))
+	all, one := allowed[1], allowed[2]
+	confine := func(s *stage, cores string) {
+		for _, p := range append(s.do(launch.Status, launch.All), launch.Process{PID: os.Getpid()}) {
+			_ = exec.Command("taskset", "-acp", cores, strconv.Itoa(p.PID)).Run() // it fails if a thread ends meanwhile
+		}
 	}
-	if broken := judgeRecord(r, 3).broken(true); len(broken) > 0 {
+	sc := scenario{name: "one-core", shape: shaped(3, 1, 1), retention: long, script: func(s *stage) {
+		confine(s, one)
+		for began := time.Now(); time.Since(began) < 25*time.Second; {
+		}
+		confine(s, all)
+	}}
+	r, err := perform(t.Context(), sc, 5, options{scale: 1}, t.TempDir(), t.Output())
+	if err != nil {
+		t.Fatal("setting up:", err)
+	}
+	v := judgeRecord(r, 1)
+	if broken := v.broken(true); len(broken) > 0 {
+		v.print(t.Output(), false)
 		t.Errorf("broken: %v", broken)
 	}
 }
