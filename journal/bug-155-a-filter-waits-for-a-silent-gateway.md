@@ -51,6 +51,18 @@ A second developer attacked the argument, and found no way round it. The four an
 
 Since [bug 219](bug-219-a-silent-keeper-knew-of-the-write.md), a filter whose holder has died in that moment also waits for a silent keeper. The check of the promises does not excuse that wait.
 
-Nor does it excuse this one, which `events` with seed 5 showed at `ae94d7a`. A gateway was cut off from the other gateways, but not from the log. It was killed in a poll, and started again behind the same cut.
+## One case is fixed: a new process behind a cut
+The check does not excuse this one either, which `events` with seed 5 showed at `ae94d7a`. A gateway was cut off from the other gateways, but not from the log. It was killed in a poll, and started again behind the same cut.
 Polls of that filter failed at the other two for 7 s, until the cut was mended, and then went on with no skip or repeat. By reading, `inquire` could neither ask the holder nor find it dead.
-The argument above does not cover this case: the new process could say through the log that the old one has ended. That was not tried.
+The argument above does not cover this case, since the new process can say through the log that the old one has ended.
+
+**The fix** (`filters/start.go`). Before a process asks for any lease it reads the log's block, and as it starts it saves that number in a cursor named after its gateway. A lease in that name which was last renewed in an earlier block is an earlier process's.
+`inquire` then goes on as if the holder had answered that it knows no such lease. So every other gateway must still answer before the reply counts as unwritten ([bug 219](bug-219-a-silent-keeper-knew-of-the-write.md)), and the outcome is the one that mending the cut would have had.
+The new process does not end the lease itself: it can't ask the keepers.
+
+**What is left of it.** Until the new process reaches the log, the old one can't be told from one that is frozen. Nor does the word help if the lease was renewed in the very block that the new process first saw, as may happen while no sequencer leads.
+
+**Tests.** `TestAFilterGoesOnOnceItsHolderHasStartedAgainBehindACut` fails without the fix. Beside it, tests show that a start ends no lease of its own process, and repeats nothing that a silent keeper knows of.
+On real processes, `TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut`, in `lab/cases/reads`, kills a gateway amid 64 polls. Without the fix 7 filters failed for as long as the cut lasted; with it none did, in four runs.
+
+**Cost.** One change of a cursor at each start of a gateway, and one more read in an inquiry. No format, message or rule changed.

@@ -67,6 +67,7 @@ func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter, instal
 	env.SetNotReady("waiting for a leading sequencer")
 	for ctx.Err() == nil {
 		if _, err := env.Network.Latest(ctx); err == nil && meter.Loaded() {
+			go installed.Announce(ctx)
 			env.SetNotReady("copying filters from the other gateways")
 			installed.Restore(ctx)
 			env.SetReady()

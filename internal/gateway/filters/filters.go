@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -71,6 +72,8 @@ type Registry struct {
 	suspected sync.Map
 	// leases has this gateway's, by their numbers, from before one is finishing until the log has saved its end.
 	leases sync.Map
+	// first is set once, before any lease is asked for: see firstBlock.
+	first atomic.Pointer[uint64]
 }
 
 // New returns the registry of the gateway named self, which keeps at most limit filters.
@@ -184,6 +187,9 @@ func (r *Registry) Install(ctx context.Context, f *protocol.InstalledFilter) err
 
 // Remove deletes a filter, or returns ErrNotFound.
 func (r *Registry) Remove(ctx context.Context, id string) error {
+	if isStart(id) {
+		return ErrNotFound
+	}
 	cursor, err := r.read(ctx, id) // so that a made-up ID costs no write
 	if err == nil && cursor.Found {
 		_, err = r.change(ctx, protocol.CursorChange{ID: id, Remove: true})
@@ -206,7 +212,7 @@ func (r *Registry) Find(ctx context.Context, id string) (*protocol.InstalledFilt
 	cursor, err := r.read(ctx, id)
 	if err != nil {
 		return nil, err
-	} else if !cursor.Found {
+	} else if !cursor.Found || isStart(id) {
 		return nil, ErrNotFound
 	}
 	// A keeper knows of a written reply that the log does not only while that reply's lease is finishing.

@@ -60,6 +60,9 @@ type Lease struct {
 // Lease waits until no other poll has one on a filter that Find returned. It returns nil
 // if other polls have given everything up to the end. Otherwise the caller must settle it.
 func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to uint64) (*Lease, error) {
+	if _, err := r.firstBlock(ctx); err != nil {
+		return nil, err
+	}
 	l := &Lease{registry: r, claim: protocol.CursorChange{ID: f.ID, Given: f.Cursor, Lease: rand.Uint64() | 1, LeaseTo: to, Holder: r.self}}
 	for {
 		cursor, err := r.change(ctx, l.claim)
@@ -124,7 +127,7 @@ func (r *Registry) inquire(ctx context.Context, held *protocol.FilterCursor, cla
 		return ended
 	}
 	word := new(protocol.KeepFilterReply)
-	if holder := r.network.Member(held.Holder); holder != nil {
+	if holder := r.network.Member(held.Holder); holder != nil && !r.hasRestarted(ctx, held) {
 		words, _ := r.askUntil([]*peers.Member{holder}, &protocol.KeepFilterRequest{ID: claim.ID, Lease: held.Lease}, hasEnded)
 		if word = words[0]; word == nil && !ended && isDead(ctx, holder) {
 			word = new(protocol.KeepFilterReply)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
 )
 
 // A gateway polls many filters, and all that it sends to other nodes is cut off in the middle of that.
@@ -58,4 +59,45 @@ func TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites(t *testing.T) {
 			t.Errorf("events %v were emitted, and a filter gave %v", want, given[i])
 		}
 	}
+}
+
+// A gateway is killed in the midst of many polls, and starts again. All the while it can't reach the other gateways.
+// Replies that it wrote just then may come again, which is known issue 86.
+func TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut(t *testing.T) {
+	n := startGateways(t, 3)
+	other, struck := n.client(0), n.client(1)
+	given, filters := make([][]int, 64), make([]string, 64)
+	for i := range filters {
+		filters[i] = other.Call("eth_newFilter", object{"address": emitter}).Str
+	}
+	defer n.Links.Part([]string{"gateway-1"}, []string{"gateway-0", "gateway-2"})()
+	other.emit(newAccount(), 0)
+	kill := sync.OnceFunc(func() {
+		defer n.Links.Cut(n.Role(cluster.Sequencer), []string{"gateway-1"})() // so that its leases stay finishing until it is dead
+		n.Do(launch.Kill, "gateway-1")
+	})
+	var polls sync.WaitGroup
+	for i := range filters {
+		polls.Go(func() {
+			events, _ := struck.Try("eth_getFilterChanges", filters[i])
+			given[i] = numbersOf(events)
+			kill()
+		})
+	}
+	polls.Wait()
+	n.Do(launch.Start, "gateway-1")
+	n.Must(n.WaitReady(t.Context(), "gateway-1"))
+	deadline := time.Now().Add(time.Minute)
+	for i := range filters {
+		polls.Go(func() {
+			events, err := other.Try("eth_getFilterChanges", filters[i])
+			for ; err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+				events, err = other.Try("eth_getFilterChanges", filters[i])
+			}
+			if all := append(given[i], numbersOf(events)...); err != nil || !slices.Contains(all, 0) {
+				t.Errorf("a filter gave %v, and then %v", all, err)
+			}
+		})
+	}
+	polls.Wait()
 }

@@ -1,0 +1,103 @@
+package filters
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+// silence has a gateway's port neither refuse nor answer, as behind a cut.
+func silence(c *nodetest.Cluster, name string) {
+	c.Start(name, func(ctx context.Context, _ *node.Env) error {
+		<-ctx.Done()
+		return nil
+	})
+}
+
+func awaitNextBlock(t *testing.T, r *Registry) {
+	var first *protocol.FilterCursor
+	eventually(t, "a block began", func() bool {
+		now, err := r.read(t.Context(), "f")
+		if err == nil && first == nil {
+			first = now
+		}
+		return err == nil && now.Now > first.Now
+	})
+}
+
+// startAgain returns a new process of a gateway, which has told the log of itself.
+func startAgain(t *testing.T, c *nodetest.Cluster, old *Registry) *Registry {
+	awaitNextBlock(t, old)
+	r := New(old.self, c.Dial(old.self), 8)
+	r.Announce(t.Context())
+	return r
+}
+
+func wantSilence(t *testing.T, r *Registry) {
+	t.Helper()
+	if lease, err := r.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 30); !errors.Is(err, errSilent) {
+		t.Fatalf("got %+v and %v", lease, err)
+	}
+}
+
+func TestAFilterGoesOnOnceItsHolderHasStartedAgainBehindACut(t *testing.T) {
+	c, a, b := apart(t)
+	silence(c, a.self)
+	finishing(t, a)
+	startAgain(t, c, a)
+	poll(t, b, 30, 10).Settle(true)
+}
+
+func TestAGatewaysStartEndsNoLeaseOfItsOwnProcess(t *testing.T) {
+	for name, late := range map[string]bool{"told before the lease": false, "told after it": true} {
+		t.Run(name, func(t *testing.T) {
+			c, a, b := apart(t)
+			silence(c, a.self)
+			if !late {
+				a.Announce(t.Context())
+			}
+			finishing(t, a)
+			if late {
+				awaitNextBlock(t, b)
+				a.Announce(t.Context())
+			}
+			wantSilence(t, b)
+		})
+	}
+}
+
+// The old process wrote its reply, and told only one keeper.
+func TestAStartRepeatsNoReplyThatASilentKeeperKnowsOf(t *testing.T) {
+	c, all := several(t, 3, 8)
+	dead, keeper, b := all[0], all[1], all[2]
+	for _, r := range all {
+		if err := r.Install(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	silence(c, dead.self)
+	silence(c, keeper.self)
+	finishing(t, dead)
+	keeper.own.apply(&protocol.KeepFilterRequest{ID: "f", AdvanceTo: 20})
+	startAgain(t, c, dead)
+	wantSilence(t, b)
+	c.Stop(keeper.self)
+	serve(c, keeper)
+	eventually(t, "the keeper answered", func() bool { return b.askOther(b.network.Member(keeper.self), &protocol.KeepFilterRequest{}) != nil })
+	pollAgain(t, b, 30, 20)
+}
+
+func TestAGatewaysStartIsNoFilter(t *testing.T) {
+	_, a, b := apart(t)
+	a.Announce(t.Context())
+	if _, err := b.Find(t.Context(), startPrefix+a.self); !errors.Is(err, ErrNotFound) {
+		t.Errorf("a poll got %v", err)
+	}
+	if err := b.Remove(t.Context(), startPrefix+a.self); !errors.Is(err, ErrNotFound) {
+		t.Errorf("a removal got %v", err)
+	}
+}
