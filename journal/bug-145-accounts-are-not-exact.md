@@ -116,3 +116,15 @@ A transaction that is admitted again stays in its round, since its earlier submi
 `TestATeamThatNeverPausesIsCorrected`, in `gateway/quota`, does it on a fake clock, below and above the bound, and fails without the fix too.
 
 **Cost.** A busy team has about five books for each gateway instead of one, as a team that pauses had already, and usually two parts in a report. A gateway keeps one more map entry for each transaction under way.
+
+## Debts and shares
+
+**Cause.** A payer named no IP address, and a correction went only to the totals.
+
+**Fix.** `protocol.Payer` has the IP address whose share was charged, and a book has its error by address too. A correction is entered by the same code as a report, so it reaches the debt of gas, under the quota at which the gas was taken, and the address's count of state.
+As with a report, clearing what the team had not paid for earns an address nothing. A debt that is posted late begins to drain late, by the 2 s that a book waits. The addresses stay out of entries and history.
+
+**Tests.** `TestDebtsAndSharesAreCorrected`, in `gateway/quota`, compares the account after a double charge, a killed gateway and a paused one with that of no fault. `TestAnIPAddressOwesWhatItsKilledGatewayDidNotReport`, in `lab/cases/clients`, kills a real gateway. Both fail without the fix.
+The fixture of `books_test.go` reported gas under an address that its payers did not name, which is now an error to be corrected. They name it now, and no expectation changed.
+
+**Cost.** A submission without a key is longer by its address, if its quota has a limit. The sequencers' snapshots have the addresses of unfinished transactions. Both formats changed.

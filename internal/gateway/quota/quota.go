@@ -171,11 +171,11 @@ func (m *Meter) Charged(client string, tx *evm.Tx) protocol.Payer {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t := m.payerOf(client, tx.To).team
+	p := m.payerOf(client, tx.To)
 	if m.fellBack[tx] {
-		t = m.teams[cluster.Anonymous]
+		p.team = m.teams[cluster.Anonymous]
 	}
-	return protocol.Payer{Life: m.life, Round: t.roundOf(tx).number, Team: t.Name}
+	return protocol.Payer{Life: m.life, Round: p.roundOf(tx).number, Team: p.Name, IP: p.sharingIP()}
 }
 
 // Extend follows Admit, and admits more than that was asked for, until release is called. spare is at least as much as more.
@@ -279,15 +279,20 @@ func (t *team) count(in *round, used protocol.Usage) {
 	in.unsent.rest.Add(used)
 }
 
+// sharingIP returns the IP address whose share is charged, or "" if there is nothing to share.
+func (p payer) sharingIP() string {
+	if p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
+		return ""
+	}
+	return p.ip
+}
+
 func (p payer) add(u use) {
 	bytes := u.growth.Bytes()
 	if u.gas == 0 && bytes == 0 && len(u.growth.Clearable) == 0 {
 		return
 	}
-	ip := p.ip
-	if p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
-		ip = "" // there is nothing to share
-	}
+	ip := p.sharingIP()
 	p.in.unsent.add(ip, u)
 	p.in.unsent.noteQuota(p.Quota.GasPerSecond)
 	p.spend(ip, u.gas)

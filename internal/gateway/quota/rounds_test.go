@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"fmt"
+	"maps"
 	"testing"
 
 	"weft.dev/weft/internal/evm"
@@ -53,8 +55,8 @@ func (n *network) report(m *Meter) int {
 	n.ms, n.reports = n.ms+syncInterval.Milliseconds(), n.reports+1
 	m.listAdmitted()
 	parts := m.takeUnsent()
-	n.registry.Report(&protocol.UsageReport{Gateway: "gateway", Life: m.life, Number: n.reports, Teams: parts}, n.ms)
-	n.registry.Correct(n.ms, func(string) bool { return true })
+	n.registry.Report(&protocol.UsageReport{Gateway: fmt.Sprint(m.life), Life: m.life, Number: n.reports, Teams: parts}, n.ms)
+	n.registry.Correct(n.ms, func(gateway string) bool { return gateway != "" })
 	m.update(n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion()}, n.ms))
 	return len(parts)
 }
@@ -98,5 +100,38 @@ func TestATransactionThatIsAdmittedAgainKeepsItsPayer(t *testing.T) {
 	earlier(nil)
 	if n.report(m); len(m.teams[cluster.Anonymous].open)+len(m.teams[cluster.Anonymous].seats) > 0 {
 		t.Errorf("this is left: %+v", m.teams[cluster.Anonymous].rounds)
+	}
+}
+
+// An IP address's debt of gas and its state must be what they would have been without the fault.
+func TestDebtsAndSharesAreCorrected(t *testing.T) {
+	const other = "192.0.2.2"
+	dear := storing(3000)
+	dear.gas = 100_000
+	after := func(fault string) protocol.Account {
+		n := newNetwork(2, cluster.Quota{GasPerSecond: 1000, StateBytes: 10_000})
+		first, second := n.meters[0], n.meters[1]
+		n.runOn(t, first, stranger, dear, true)()
+		n.runOn(t, second, other, storing(1000), true)()
+		if fault == "charged twice" {
+			n.runOn(t, second, other, dear, false)()
+		}
+		for i := range 20 {
+			if n.report(second); fault == "killed" || fault == "paused" && i < 10 {
+				n.ms += syncInterval.Milliseconds()
+			} else {
+				n.report(first)
+			}
+		}
+		return n.registry.Read(&protocol.TeamsRequest{}, n.ms).Accounts[0]
+	}
+	want := after("")
+	for _, fault := range []string{"charged twice", "killed", "paused"} {
+		got := after(fault)
+		// A debt that is posted late has had less time to drain.
+		late := got.GasDebt.ByIP[stranger] - want.GasDebt.ByIP[stranger]
+		if got.Total != want.Total || !maps.Equal(got.StateByIP, want.StateByIP) || got.GasDebt.Total() != got.GasDebt.ByIP[stranger] || late < 0 || late > 3000 {
+			t.Errorf("%s: the account is %+v, want %+v", fault, got, want)
+		}
 	}
 }

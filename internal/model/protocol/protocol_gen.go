@@ -7749,11 +7749,11 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Admitted.StateBytes)
 		o = msgp.AppendBool(o, z.Admitted.Deploys)
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Payer.Life)
-	o = msgp.AppendUint64(o, z.Payer.Round)
-	o = msgp.AppendString(o, z.Payer.Team)
+	o, err = z.Payer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
 	return
 }
 
@@ -7884,29 +7884,9 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Payer.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Payer")
-		return
-	}
-	if zb0004 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-		return
-	}
-	z.Payer.Life, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer", "Life")
-		return
-	}
-	z.Payer.Round, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer", "Round")
-		return
-	}
-	z.Payer.Team, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer", "Team")
 		return
 	}
 	o = bts
@@ -7921,7 +7901,7 @@ func (z *Offered) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + msgp.BoolSize
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Payer.Team)
+	s += z.Payer.Msgsize()
 	return
 }
 
@@ -8627,13 +8607,14 @@ func (z PastLog) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Payer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Payer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendString(o, z.Team)
+	o = msgp.AppendString(o, z.IP)
 	return
 }
 
@@ -8645,8 +8626,8 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8664,13 +8645,18 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Team")
 		return
 	}
+	z.IP, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IP")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Payer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Team)
+func (z *Payer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Team) + msgp.StringPrefixSize + len(z.IP)
 	return
 }
 
@@ -13678,11 +13664,11 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Independent)
 	o = msgp.AppendBool(o, z.Speculative)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Payer.Life)
-	o = msgp.AppendUint64(o, z.Payer.Round)
-	o = msgp.AppendString(o, z.Payer.Team)
+	o, err = z.Payer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
 	return
 }
 
@@ -13755,29 +13741,9 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Speculative")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Payer.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Payer")
-		return
-	}
-	if zb0004 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-		return
-	}
-	z.Payer.Life, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer", "Life")
-		return
-	}
-	z.Payer.Round, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer", "Round")
-		return
-	}
-	z.Payer.Team, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer", "Team")
 		return
 	}
 	o = bts
@@ -13786,7 +13752,7 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Payer.Team)
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Payer.Msgsize()
 	return
 }
 

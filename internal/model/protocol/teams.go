@@ -122,6 +122,7 @@ type UsageReport struct {
 type Payer struct {
 	Life, Round uint64
 	Team        string
+	IP          string // whose share of the team's quota was charged, if any. See IPUsage
 }
 
 // A TeamUsage is one team's part of a report.

@@ -23,7 +23,7 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	if err != nil {
 		return nil, err
 	}
-	registry.CloseBooks() // their gateways are gone
+	registry.CloseBooks(exported.ClockMs) // their gateways are gone
 	m := New(file)
 	m.head, m.clockMs, m.teams = l.Head, exported.ClockMs, registry
 	// It knows no writers, so it must take no witness from before the head.

@@ -58,7 +58,7 @@ func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
 	if err != nil {
 		return nil, err
 	}
-	base.CloseBooks()
+	base.CloseBooks(accounts.ClockMs)
 	if err := newest.TakeAccounts(base); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package teams
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,7 +18,7 @@ import (
 // payer has what was settled, less what was reported. While transactions are under way, that difference means nothing.
 // Once none is, and the payer has been quiet for a while, it is the account's error, and is posted to it. Without a fault it is zero.
 //
-// Debts of gas and the shares of IP addresses are left as reported.
+// It goes to the debt of gas and to the shares of IP addresses too, as a report would that came so late.
 
 const (
 	// quietMs is well above the time between two reports.
@@ -38,11 +39,18 @@ func (r *Registry) Settled(payer protocol.Payer, gas uint64, growth *entry.Growt
 	if b := r.open(payer, clockMs); b != nil {
 		b.Unfinished--
 		b.Error.add(1, usageOf(gas, growth), growth.Clearable)
+		if payer.IP != "" {
+			used := protocol.IPUsage{IP: payer.IP, Gas: int64(gas), StateBytes: growth.Bytes()}
+			for _, c := range growth.Clearable {
+				used.ClearedBytes += max(-c.Bytes, 0)
+			}
+			b.Error.addShares(1, used)
+		}
 	}
 }
 
-// reported enters a team's part of a report, and takes back what was posted in its place. It returns what that clears.
-func (r *Registry) reported(report *protocol.UsageReport, used *protocol.TeamUsage, clockMs int64) []clearing {
+// reported enters a team's part of a report, and takes back what was posted in its place.
+func (r *Registry) reported(report *protocol.UsageReport, used *protocol.TeamUsage, clockMs int64, then *deferred) {
 	b := r.open(protocol.Payer{Life: report.Life, Round: used.Round, Team: used.Team}, clockMs)
 	sum := protocol.Usage{Transactions: used.Usage.Transactions, Gas: used.Usage.Gas, StateBytes: used.Usage.StateBytes}
 	for _, ip := range used.ByIP {
@@ -50,7 +58,9 @@ func (r *Registry) reported(report *protocol.UsageReport, used *protocol.TeamUsa
 	}
 	b.Gateway = report.Gateway
 	b.Error.add(-1, sum, used.Clearable)
-	return r.post(b, tally{})
+	b.Error.addShares(-1, used.ByIP...)
+	b.GasPerSecond = cmp.Or(used.GasPerSecond, b.GasPerSecond)
+	r.post(b, tally{}, clockMs, then)
 }
 
 // Correct posts the errors of the payers that are quiet. isAlive says whether a gateway reaches the log, and so has reported all that it will.
@@ -62,7 +72,9 @@ func (r *Registry) Correct(clockMs int64, isAlive func(gateway string) bool) {
 		}
 		if !b.Corrected {
 			b.Corrected = true
-			if r.credit(r.post(b, b.Error.clone())); isAlive(b.Gateway) || b.Error.isZero() {
+			var then deferred
+			r.post(b, b.Error.clone(), clockMs, &then)
+			if r.finish(&then); isAlive(b.Gateway) || b.Error.isZero() {
 				r.close(i)
 			}
 		} else if clockMs-b.AtMs >= keptMs {
@@ -71,29 +83,34 @@ func (r *Registry) Correct(clockMs int64, isAlive func(gateway string) bool) {
 	}
 }
 
-// post has the account include this much of a book's error. The caller must credit what that clears.
-func (r *Registry) post(b *book, wanted tally) (cleared []clearing) {
+// post has the account include this much of a book's error.
+func (r *Registry) post(b *book, wanted tally, clockMs int64, then *deferred) {
 	change := wanted.clone()
 	change.add(-1, b.Posted.Usage, b.Posted.contracts())
+	change.addShares(-1, b.Posted.shares()...)
 	if b.Posted = wanted; change.isZero() {
-		return nil
+		return
 	}
-	team := r.byName[b.Payer.Team]
+	used := &protocol.TeamUsage{Usage: change.Usage, Clearable: change.contracts(), ByIP: change.shares(), GasPerSecond: b.GasPerSecond}
+	for i := range used.ByIP {
+		used.Usage.Gas -= used.ByIP[i].Gas
+		used.ByIP[i].ClearedBytes = max(used.ByIP[i].ClearedBytes, 0)
+	}
 	r.state.Version++
-	r.state.Teams[team].Total.Add(change.Usage)
-	r.state.Teams[team].Charged = r.state.Version
-	return r.holdOrClear(team, change.contracts())
+	r.enter(r.byName[b.Payer.Team], used, clockMs, then)
 }
 
 // open returns a payer's book, or nil if there is no such team. It is good until the next call.
 func (r *Registry) open(payer protocol.Payer, clockMs int64) *book {
+	payer.IP = ""
 	i, known := r.byPayer[payer]
 	if !known {
-		if _, known := r.byName[payer.Team]; !known {
+		team, known := r.byName[payer.Team]
+		if !known {
 			return nil
 		}
 		i = len(r.state.Books)
-		r.byPayer[payer], r.state.Books = i, append(r.state.Books, book{Payer: payer})
+		r.byPayer[payer], r.state.Books = i, append(r.state.Books, book{Payer: payer, GasPerSecond: r.state.Teams[team].Team.Quota.GasPerSecond})
 	}
 	b := &r.state.Books[i]
 	b.AtMs, b.Corrected = clockMs, false
@@ -122,14 +139,38 @@ func (t *tally) add(sign int64, used protocol.Usage, clearable []entry.ContractB
 	}
 }
 
-func (t tally) clone() tally { return tally{t.Usage, maps.Clone(t.Clearable)} }
+func (t *tally) addShares(sign int64, used ...protocol.IPUsage) {
+	for _, ip := range used {
+		if t.ByIP == nil {
+			t.ByIP = map[string]share{}
+		}
+		s := t.ByIP[ip.IP]
+		s = share{s.Gas + sign*ip.Gas, s.StateBytes + sign*ip.StateBytes, s.ClearedBytes + sign*ip.ClearedBytes}
+		if t.ByIP[ip.IP] = s; s == (share{}) {
+			delete(t.ByIP, ip.IP)
+		}
+	}
+}
 
-func (t tally) isZero() bool { return t.Usage == protocol.Usage{} && len(t.Clearable) == 0 }
+func (t tally) clone() tally { return tally{t.Usage, maps.Clone(t.Clearable), maps.Clone(t.ByIP)} }
+
+func (t tally) isZero() bool {
+	return t.Usage == protocol.Usage{} && len(t.Clearable) == 0 && len(t.ByIP) == 0
+}
 
 // contracts lists Clearable in the same order on every sequencer.
 func (t tally) contracts() (list []entry.ContractBytes) {
 	for _, key := range slices.Sorted(maps.Keys(t.Clearable)) {
 		list = append(list, entry.ContractBytes{Contract: common.BytesToAddress([]byte(key)), Bytes: t.Clearable[key]})
+	}
+	return list
+}
+
+// shares does likewise for ByIP.
+func (t tally) shares() (list []protocol.IPUsage) {
+	for _, ip := range slices.Sorted(maps.Keys(t.ByIP)) {
+		s := t.ByIP[ip]
+		list = append(list, protocol.IPUsage{IP: ip, Gas: s.Gas, StateBytes: s.StateBytes, ClearedBytes: s.ClearedBytes})
 	}
 	return list
 }

@@ -19,7 +19,7 @@ type shop struct {
 	away    bool // the gateways don't reach the log
 }
 
-var firstA, secondA, secondB = protocol.Payer{Life: 1, Team: "a"}, protocol.Payer{Life: 2, Team: "a"}, protocol.Payer{Life: 2, Team: "b"}
+var firstA, secondA, secondB = protocol.Payer{Life: 1, Team: "a", IP: "::1"}, protocol.Payer{Life: 2, Team: "a"}, protocol.Payer{Life: 2, Team: "b"}
 
 func newShop(t *testing.T) *shop {
 	s := &shop{T: t, Registry: New(cluster.NoQuota)}
@@ -33,13 +33,15 @@ func inShop(bytes int64) []entry.ContractBytes {
 }
 
 func (s *shop) run(p protocol.Payer, bytes int64) {
+	p.IP = "::1"
 	s.Placed(p, s.ms)
 	s.Settled(p, 1000, &entry.Growth{Clearable: inShop(bytes)}, s.ms)
 }
 
 func (s *shop) charge(p protocol.Payer, transactions, gas, bytes int64) {
 	s.reports++
-	used := protocol.TeamUsage{Team: p.Team, Round: p.Round, Usage: protocol.Usage{Transactions: transactions}, ByIP: []protocol.IPUsage{{IP: "::1", Gas: gas}}, Clearable: inShop(bytes)}
+	byIP := []protocol.IPUsage{{IP: "::1", Gas: gas, StateBytes: bytes, ClearedBytes: max(-bytes, 0)}}
+	used := protocol.TeamUsage{Team: p.Team, Round: p.Round, Usage: protocol.Usage{Transactions: transactions}, ByIP: byIP, Clearable: inShop(bytes)}
 	s.Report(&protocol.UsageReport{Gateway: "gateway", Life: p.Life, Number: s.reports, Teams: []protocol.TeamUsage{used}}, s.ms)
 }
 

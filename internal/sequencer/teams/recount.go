@@ -27,13 +27,13 @@ func (r *Registry) NameOf(number uint16) string {
 }
 
 // CloseBooks posts every error. The accounts then have all that was settled, and no deposit.
-func (r *Registry) CloseBooks() {
-	var cleared []clearing
+func (r *Registry) CloseBooks(clockMs int64) {
+	var then deferred
 	for i := range r.state.Books {
 		b := &r.state.Books[i]
-		cleared = append(cleared, r.post(b, b.Error.clone())...)
+		r.post(b, b.Error.clone(), clockMs, &then)
 	}
-	r.credit(cleared)
+	r.finish(&then)
 	r.state.Books = nil
 	clear(r.byPayer)
 }

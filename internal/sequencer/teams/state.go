@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple lastReport contract holder book tally
+//msgp:tuple lastReport contract holder book tally share
 //msgp:vartuple record
 //msgp:replace common.Address with:[20]byte
 
@@ -23,20 +23,26 @@ type State struct {
 
 // A book compares what the log has run for a payer with what its gateway has reported. See books.go.
 type book struct {
-	Payer      protocol.Payer
-	Gateway    string // empty until it has reported
-	Unfinished int    // transactions that are saved, and not settled for good
-	AtMs       int64  // of the last attempt, settlement or report
-	Corrected  bool   // since then
-	Error      tally  // settled, less reported
-	Posted     tally  // how much of that the account includes
+	Payer      protocol.Payer // without an IP
+	Gateway    string         // empty until it has reported
+	Unfinished int            // transactions that are saved, and not settled for good
+	AtMs       int64          // of the last attempt, settlement or report
+	Corrected  bool           // since then
+	Error      tally          // settled, less reported
+	Posted     tally          // how much of that the account includes
+	// GasPerSecond is the quota under which the gas was taken. See protocol.OwedAt.
+	GasPerSecond int64
 }
 
 // A tally is a use, which may be negative.
 type tally struct {
 	Usage     protocol.Usage   // leaves out the clearable state, and refusals
 	Clearable map[string]int64 // by the bytes of a contract's address; none is 0
+	ByIP      map[string]share // the IP addresses' parts of the above; none is zero
 }
+
+// A share is a protocol.IPUsage without its address.
+type share struct{ Gas, StateBytes, ClearedBytes int64 }
 
 // A record is all that is known of one team. Snapshots and replies share its lists and maps, so those are replaced, never edited.
 type record struct {

@@ -229,8 +229,8 @@ func (z *State) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *book) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Payer.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Payer")
@@ -250,6 +250,7 @@ func (z *book) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Posted")
 		return
 	}
+	o = msgp.AppendInt64(o, z.GasPerSecond)
 	return
 }
 
@@ -261,8 +262,8 @@ func (z *book) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Payer.UnmarshalMsg(bts)
@@ -300,13 +301,18 @@ func (z *book) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Posted")
 		return
 	}
+	z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasPerSecond")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *book) Msgsize() (s int) {
-	s = 1 + z.Payer.Msgsize() + msgp.StringPrefixSize + len(z.Gateway) + msgp.IntSize + msgp.Int64Size + msgp.BoolSize + z.Error.Msgsize() + z.Posted.Msgsize()
+	s = 1 + z.Payer.Msgsize() + msgp.StringPrefixSize + len(z.Gateway) + msgp.IntSize + msgp.Int64Size + msgp.BoolSize + z.Error.Msgsize() + z.Posted.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -701,10 +707,58 @@ func (z *record) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z share) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Gas)
+	o = msgp.AppendInt64(o, z.StateBytes)
+	o = msgp.AppendInt64(o, z.ClearedBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *share) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Gas, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gas")
+		return
+	}
+	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateBytes")
+		return
+	}
+	z.ClearedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ClearedBytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z share) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *tally) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Usage.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Usage")
@@ -714,6 +768,15 @@ func (z *tally) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001, za0002 := range z.Clearable {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendInt64(o, za0002)
+	}
+	o = msgp.AppendMapHeader(o, uint32(len(z.ByIP)))
+	for za0003, za0004 := range z.ByIP {
+		o = msgp.AppendString(o, za0003)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt64(o, za0004.Gas)
+		o = msgp.AppendInt64(o, za0004.StateBytes)
+		o = msgp.AppendInt64(o, za0004.ClearedBytes)
 	}
 	return
 }
@@ -726,8 +789,8 @@ func (z *tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Usage.UnmarshalMsg(bts)
@@ -764,6 +827,53 @@ func (z *tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Clearable[za0001] = za0002
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ByIP")
+		return
+	}
+	if z.ByIP == nil {
+		z.ByIP = make(map[string]share, zb0003)
+	} else if len(z.ByIP) > 0 {
+		clear(z.ByIP)
+	}
+	for zb0003 > 0 {
+		var za0004 share
+		zb0003--
+		var za0003 string
+		za0003, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP")
+			return
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0003)
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		za0004.Gas, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0003, "Gas")
+			return
+		}
+		za0004.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0003, "StateBytes")
+			return
+		}
+		za0004.ClearedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByIP", za0003, "ClearedBytes")
+			return
+		}
+		z.ByIP[za0003] = za0004
+	}
 	o = bts
 	return
 }
@@ -775,6 +885,13 @@ func (z *tally) Msgsize() (s int) {
 		for za0001, za0002 := range z.Clearable {
 			_ = za0002
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
+	s += msgp.MapHeaderSize
+	if z.ByIP != nil {
+		for za0003, za0004 := range z.ByIP {
+			_ = za0004
+			s += msgp.StringPrefixSize + len(za0003) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 		}
 	}
 	return

@@ -161,28 +161,45 @@ func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
 	}
 	r.state.Reports[report.Gateway] = lastReport{report.Life, report.Number}
 	r.state.Version++
-	var cleared []clearing
-	byIP := map[int][]protocol.IPUsage{} // of all of a team's rounds
+	var then deferred
 	for j := range report.Teams {
 		used := &report.Teams[j]
-		i, known := r.byName[used.Team]
-		if !known {
-			continue
+		if i, known := r.byName[used.Team]; known {
+			sum := r.enter(i, used, clockMs, &then)
+			r.state.Teams[i].Current.Add(sum)
+			r.reported(report, used, clockMs, &then)
 		}
-		r.state.Teams[i].charge(used, clockMs)
-		r.state.Teams[i].Charged = r.state.Version
-		byIP[i] = append(byIP[i], used.ByIP...)
-		cleared = append(cleared, r.holdOrClear(i, used.Clearable)...)
-		cleared = append(cleared, r.reported(report, used, clockMs)...)
 	}
-	uncovered := r.credit(cleared)
-	for i, used := range byIP { // the order does not matter, since each touches only its own team
-		r.state.Teams[i].countStateOfIPs(used, uncovered[i])
+	r.finish(&then)
+}
+
+// deferred is what must wait until all charges of a report or a correction have been entered.
+type deferred struct {
+	cleared []clearing
+	byIP    map[int][]protocol.IPUsage // by team
+}
+
+// enter charges a team, and returns the sum without the clearable state. The caller must call finish.
+func (r *Registry) enter(team int, used *protocol.TeamUsage, clockMs int64, then *deferred) protocol.Usage {
+	sum := r.state.Teams[team].charge(used, clockMs)
+	r.state.Teams[team].Charged = r.state.Version
+	then.cleared = append(then.cleared, r.holdOrClear(team, used.Clearable)...)
+	if then.byIP == nil {
+		then.byIP = map[int][]protocol.IPUsage{}
+	}
+	then.byIP[team] = append(then.byIP[team], used.ByIP...)
+	return sum
+}
+
+func (r *Registry) finish(then *deferred) {
+	uncovered := r.credit(then.cleared)
+	for team, used := range then.byIP { // the order does not matter, since each touches only its own team
+		r.state.Teams[team].countStateOfIPs(used, uncovered[team])
 	}
 }
 
 // charge adds all of a team's part of a report but the clearable state, and the state of IP addresses.
-func (t *record) charge(used *protocol.TeamUsage, clockMs int64) {
+func (t *record) charge(used *protocol.TeamUsage, clockMs int64) protocol.Usage {
 	t.advance(clockMs)
 	t.capStateOfIPs()
 	sum := used.Usage
@@ -194,8 +211,8 @@ func (t *record) charge(used *protocol.TeamUsage, clockMs int64) {
 	t.GasDebt.Add("", owed(used.Usage.Gas))
 	t.GasDebt.Unlist(protocol.BurstSeconds * t.Team.Quota.GasPerSecond / listedDebts)
 	t.Total.Add(sum)
-	t.Current.Add(sum)
 	t.Created, t.Indirect = withLatest(t.Created, used.Created), withLatest(t.Indirect, used.Indirect)
+	return sum
 }
 
 // advance brings the parts that depend on time up to date. Afterwards GasDebt shares no memory, and may be changed.

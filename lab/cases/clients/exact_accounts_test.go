@@ -179,3 +179,21 @@ func TestAnAccountIsCorrectedWhileItsTeamGoesOn(t *testing.T) {
 		t.Errorf("the account has %d bytes, want %d", useOf(n, "a").StateBytes, want)
 	}
 }
+
+// A gateway is killed just after a wallet's transaction, nearly always before it has reported that.
+func TestAnIPAddressOwesWhatItsKilledGatewayDidNotReport(t *testing.T) {
+	contract := common.Address{0xcd} // as above
+	genesis := map[common.Address]cluster.Account{contract: {Code: common.FromHex("60013355")}}
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 2}, Genesis: genesis})
+	_, err := teamadmin.Change(t.Context(), n.Operator, &protocol.TeamChange{Name: cluster.Anonymous, GasPerSecond: new(int64(100)), StateBytes: new(int64(2000))})
+	n.Must(err)
+	addTeam(n, "a") // the gateways then know the earlier change too
+	n.Client(0).Call("eth_sendRawTransactionSync", testnet.Call(contract, nil))
+	n.Do(launch.Kill, "gateway-0")
+	n.Until("it is charged", func() bool { return useOf(n, cluster.Anonymous).Transactions == 1 })
+	reply, _, err := peers.AskLeader(t.Context(), n.Operator, protocol.Teams, &protocol.TeamsRequest{})
+	n.Must(err)
+	if a := reply.Accounts[0]; a.StateByIP["127.0.0.1"] != 200 || a.GasDebt.ByIP["127.0.0.1"] < a.Total.Gas/2 {
+		t.Errorf("the account is %+v", a)
+	}
+}
