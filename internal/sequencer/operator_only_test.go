@@ -53,3 +53,16 @@ func TestASubmissionCarriesNoCommandOfTheOperator(t *testing.T) {
 		t.Errorf("under way: %+v, %v", moves, err)
 	}
 }
+
+func TestASubmissionCarriesNoReportOrCursor(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 1, Lanes: 1, Groups: 1, Replicas: 1}, eager)
+	g.submit(1)
+	for what, request := range map[string]*protocol.SubmitRequest{
+		"a report": {Usage: &protocol.UsageReport{Gateway: "gateway-0", Life: 1, Number: 1}},
+		"a cursor": {Cursor: new(protocol.CursorChange)},
+	} {
+		if reply, err := protocol.Submit.Call(t.Context(), g.Dial("lane-0").Leader().Peer, request); rpc.CodeOf(err) != rpc.Denied {
+			t.Errorf("%s: got %+v, %v", what, reply, err)
+		}
+	}
+}
