@@ -65,14 +65,36 @@ With `indexes` kept, only the backup noted a seam, and the index filled it. Six 
 With `indexes` deleted too, all three stores noted one. The backup's rounds passed without a word of it, but its recovery needed `--join-gaps`, even with every survivor, and so did the next recovery, from a new backup. That is the cost above.
 No node counted a note as damage, or was unready for it. The two tests without processes fail if no note is written. Two real sides, and a bucket, were not tried again.
 
+## The fourth fix
+The third left a node to copy across a long gap, and to serve both sides. Nothing in the objects could tell, so they now carry what can.
+
+**Each segment and index lists every tenure of the log so far** (`entry.Tenures`, in its footer). A tenure is a random number that a leader draws, and a log goes back only through a new leader.
+So two objects stem from the same records just if they name the same tenure at the last batch that both have reached, however much is lost between them. A difference refuses the object, and a match links it, with no seam.
+- A writer continues the list of the segment before. If it has to skip blocks, it gets the list from the relay, which keeps it for good. A recovery hands it to the new log's relays, through the ledger.
+- A copied index is compared too. Before, it was only noted as a seam.
+- A neighbour that fails to be read was passed over, whatever the error. Now the copy or the seal fails, and is tried again. If the neighbour is damaged, the next one is compared.
+- A node checks the gaps of its own store in each round, and gives only errors while two sides lie around one. That takes a merge by hand.
+- A snapshot's proof or a ledger that lies in a gap is compared by its tenure. A proof that is made from a sealed block now has one, so a relay can judge it however old it is.
+- **An index has the hash of each block's last batch.** So it tells the sides of a release's fork apart, whose tenures and times are the same.
+- **`weft backup` runs the recovery's check of sides on its store,** and fails if that would ask for `--join-gaps`. It had reported success.
+
+On real processes, `TestNoNodeOrRecoveryJoinsTwoSidesAcrossALongGap` and `TestARecoveryJoinsOneSideAcrossALongGap` take the place of the tests that waited for the copy across the gap, and for the demand for `--join-gaps`. They have the same faults, and now demand that neither happens.
+`TestTenuresOutlastARecoveryAndTheLossOfAllHistory` has the list come through a recovery and a relay. The cases of the older tests in which nothing links two objects are kept, with segments that list no tenures.
+New are more cases in those, `TestACopyTakesNoIndexOfAnotherSideBeforeAGap`, `TestNothingIsAddedWhileItsNeighbourCannotBeCompared`, `TestADamagedNeighbourNeitherStopsHistoryNorHidesASide` and `TestTwoSidesThatWereMergedByHandAcrossAGapAreFound`.
+
+**Cost.** The footer of segments and indexes, the ledger, and two messages change. Older objects can't be read. Each object grows by about 12 bytes for each leader that the log has ever had, and takes 16 in memory while it is open.
+After a thousand changes of leader that is 17 MB a day on an idle network, and up to 64 MB of a node's memory. Each block takes about 9 more bytes in its segment and in the index, which is 8 MB a day for each. These figures are reckoned, not measured.
+
+**Not built: far ancestors.** A segment could list the hashes of ever sparser earlier blocks. That proves the earlier part only up to the last such block in it, and the sides may part after that. The rest would be refused in an honest log too.
+
 ## What is not compared
-Each of these takes two sides, and also the loss of what would show them. `TestACopyTakesNoOtherSideAcrossAnyGap` shows the first two, and is expected to fail. The others were reasoned about.
-- **A gap of over 257 blocks, of which neither store has an index.** A node still copies across it, and then serves the receipts of both sides: the third fix guards only the recovery.
-  `weft restore` and `weft dev` note no new seam when they merge two stores. The two stores show the same whether they are of one side or of two, so no check of today's objects can tell.
-  To refuse such a copy would leave the newest segments with one copy after every honest loss of that size, just when history is known to lose things. To link across any gap, each segment would have to list every leader's tenure since the genesis. Neither was built.
-- **Sides whose blocks have the same times,** as when a release forks the log, which is outside the fault model. They are told apart only where segments overlap or meet, or a snapshot's proof ends a block.
-- A snapshot or a ledger whose last block is in such a long gap, or is [damaged](bug-269-damage-that-no-restore-needs.md).
-- Two sides that somebody has merged by hand among a bucket's old segments, which are not read.
+Each of these takes two sides, and also the loss of what would show them. `TestACopyTakesNoForkedSideAcrossAGapWithoutAnIndex` shows the first, and is expected to fail. The others were reasoned about.
+- **A release's fork, across a gap of which neither store has an index.** That is outside the fault model. Both sides stem from the same records, so they have the same tenures and times, and differ only in their batches' hashes.
+  To tell, the later object would need the hash of whichever block the earlier one ends with, and so of every block since the genesis. A hash of them all is no help without the lost blocks. To refuse would stop every honest log at such a gap.
+- A snapshot or a ledger of such a fork whose last block is in a gap, or any whose last block is [damaged](bug-269-damage-that-no-restore-needs.md).
+- Two sides that somebody has merged by hand with no gap between them: in a running node's store, or among a bucket's old segments, which a recovery does not read.
+
+A node that has only the lost side of a log that has gone back still answers from that, until it is heard and the log stops. That is [bug 96](bug-96-a-log-goes-on-unheard.md).
 
 ## Review
 The tester who found it wrote the first fix. A second tester tried that on real processes.

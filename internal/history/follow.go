@@ -41,7 +41,8 @@ type block struct {
 
 // An assembler turns batches into blocks.
 type assembler struct {
-	open []*block // the last is still growing
+	open    []*block      // the last is still growing
+	tenures entry.Tenures // up to the last batch
 }
 
 func (a *assembler) add(b *entry.Batch) {
@@ -51,7 +52,8 @@ func (a *assembler) add(b *entry.Batch) {
 	}
 	last := a.open[len(a.open)-1]
 	last.Last, last.Seq, last.Hash, last.unsettled = b.Last, b.Seq, b.Hash, last.unsettled+len(b.Entries)
-	last.Rules = b.Rules
+	a.tenures = a.tenures.With(b)
+	last.Rules, last.Tenures = b.Rules, a.tenures
 	last.entries, last.code = append(last.entries, b.Entries...), append(last.code, b.Code...)
 	last.notes = append(last.notes, make([]*entry.Settlement, len(b.Entries))...)
 	for k := range b.Settled {
@@ -78,7 +80,7 @@ func (a *assembler) next() (b *block) {
 // follow yields the blocks after one. If every relay has pruned the next, it goes on from the oldest that one has.
 // Watchers see each batch at once, long before its block is yielded.
 func follow(ctx context.Context, network *peers.Network, after *segment.Block, blocks chan<- *block, watchers ...func(*entry.Batch)) error {
-	var a assembler
+	a := assembler{tenures: after.Tenures}
 	last := protocol.Head{Seq: after.Seq, Hash: after.Hash} // as far as CheckNext needs it
 	for t := (tailer{network: network}); ; {
 		reply, err := t.fetch(ctx, last.Seq, func() {
@@ -93,7 +95,7 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 			return err
 		}
 		if first := reply.Batches[0]; first.Seq != last.Seq+1 {
-			a, last = assembler{}, protocol.Head{Seq: first.Seq - 1, Hash: first.Parent}
+			a, last = assembler{tenures: reply.Tenures}, protocol.Head{Seq: first.Seq - 1, Hash: first.Parent}
 		}
 		for _, b := range reply.Batches {
 			if err := last.CheckNext(b); err != nil {

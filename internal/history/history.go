@@ -78,7 +78,8 @@ type historian struct {
 
 	comparer *comparer // belongs to the writer
 
-	listed    atomic.Bool // the catalog knows the store
+	listed    atomic.Bool           // the catalog knows the store
+	twoSides  atomic.Pointer[error] // set while the store is known to have both sides of the log
 	standing  standing
 	heard     sync.Map // from each other node's name to its last confirmed claim
 	ableUntil atomic.Pointer[time.Time]
@@ -312,6 +313,11 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 	if err := h.catalog.ShareDamage(ctx); err != nil {
 		return err
 	}
+	if err := h.catalog.CheckGaps(ctx); err != nil {
+		h.twoSides.Store(&err)
+		return err
+	}
+	h.twoSides.Store(nil)
 	if h.listed.Store(true); relist {
 		h.standing.noteListing(began)
 	}

@@ -20,7 +20,7 @@ func (h *historian) keepProof(ctx context.Context) {
 func (h *historian) prove(ctx context.Context, block uint64) error {
 	b, err := h.catalog.Block(ctx, block)
 	if err == nil {
-		h.env.Network.Reach(protocol.Proof{Seq: b.Seq, Hash: b.Hash, Position: b.Last, Block: b.Number, Time: b.Time})
+		h.env.Network.Reach(protocol.Proof{Seq: b.Seq, Hash: b.Hash, Tenure: b.Tenures.At(b.Seq), Position: b.Last, Block: b.Number, Time: b.Time})
 	}
 	return err
 }

@@ -42,7 +42,7 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 		}
 	}
 	w := s.newSalvager()
-	var a assembler
+	a := assembler{tenures: end.Tenures}
 	head, committedSeq := protocol.Head{Seq: end.Seq, Hash: end.Hash}, end.Seq
 	for more := true; more; {
 		batches, committed, err := s.Next(head)

@@ -106,6 +106,9 @@ type handler[Request, Reply any] = func(context.Context, *Request) (*Reply, erro
 
 func handle[Request, Reply any](h *historian, method *rpc.Method[Request, Reply], answer handler[Request, Reply]) {
 	method.Handle(h.env.Server, func(ctx context.Context, request *Request) (*Reply, error) {
+		if err := h.twoSides.Load(); err != nil {
+			return nil, rpc.Errorf(rpc.NotReady, "%v", *err)
+		}
 		if !h.listed.Load() {
 			return nil, errUnlisted
 		}

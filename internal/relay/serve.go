@@ -82,8 +82,12 @@ func (r *Relay) batches(ctx context.Context, request *protocol.TailRequest) (*pr
 		if request.OrOldest {
 			after = max(after, v.OldestSeq()-1)
 		}
+		var tenures entry.Tenures
+		if after > request.After {
+			tenures = v.Tenures(after)
+		}
 		page, err := v.Batches(after)
-		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, err
+		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq, Tenures: tenures}, err
 	})
 }
 

@@ -38,11 +38,11 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 		if !c.listed.Load() {
 			return nil, rpc.Errorf(rpc.NotReady, "this history node has not reached its store yet")
 		}
-		if c.contradictsTip(ctx, request.EndBlock, request.EndHash) {
+		if c.contradictsTip(ctx, request.EndBlock, request.EndHash, request.EndBatch) {
 			return &protocol.SegmentsReply{OtherSide: true}, nil
 		}
 		reply, refs := &protocol.SegmentsReply{Disputes: c.Disputes()}, c.Segments(request.AfterBlock)
-		reply.EndBlock, reply.EndHash = c.tip(ctx)
+		reply.EndBlock, reply.EndHash, reply.EndBatch = c.tip(ctx)
 		if request.Indexes {
 			refs = slices.DeleteFunc(slices.Clone(c.current.Load().indexes), func(r segment.Ref) bool { return r.LastBlock <= request.AfterBlock })
 		}
@@ -181,9 +181,9 @@ func (c *Catalog) listObjects(ctx context.Context, from *rpc.Peer, afterBlock ui
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	request := &protocol.SegmentsRequest{AfterBlock: afterBlock, Indexes: indexes}
-	request.EndBlock, request.EndHash = c.tip(ctx)
+	request.EndBlock, request.EndHash, request.EndBatch = c.tip(ctx)
 	reply, err := protocol.ListSegments.Call(ctx, from, request)
-	if err == nil && (reply.OtherSide || c.contradictsTip(ctx, reply.EndBlock, reply.EndHash)) {
+	if err == nil && (reply.OtherSide || c.contradictsTip(ctx, reply.EndBlock, reply.EndHash, reply.EndBatch)) {
 		err = fmt.Errorf("%w: that node has another side than %v", entry.ErrFork, c.store)
 	}
 	if err != nil {
@@ -224,6 +224,15 @@ func (r remote) Read(ctx context.Context, offset int64, bytes int) ([]byte, erro
 	return data, cmp.Or(chunks.Wait(), ctx.Err())
 }
 
+// Cached keeps nothing. It hides the kind of an error, since a comparison would blame damage on this store's own object.
+func (r remote) Cached(ctx context.Context, _ int64, load func(context.Context) ([]byte, error)) ([]byte, error) {
+	page, err := load(ctx)
+	if err != nil {
+		return nil, errors.New(err.Error())
+	}
+	return page, nil
+}
+
 func (r remote) explain(err error) error {
 	return fmt.Errorf("copying %s from %s: %w: %w", r.ref.Name(), r.peer.Name, ErrSource, err)
 }
@@ -249,11 +258,15 @@ func (c *Catalog) copyIndex(ctx context.Context, from *rpc.Peer, ref segment.Ref
 	if err := segment.VerifyIndex(ctx, object, ref.Bytes, nil); err != nil {
 		return object.explain(err)
 	}
-	if err := c.noteSeam(ctx, ref); err != nil {
-		return err
+	file, err := segment.Open(ctx, object, ref.Bytes)
+	if err != nil {
+		return object.explain(err)
+	}
+	if err := c.admit(ctx, segment.Object{Ref: ref, File: file}); err != nil { // which reads from the source too
+		return object.explain(err)
 	}
 	data := &remoteStream{ctx: ctx, object: object}
-	err := c.put(ctx, ref, data)
+	err = c.put(ctx, ref, data)
 	if data.failure != nil {
 		return object.explain(data.failure)
 	}

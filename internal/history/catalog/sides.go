@@ -1,9 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,7 +21,7 @@ import (
 const compareTimeout = time.Second
 
 // Add stores a segment that a node has sealed or copied, unless it is of another side of the log than its neighbours here. That is entry.ErrFork.
-// So a store holds one side between its seams, which readers and recoveries rely on. A neighbour that can't be read is not compared: damage must not stop history.
+// So a store holds one side between its seams, which readers and recoveries rely on.
 func (c *Catalog) Add(ctx context.Context, ref segment.Ref, data []byte) error {
 	select {
 	case c.adding <- struct{}{}:
@@ -28,41 +33,95 @@ func (c *Catalog) Add(ctx context.Context, ref segment.Ref, data []byte) error {
 	if err != nil {
 		return err
 	}
-	linked := false
-	for _, own := range c.current.Load().around(ref) {
-		side, _ := read(ctx, c, own, func(f *segment.File) (segment.Side, error) {
-			return segment.Compare(ctx, segment.Object{Ref: own, File: f}, segment.Object{Ref: ref, File: file})
-		})
-		if side == segment.OtherSide {
-			return fmt.Errorf("%w: %s is of another side than %s in %v", entry.ErrFork, ref.Name(), own.Name(), c.store)
-		}
-		linked = linked || side == segment.SameSide
-	}
-	if err := ctx.Err(); err != nil { // it may have cut a comparison short
+	if err := c.admit(ctx, segment.Object{Ref: ref, File: file}); err != nil {
 		return err
-	}
-	if !linked {
-		if err := c.noteSeam(ctx, ref); err != nil {
-			return err
-		}
 	}
 	return c.Put(ctx, ref, data)
 }
 
-// around returns the other segments that overlap one, and the nearest before and after it.
-func (s *contents) around(ref segment.Ref) (others []segment.Ref) {
-	if before := s.before(ref.FirstBlock); before.LastBlock > 0 {
-		others = append(others, before)
+// admit must succeed before the store takes a segment or an index from elsewhere. If nothing links that with its own, it notes a seam.
+func (c *Catalog) admit(ctx context.Context, o segment.Object) error {
+	linked, err := persist(ctx, c, func(s *contents) (bool, error) { return c.compare(ctx, s, o) })
+	if err := cmp.Or(err, ctx.Err()); err != nil || linked { // the context may have cut a comparison short
+		return err
 	}
-	for _, r := range s.after(ref.FirstBlock - 1) {
-		if r.Name() != ref.Name() {
-			others = append(others, r)
+	return c.noteSeam(ctx, o.Ref)
+}
+
+// compare compares an object with the others that overlap it, and with the nearest before and after it that say anything.
+// It passes over damage, which must not stop history. Any other failure may pass, and is an error.
+func (c *Catalog) compare(ctx context.Context, s *contents, o segment.Object) (linked bool, _ error) {
+	with := func(own segment.Ref) (goOn bool, _ error) {
+		if own.Name() == o.Name() {
+			return true, nil
 		}
-		if r.FirstBlock > ref.LastBlock {
-			break
+		side, err := read(ctx, c, own, func(f *segment.File) (segment.Side, error) {
+			return segment.Compare(ctx, segment.Object{Ref: own, File: f}, o)
+		})
+		if err != nil && !c.isDamaged(own) && !errors.Is(err, fs.ErrNotExist) {
+			_ = c.verify(ctx, own, func() bool { return own.Level == 0 }) // it notes damage if the failure lasts; an index may be very large
+		}
+		switch linked = linked || side == segment.SameSide; {
+		case side == segment.OtherSide:
+			return false, fmt.Errorf("%w: %s is of another side than %s in %v", entry.ErrFork, o.Name(), own.Name(), c.store)
+		case err != nil && !c.isDamaged(own):
+			return false, err
+		}
+		return err != nil && side == segment.Unlinked || own.FirstBlock <= o.LastBlock && o.FirstBlock <= own.LastBlock, nil
+	}
+	for _, chained := range [][]segment.Ref{s.segments, s.indexes} {
+		from := sort.Search(len(chained), func(i int) bool { return chained[i].LastBlock >= o.FirstBlock })
+		earlier := chained[:from]
+		if linked && s.before(o.FirstBlock).LastBlock+1 == o.FirstBlock { // no index is nearer than that segment
+			earlier = nil
+		}
+		for _, walk := range []iter.Seq2[int, segment.Ref]{slices.Backward(earlier), slices.All(chained[from:])} {
+			for _, own := range walk {
+				if goOn, err := with(own); err != nil {
+					return false, err
+				} else if !goOn {
+					break
+				}
+			}
 		}
 	}
-	return others
+	return linked, nil
+}
+
+// CheckGaps returns entry.ErrFork if a merged index, or the segment before a gap, is of another side than the last segment.
+// It takes a merge by hand to get there. What can't be read at once is left to the next call.
+func (c *Catalog) CheckGaps(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	defer cancel()
+	s := c.current.Load()
+	refs := slices.DeleteFunc(slices.Clone(s.indexes), func(r segment.Ref) bool { return r.Level == 0 })
+	for _, gap := range s.gaps {
+		refs = append(refs, s.before(gap.First))
+	}
+	refs = slices.DeleteFunc(refs, func(r segment.Ref) bool { return r.LastBlock == 0 || r.LastBlock >= s.end().LastBlock })
+	for _, ref := range refs {
+		earlier, err1 := c.open(ctx, ref)
+		last, err2 := c.open(ctx, s.end())
+		if err1 == nil && err2 == nil && segment.CompareTenures(earlier, last) == segment.OtherSide {
+			return fmt.Errorf("%w: %s is of another side than %s in %v. Move one side's objects out of that store", entry.ErrFork, ref.Name(), s.end().Name(), c.store)
+		}
+	}
+	return nil
+}
+
+// ContradictsBatch reports whether history is known to have gone through another tenure at a Seq than this one. It can tell in a gap too.
+func (c *Catalog) ContradictsBatch(ctx context.Context, seq, tenure uint64) (bool, error) {
+	return persist(ctx, c, func(s *contents) (bool, error) {
+		if len(s.segments) == 0 || tenure == 0 {
+			return false, nil
+		}
+		return read(ctx, c, s.end(), func(f *segment.File) (bool, error) { return f.SideOfBatch(seq, tenure) == segment.OtherSide, nil })
+	})
+}
+
+// EndOf returns what File.End does, for one of the store's objects.
+func (c *Catalog) EndOf(ctx context.Context, ref segment.Ref) (*segment.Block, error) {
+	return read(ctx, c, ref, func(f *segment.File) (*segment.Block, error) { return f.End(), nil })
 }
 
 // inMemory is a whole segment as a segment.Source.
@@ -79,6 +138,11 @@ func (inMemory) Cached(ctx context.Context, _ int64, load func(context.Context) 
 // Contradicts reports whether history is known to have another block under a number than the one with this hash.
 // It can tell for dropped blocks too, by their index.
 func (c *Catalog) Contradicts(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
+	return c.contradicts(ctx, number, hash, 0)
+}
+
+// contradicts also goes by the hash of that block's last batch, unless it is 0.
+func (c *Catalog) contradicts(ctx context.Context, number uint64, hash common.Hash, batch uint64) (bool, error) {
 	if number == 0 {
 		return false, nil
 	}
@@ -93,7 +157,11 @@ func (c *Catalog) Contradicts(ctx context.Context, number uint64, hash common.Ha
 			nearest = s.indexes[i]
 		}
 		side, err := read(ctx, c, nearest, func(f *segment.File) (segment.Side, error) {
-			return segment.Object{Ref: nearest, File: f}.SideOf(ctx, number, hash)
+			o := segment.Object{Ref: nearest, File: f}
+			if side, err := o.SideOfEnd(ctx, number, batch); side == segment.OtherSide || err != nil {
+				return side, err
+			}
+			return o.SideOf(ctx, number, hash)
 		})
 		return side == segment.OtherSide, err
 	})
@@ -115,22 +183,22 @@ func (c *Catalog) HasEntry(ctx context.Context, g entry.Group, after, through en
 	})
 }
 
-// tip returns the number and the hash of the last block, or zeros if there is none that can be read at once.
-func (c *Catalog) tip(ctx context.Context) (uint64, common.Hash) {
+// tip returns the number and the hash of the last block, and the hash of its last batch; or zeros if there is none that can be read at once.
+func (c *Catalog) tip(ctx context.Context) (uint64, common.Hash, uint64) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	if end := c.End().LastBlock; end > 0 {
 		if b, err := c.Block(ctx, end); err == nil {
-			return end, b.Ancestry.Hash()
+			return end, b.Ancestry.Hash(), b.Hash
 		}
 	}
-	return 0, common.Hash{}
+	return 0, common.Hash{}, 0
 }
 
 // contradictsTip is Contradicts for another store's tip. If it can't tell at once, Add is left to compare the segments.
-func (c *Catalog) contradictsTip(ctx context.Context, number uint64, hash common.Hash) bool {
+func (c *Catalog) contradictsTip(ctx context.Context, number uint64, hash common.Hash, batch uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	differs, _ := c.Contradicts(ctx, number, hash)
+	differs, _ := c.contradicts(ctx, number, hash, batch)
 	return differs
 }

@@ -1,8 +1,11 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"weft.dev/weft/internal/history/catalog"
@@ -46,13 +49,18 @@ func TestACopyTakesOnlyItsOwnSideOfTheLog(t *testing.T) {
 		own, offered holding
 		other        segmenttest.Side
 	}{
-		"that overlaps":                 {short, holding{segments: [][2]uint64{{1, 15}, {16, 30}, {31, 40}}}, goneBack},
-		"that meets":                    {short, holding{segments: [][2]uint64{{21, 30}, {31, 40}}}, goneBack},
-		"that meets, with equal times":  {short, holding{segments: [][2]uint64{{21, 30}, {31, 40}}}, forked},
-		"after a short gap":             {short, holding{segments: [][2]uint64{{200, 210}}}, goneBack},
-		"after blocks that are dropped": {short, long, goneBack},
-		"in a gap":                      {long, short, goneBack},
-		"before its own segments":       {holding{segments: [][2]uint64{{21, 30}}}, holding{segments: [][2]uint64{{11, 20}}}, forked},
+		"that overlaps":                          {short, holding{segments: [][2]uint64{{1, 15}, {16, 30}, {31, 40}}}, goneBack},
+		"that meets":                             {short, holding{segments: [][2]uint64{{21, 30}, {31, 40}}}, goneBack},
+		"that meets, with equal times":           {short, holding{segments: [][2]uint64{{21, 30}, {31, 40}}}, forked},
+		"after a short gap":                      {short, holding{segments: [][2]uint64{{200, 210}}}, goneBack},
+		"after blocks that are dropped":          {short, long, goneBack},
+		"after a long gap":                       {short, holding{segments: [][2]uint64{{400, 400}}}, goneBack},
+		"before a long gap":                      {holding{segments: [][2]uint64{{400, 400}}}, holding{segments: [][2]uint64{{1, 20}}}, goneBack},
+		"after an index and a long gap":          {holding{dropped: fourHundred}, holding{segments: [][2]uint64{{800, 800}}}, goneBack},
+		"after dropped blocks, with equal times": {short, long, forked},
+		"in a gap, with equal times":             {long, short, forked},
+		"in a gap":                               {long, short, goneBack},
+		"before its own segments":                {holding{segments: [][2]uint64{{21, 30}}}, holding{segments: [][2]uint64{{11, 20}}}, forked},
 	} {
 		t.Run(name, func(t *testing.T) {
 			own := c.own.of(t, segmenttest.Side{})
@@ -67,6 +75,14 @@ func TestACopyTakesOnlyItsOwnSideOfTheLog(t *testing.T) {
 				t.Errorf("a copy of the same side leaves %v", own.Segments(0))
 			}
 		})
+	}
+}
+
+func TestACopyTakesNoIndexOfAnotherSideBeforeAGap(t *testing.T) {
+	early := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}
+	own := holding{segments: [][2]uint64{{401, 410}}}.of(t, segmenttest.Side{})
+	if err := copyFrom(t, own, holding{dropped: early}.of(t, segmenttest.Side{Name: 1, LateSeconds: 5})); !errors.Is(err, entry.ErrFork) || own.Indexes() != 1 {
+		t.Errorf("the copy ends with %v, and leaves %d indexes", err, own.Indexes())
 	}
 }
 
@@ -94,29 +110,75 @@ func TestACopyLeavesASeamOnlyWhereNothingLinksIt(t *testing.T) {
 		"a long gap with an index":    {holding{segments: early}, holding{[][2]uint64{{1, 100}, {101, 200}, {201, 300}, {301, 400}}, late}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := c.own.store(t, segmenttest.Side{})
-			must(t, copyFrom(t, open(t, store), c.offered.of(t, segmenttest.Side{})))
-			if seams, err := catalog.Seams(t.Context(), store); err != nil || !slices.Equal(seams, c.want) {
-				t.Errorf("the seams are %v: %v", seams, err)
+			for side, want := range map[segmenttest.Side][]catalog.Gap{{NoTenures: true}: c.want, {}: nil} {
+				store := c.own.store(t, side)
+				must(t, copyFrom(t, open(t, store), c.offered.of(t, side)))
+				if seams, err := catalog.Seams(t.Context(), store); err != nil || !slices.Equal(seams, want) {
+					t.Errorf("the seams of %+v are %v: %v", side, seams, err)
+				}
 			}
 		})
 	}
 }
 
-func TestACopyTakesNoOtherSideAcrossAnyGap(t *testing.T) {
-	for name, c := range map[string]struct {
-		other segmenttest.Side
-		first uint64
-	}{
-		"long, and without an index":      {segmenttest.Side{Name: 1, LateSeconds: 5}, 400},
-		"between blocks with equal times": {segmenttest.Side{Name: 1}, 30},
-	} {
-		t.Run(name, func(t *testing.T) {
-			known.Bug(t, 266)
-			own := holding{segments: [][2]uint64{{1, 20}}}.of(t, segmenttest.Side{})
-			if _ = copyFrom(t, own, holding{segments: [][2]uint64{{c.first, c.first}}}.of(t, c.other)); own.Has(c.first) {
-				t.Error("the store has both sides")
+// The side that a release has forked is a few batches long, and has the tenure and the times of the other.
+func TestACopyTakesNoForkedSideAcrossAGapWithoutAnIndex(t *testing.T) {
+	known.Bug(t, 266)
+	own := holding{segments: [][2]uint64{{1, segmenttest.LastShared + 1}}}.of(t, segmenttest.Side{Name: 1})
+	if _ = copyFrom(t, own, holding{segments: [][2]uint64{{30, 30}}}.of(t, segmenttest.Side{})); own.Has(30) {
+		t.Error("the store has both sides")
+	}
+}
+
+// A neighbour that can't be read for the moment may be the only object of the other side.
+func TestNothingIsAddedWhileItsNeighbourCannotBeCompared(t *testing.T) {
+	store := &failingOnce{Store: holding{segments: [][2]uint64{{1, 10}, {11, 20}}}.store(t, segmenttest.Side{})}
+	c := open(t, store)
+	ref, data := segmenttest.Side{Name: 1, LateSeconds: 5}.Segment(401, 410)
+	if err := c.Add(t.Context(), ref, data); err == nil {
+		t.Fatal("the store has both sides")
+	}
+	ref, data = segmenttest.Side{}.Segment(401, 410)
+	must(t, c.Add(t.Context(), ref, data))
+}
+
+type failingOnce struct {
+	objects.Store
+	failed atomic.Bool
+}
+
+func (s *failingOnce) Read(ctx context.Context, name string, offset int64, bytes int) ([]byte, error) {
+	if !s.failed.Swap(true) {
+		return nil, errors.New("the store is away")
+	}
+	return s.Store.Read(ctx, name, offset, bytes)
+}
+
+func TestADamagedNeighbourNeitherStopsHistoryNorHidesASide(t *testing.T) {
+	for _, rest := range []string{"", "what is left of a segment"} {
+		store := holding{segments: [][2]uint64{{1, 20}, {21, 30}}}.store(t, segmenttest.Side{})
+		last := open(t, store).End()
+		c := open(t, store)
+		must(t, store.Put(t.Context(), last.Name(), strings.NewReader(rest), int64(len(rest))))
+		ref, data := segmenttest.Side{Name: 1, LateSeconds: 5}.Segment(401, 410)
+		if err := c.Add(t.Context(), ref, data); !errors.Is(err, entry.ErrFork) {
+			t.Errorf("adding the other side gives %v", err)
+		}
+		ref, data = segmenttest.Side{}.Segment(401, 410)
+		must(t, c.Add(t.Context(), ref, data))
+	}
+}
+
+func TestTwoSidesThatWereMergedByHandAcrossAGapAreFound(t *testing.T) {
+	early := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}
+	for _, own := range []holding{{segments: early}, {dropped: early}} {
+		for side, want := range map[segmenttest.Side]error{{}: nil, {Name: 1, LateSeconds: 5}: entry.ErrFork} {
+			c := own.of(t, segmenttest.Side{})
+			ref, data := side.Segment(401, 410)
+			must(t, c.Put(t.Context(), ref, data))
+			if err := c.CheckGaps(t.Context()); !errors.Is(err, want) {
+				t.Errorf("%v and then %+v gives %v", own, side, err)
 			}
-		})
+		}
 	}
 }

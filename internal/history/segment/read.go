@@ -140,7 +140,14 @@ func (f *File) item(ctx context.Context, table []page, number uint64, into msgp.
 // Block returns one of the segment's.
 func (f *File) Block(ctx context.Context, number uint64) (*Block, error) {
 	b := new(Block)
-	return b, f.item(ctx, f.footer.Blocks, number, b)
+	err := f.item(ctx, f.footer.Blocks, number, b)
+	b.Tenures = f.footer.Tenures.Through(b.Seq)
+	return b, err
+}
+
+// End returns the Seq, the Hash and the Tenures of the last block, and nothing else of it. It reads nothing.
+func (f *File) End() *Block {
+	return &Block{Seq: f.footer.Seq, Hash: f.footer.Hash, Tenures: f.footer.Tenures}
 }
 
 // Code returns what was added with one of the segment's blocks.
@@ -299,14 +306,15 @@ type PartError struct {
 
 func (e *PartError) Error() string { return e.Err.Error() }
 
-// Merge writes one index with the postings of a few files.
+// Merge writes one index with the postings of a few files, which are in order.
 func Merge(ctx context.Context, out io.Writer, parts []*File) error {
-	return merge(ctx, out, parts, func(Posting) bool { return true })
+	return merge(ctx, out, parts, parts[len(parts)-1].End(), func(Posting) bool { return true })
 }
 
 // Cut writes an index with those of a file's postings that lie in the blocks up to one, which ends at a position.
-func Cut(ctx context.Context, out io.Writer, f *File, lastBlock uint64, last entry.Position) error {
-	return merge(ctx, out, []*File{f}, func(p Posting) bool {
+// Of that block, end has what End returns.
+func Cut(ctx context.Context, out io.Writer, f *File, lastBlock uint64, last entry.Position, end *Block) error {
+	return merge(ctx, out, []*File{f}, end, func(p Posting) bool {
 		if p.Term.leadsToBlocks() {
 			return p.Value <= lastBlock
 		}
@@ -314,8 +322,9 @@ func Cut(ctx context.Context, out io.Writer, f *File, lastBlock uint64, last ent
 	})
 }
 
-func merge(ctx context.Context, out io.Writer, parts []*File, keep func(Posting) bool) error {
+func merge(ctx context.Context, out io.Writer, parts []*File, end *Block, keep func(Posting) bool) error {
 	w, count := &fileWriter{out: out}, uint64(0)
+	w.endWith(end)
 	scanners := make([]*scanner, len(parts)) // nil once at its end
 	advance := func(i int) {
 		ok, err := scanners[i].next(ctx)

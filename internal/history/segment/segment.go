@@ -4,7 +4,7 @@
 // a record of each entry, and an index. A merged index is the same file with only that last table.
 //
 //	page, page, …   each compressed with zstd and checksummed, so that one is read without the rest
-//	footer          each table's pages, with the key that they start at
+//	footer          each table's pages, with the key that they start at; the last batch, and the log's tenures up to it
 //	trailer         the footer's length, the format's number, and the CRC-32 of those
 //
 // A record stands alone: it has the entry's inputs as well as its receipt, so that the entry can be
@@ -41,6 +41,8 @@ type Block struct {
 	Seq, Hash   uint64         // of its last batch
 	Rules       compat.Version // likewise
 	Parent      uint64         // the Hash of the block before
+	// Tenures has the log's up to its last batch. A segment stores them once, for all its blocks.
+	Tenures entry.Tenures `msg:"-"`
 }
 
 // A Record is an entry with what went into it and what a client sees of its outcome.
@@ -67,6 +69,9 @@ type page struct {
 type footer struct {
 	Blocks, Code, Records, Index []page
 	Postings                     uint64
+	// These are the last block's. So an index has them too, and they can be compared though a page is damaged.
+	Seq, Hash uint64
+	Tenures   entry.Tenures
 }
 
 // RecordOf returns the record of a run.
@@ -163,7 +168,7 @@ func term(kind int, hash uint64) Term { return Term(uint64(kind)<<48 | hash>>16)
 
 // leadsToBlocks reports whether the term's values are numbers of blocks. The others' are positions.
 func (t Term) leadsToBlocks() bool {
-	return t>>48 == InBlock(common.Hash{})>>48 || t>>48 == Code(common.Hash{})>>48
+	return t>>48 == InBlock(common.Hash{})>>48 || t>>48 == Code(common.Hash{})>>48 || t>>48 == lastBatch(0)>>48
 }
 
 // Transaction leads to the positions of a transaction's attempts.
@@ -171,6 +176,9 @@ func Transaction(hash common.Hash) Term { return term(0, binary.BigEndian.Uint64
 
 // InBlock leads to the number of the block that has this hash, or a system transaction with it.
 func InBlock(hash common.Hash) Term { return term(1, binary.BigEndian.Uint64(hash[:])) }
+
+// lastBatch leads to the number of the block whose last batch has this hash.
+func lastBatch(hash uint64) Term { return term(254, hash) }
 
 // Code leads to the numbers of blocks that hold the code with this hash.
 func Code(hash common.Hash) Term { return term(2, binary.BigEndian.Uint64(hash[:])) }

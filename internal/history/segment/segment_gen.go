@@ -312,8 +312,8 @@ func (z *codes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *footer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
 		o, err = z.Blocks[za0001].MarshalMsg(o)
@@ -347,6 +347,13 @@ func (z *footer) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Postings)
+	o = msgp.AppendUint64(o, z.Seq)
+	o = msgp.AppendUint64(o, z.Hash)
+	o, err = z.Tenures.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenures")
+		return
+	}
 	return
 }
 
@@ -358,8 +365,8 @@ func (z *footer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -439,6 +446,21 @@ func (z *footer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Postings")
 		return
 	}
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	bts, err = z.Tenures.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenures")
+		return
+	}
 	o = bts
 	return
 }
@@ -461,7 +483,7 @@ func (z *footer) Msgsize() (s int) {
 	for za0004 := range z.Index {
 		s += z.Index[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tenures.Msgsize()
 	return
 }
 

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -31,12 +32,70 @@ type Object struct {
 
 // Compare asks the object that ends later about the other's last block, whose hashes vouch for all blocks before it.
 //
-// Segments that overlap or meet are compared by a batch's hash, which covers everything. Indexes, and segments with a
-// short gap between them, are compared by a block's hash. That covers only the blocks' times, but sides that ran one after the other differ in those.
+// Objects that overlap, and a segment that meets another object, are compared by a batch's hash, which covers everything.
+// Across a gap of any length they are compared by that batch's tenure, which covers the records that it stems from.
+// The tenures take no read, so their result stands beside an error.
 func Compare(ctx context.Context, earlier, later Object) (Side, error) {
 	if earlier.LastBlock > later.LastBlock {
 		earlier, later = later, earlier
 	}
+	// A recovery may have ended its last block early, or with records that were never saved. The lost log's index then has that block otherwise.
+	if earlier.Log != later.Log && earlier.LastBlock >= later.FirstBlock {
+		return compareBlocks(ctx, earlier, later)
+	}
+	tenure := CompareTenures(earlier.File, later.File)
+	if tenure == OtherSide {
+		return OtherSide, nil
+	}
+	side, err := later.SideOfEnd(ctx, earlier.LastBlock, earlier.footer.Hash)
+	if side != OtherSide && err == nil {
+		var blocks Side
+		blocks, err = compareBlocks(ctx, earlier, later)
+		side = cmp.Or(blocks, side)
+	}
+	if err != nil {
+		return tenure, err
+	}
+	return cmp.Or(side, tenure), nil
+}
+
+// CompareTenures compares two objects by the tenure at the last Seq that both have reached.
+func CompareTenures(a, b *File) Side {
+	seq := min(a.footer.Seq, b.footer.Seq)
+	return b.SideOfBatch(seq, a.footer.Tenures.At(seq))
+}
+
+// SideOfBatch compares the object with a batch that has this Seq and Tenure, unless that is beyond its end.
+func (f *File) SideOfBatch(seq, tenure uint64) Side {
+	own := f.footer.Tenures.At(seq)
+	if seq > f.footer.Seq || own == 0 || tenure == 0 {
+		return Unlinked
+	}
+	return sideIf(own == tenure)
+}
+
+// SideOfEnd compares the object with a block that has this number, and this hash of its last batch, if that is among its own or just before a segment's.
+func (o Object) SideOfEnd(ctx context.Context, number, hash uint64) (side Side, err error) {
+	switch {
+	case hash == 0 || number > o.LastBlock || number+1 < o.FirstBlock || o.Level > 0 && number < o.FirstBlock:
+		return Unlinked, nil
+	case o.Level > 0:
+		var found []uint64
+		found, _, err = o.Search(ctx, lastBatch(hash), number, number, 1)
+		side = sideIf(len(found) > 0)
+	default:
+		var b *Block
+		b, err = o.Block(ctx, max(number, o.FirstBlock))
+		side = sideIf(b.Number == number && b.Hash == hash || b.Number > number && b.Parent == hash)
+	}
+	if err != nil {
+		return Unlinked, err
+	}
+	return side, nil
+}
+
+// compareBlocks goes by a batch's hash for segments that overlap or meet. For indexes, and across a short gap, it goes by a block's hash, which covers only the blocks' times.
+func compareBlocks(ctx context.Context, earlier, later Object) (Side, error) {
 	number := earlier.LastBlock
 	if earlier.Level > 0 {
 		return compareWithIndex(ctx, later, earlier)

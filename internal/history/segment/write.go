@@ -88,6 +88,10 @@ func (w *fileWriter) index(count uint64, next func() (Posting, bool)) {
 	}
 }
 
+func (w *fileWriter) endWith(last *Block) {
+	w.footer.Seq, w.footer.Hash, w.footer.Tenures = last.Seq, last.Hash, last.Tenures
+}
+
 func (w *fileWriter) close() error {
 	plain, _ := w.footer.MarshalMsg(nil) // it holds only numbers
 	p := w.page(0, 0, plain)
@@ -140,7 +144,9 @@ func (b *Builder) Add(block *Block, records []*Record, code [][]byte) {
 		b.ref.FirstBlock, b.ref.First = block.Number, block.First
 	}
 	b.ref.LastBlock, b.ref.Last = block.Number, block.Last
+	b.file.endWith(block)
 	b.append(&b.blocks, block.Number, block)
+	b.post(lastBatch(block.Hash), block.Number)
 	b.post(InBlock(block.Ancestry.Hash()), block.Number)
 	b.post(InBlock(entry.Opening(block.Number).Hash), block.Number)
 

@@ -35,6 +35,9 @@ type Ledger struct {
 	// FirstEntries has the first such position. Where one of these two is not known, it errs on the side of more entries.
 	FirstEntries map[entry.Group]entry.Position
 
+	// Tenures has the log's, as of the last block that was read from history.
+	Tenures entry.Tenures
+
 	Placements []entry.Placement
 	// Moves are those under way. How far each has come within its phase is not in the log's entries.
 	Moves []protocol.MoveState

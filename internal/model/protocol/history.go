@@ -103,6 +103,7 @@ type SegmentsRequest struct {
 	// EndBlock and EndHash name the last block in the caller's store, or are zero.
 	EndBlock uint64
 	EndHash  common.Hash
+	EndBatch uint64 // the hash of its last batch
 }
 
 // A SegmentsReply names segments.
@@ -113,6 +114,7 @@ type SegmentsReply struct {
 	// EndBlock and EndHash name the last block in the node's store, or are zero.
 	EndBlock uint64
 	EndHash  common.Hash
+	EndBatch uint64 // the hash of its last batch
 	// OtherSide says that the node has another block in the place of the caller's last. It then offers nothing.
 	OtherSide bool
 }

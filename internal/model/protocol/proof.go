@@ -20,7 +20,7 @@ var (
 type Proof struct {
 	Log       uint64
 	Seq, Hash uint64
-	Tenure    uint64 // the batch's; 0 if the proof was made from a sealed block
+	Tenure    uint64 // the batch's; 0 if it is not known
 	Position  entry.Position
 	Block     uint64
 	Time      uint64

@@ -11816,8 +11816,8 @@ func (z *SealedReply) Msgsize() (s int) {
 func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Disputes == nil {
 		zb0001Len--
@@ -11854,6 +11854,9 @@ func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "EndHash"
 		o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x48, 0x61, 0x73, 0x68)
 		o = msgp.AppendBytes(o, (z.EndHash)[:])
+		// string "EndBatch"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x63, 0x68)
+		o = msgp.AppendUint64(o, z.EndBatch)
 		// string "OtherSide"
 		o = append(o, 0xa9, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x53, 0x69, 0x64, 0x65)
 		o = msgp.AppendBool(o, z.OtherSide)
@@ -11958,6 +11961,12 @@ func (z *SegmentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "EndHash")
 				return
 			}
+		case "EndBatch":
+			z.EndBatch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndBatch")
+				return
+			}
 		case "OtherSide":
 			z.OtherSide, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -11986,16 +11995,16 @@ func (z *SegmentsReply) Msgsize() (s int) {
 	for za0002 := range z.Disputes {
 		s += msgp.StringPrefixSize + len(z.Disputes[za0002])
 	}
-	s += 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 10 + msgp.BoolSize
+	s += 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + msgp.Uint64Size + 10 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SegmentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "AfterBlock"
-	o = append(o, 0x84, 0xaa, 0x41, 0x66, 0x74, 0x65, 0x72, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = append(o, 0x85, 0xaa, 0x41, 0x66, 0x74, 0x65, 0x72, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.AfterBlock)
 	// string "Indexes"
 	o = append(o, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x73)
@@ -12006,6 +12015,9 @@ func (z *SegmentsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "EndHash"
 	o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x48, 0x61, 0x73, 0x68)
 	o = msgp.AppendBytes(o, (z.EndHash)[:])
+	// string "EndBatch"
+	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.EndBatch)
 	return
 }
 
@@ -12051,6 +12063,12 @@ func (z *SegmentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "EndHash")
 				return
 			}
+		case "EndBatch":
+			z.EndBatch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndBatch")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12065,7 +12083,7 @@ func (z *SegmentsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SegmentsRequest) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 8 + msgp.BoolSize + 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + 11 + msgp.Uint64Size + 8 + msgp.BoolSize + 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + msgp.Uint64Size
 	return
 }
 
@@ -14791,8 +14809,8 @@ func (z *TableRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TailReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Batches)))
 	for za0001 := range z.Batches {
 		if z.Batches[za0001] == nil {
@@ -14806,6 +14824,11 @@ func (z *TailReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.End)
+	o, err = z.Tenures.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenures")
+		return
+	}
 	return
 }
 
@@ -14817,8 +14840,8 @@ func (z *TailReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -14855,6 +14878,11 @@ func (z *TailReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "End")
 		return
 	}
+	bts, err = z.Tenures.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenures")
+		return
+	}
 	o = bts
 	return
 }
@@ -14869,7 +14897,7 @@ func (z *TailReply) Msgsize() (s int) {
 			s += z.Batches[za0001].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.Tenures.Msgsize()
 	return
 }
 

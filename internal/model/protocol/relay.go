@@ -85,6 +85,8 @@ type TailRequest struct {
 type TailReply struct {
 	Batches []*entry.Batch
 	End     uint64 // the relay's newest Seq
+	// Tenures is set if OrOldest has left batches out. It has the log's up to the last of those.
+	Tenures entry.Tenures
 }
 
 // An EntriesRequest names saved positions.

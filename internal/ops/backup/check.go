@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -183,7 +185,22 @@ func (k *keeper) watch(ctx context.Context) error {
 	if _, failure := k.checkStarts(); err == nil {
 		err = failure
 	}
-	return err
+	return errors.Join(err, k.checkLinks(ctx))
+}
+
+// checkLinks fails if a recovery would refuse the backup's history for its sides, or take it only on the operator's word.
+func (k *keeper) checkLinks(ctx context.Context) error {
+	k.changing.Lock() // so that no index is merged away meanwhile
+	defer k.changing.Unlock()
+	u, store := &union{replicas: map[string][]*replica{}}, &struct{ objects.Store }{k.store} // a union compares its stores, and a lineage has a map
+	err := cmp.Or(k.sealed.CheckGaps(ctx), u.add(ctx, store, k.id.lineage()))
+	if err == nil {
+		err = u.checkOneSide(ctx, func(*replica) bool { return false }, false)
+	}
+	if err != nil {
+		return fmt.Errorf("a recovery from this backup would stop: %w", err)
+	}
+	return nil
 }
 
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.

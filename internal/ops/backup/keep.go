@@ -186,7 +186,7 @@ func (k *keeper) once(ctx context.Context) error {
 		err = errors.Join(err, k.scrubHistory(ctx))
 	}
 	if err = errors.Join(err, k.catchUp(ctx), k.keepLedger(ctx)); err == nil {
-		err = k.check(ctx)
+		err = errors.Join(k.check(ctx), k.checkLinks(ctx))
 	}
 	if !k.copiesHistory() { // how much of it is needed depends on the ledger
 		err = errors.Join(err, k.scrubHistory(ctx))

@@ -99,6 +99,7 @@ func advance(ctx context.Context, l *ledger.Ledger, store objects.Store, ref seg
 	if err != nil {
 		return err
 	}
+	l.Tenures = last.Tenures
 	l.EndBlock(protocol.Head{
 		Seq: last.Seq, Hash: last.Hash, Position: last.Last, Sealed: last.First - 1,
 		Block: last.Number, Time: last.Time, Ancestry: last.Ancestry, Rules: last.Rules,

@@ -338,11 +338,17 @@ func (p *plan) cutIndex(ctx context.Context, whole *replica) error {
 	if err != nil {
 		return err
 	}
+	end, err := p.sealed.EndOf(ctx, p.certain)
+	if isDamage(err) { // a restore may not need that segment
+		end = new(segment.Block)
+	} else if err != nil {
+		return err
+	}
 	ref := whole.ref
 	ref.LastBlock, ref.Last, ref.Log, ref.ID = p.certain.LastBlock, p.certain.Last, p.certain.Log, rand.Uint64()
 	data, pipe := io.Pipe()
 	defer data.Close()
-	go func() { pipe.CloseWithError(segment.Cut(ctx, pipe, file, ref.LastBlock, ref.Last)) }()
+	go func() { pipe.CloseWithError(segment.Cut(ctx, pipe, file, ref.LastBlock, ref.Last, end)) }()
 	return p.own.Put(ctx, ref.Name(), data, -1)
 }
 

@@ -218,7 +218,7 @@ func (b *Backup) proveReplay(ctx context.Context, id identity, sealed *catalog.C
 	} else if err != nil {
 		return err
 	}
-	s.ReplaceProof(protocol.Proof{Log: id.Log, Seq: block.Seq, Hash: block.Hash, Position: block.Last, Block: number, Time: block.Time})
+	s.ReplaceProof(protocol.Proof{Log: id.Log, Seq: block.Seq, Hash: block.Hash, Tenure: block.Tenures.At(block.Seq), Position: block.Last, Block: number, Time: block.Time})
 	return nil
 }
 

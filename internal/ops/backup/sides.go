@@ -106,9 +106,6 @@ func (o *opened) object(ctx context.Context) (_ segment.Object, err error) {
 
 // compare takes damage for no evidence, unless both have been read through: a restore may not need that object.
 func (o *opened) compare(ctx context.Context, later *opened) (side segment.Side, _ error) {
-	if later.ref.Level > 0 && (o.ref.Level > 0 || o.ref.LastBlock < later.ref.FirstBlock) {
-		return segment.Unlinked, nil
-	}
 	own, err := o.object(ctx)
 	theirs, failure := later.object(ctx)
 	if err = cmp.Or(err, failure); err == nil {
@@ -140,7 +137,7 @@ func (p past) contradicts(ctx context.Context, seen protocol.Proof) (bool, error
 	case seen.Block > p.end.LastBlock:
 		return seen.Position < p.end.Last, nil
 	case !p.sealed.Has(seen.Block):
-		return false, nil
+		return p.sealed.ContradictsBatch(ctx, seen.Seq, seen.Tenure)
 	}
 	b, err := p.sealed.Block(ctx, seen.Block)
 	if err != nil {
@@ -182,7 +179,11 @@ func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied
 
 // checkLedgerSide refuses a ledger that was read from another side than history has now.
 func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
-	if differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash()); isDamage(err) {
+	differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash())
+	if err == nil && !differs && !sealed.Has(l.Head.Block) {
+		differs, err = sealed.ContradictsBatch(ctx, l.Head.Seq, cmp.Or(l.Head.Tenure, l.Tenures.At(l.Head.Seq)))
+	}
+	if isDamage(err) {
 		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
 	} else if err != nil {
 		return err

@@ -41,6 +41,9 @@ func (h holding) store(t *testing.T) objects.Store {
 	return store
 }
 
+// Nothing links the segments of these across a long gap.
+var bare, bareGoneBack = segmenttest.Side{NoTenures: true}, segmenttest.Side{Name: 1, LateSeconds: 5, NoTenures: true}
+
 func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
 	const differ, unlinked = "are of different sides", "--join-gaps"
 	goneBack, forked := segmenttest.Side{Name: 1, LateSeconds: 5}, segmenttest.Side{Name: 1}
@@ -56,8 +59,12 @@ func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
 		"a gap, and both ends in one store":    {holding{segments: [][2]uint64{{1, 30}, {401, 410}}}, holding{goneBack, nil, early}, differ},
 		"an index beyond the end":              {holding{segments: early}, holding{goneBack, between, nil}, differ},
 		"an index before the first segment":    {holding{segments: late}, holding{goneBack, between, nil}, differ},
-		"a long gap":                           {holding{segments: late}, holding{goneBack, nil, early}, unlinked},
-		"a long gap, after a shared past":      {holding{segments: [][2]uint64{{1, 10}, {401, 410}}}, holding{goneBack, nil, early}, unlinked},
+		"a long gap":                           {holding{segments: late}, holding{goneBack, nil, early}, differ},
+		"a long gap, after a shared past":      {holding{segments: [][2]uint64{{1, 10}, {401, 410}}}, holding{goneBack, nil, early}, differ},
+		"a long gap after an index":            {holding{segments: [][2]uint64{{801, 810}}}, holding{goneBack, between, nil}, differ},
+		"a gap with an index, and equal times": {holding{dropped: between, segments: late}, holding{forked, nil, early}, differ},
+		"a long gap, without tenures":          {holding{bare, nil, late}, holding{bareGoneBack, nil, early}, unlinked},
+		"the same, after a shared past":        {holding{bare, nil, [][2]uint64{{1, 10}, {401, 410}}}, holding{bareGoneBack, nil, early}, unlinked},
 	} {
 		t.Run(name, func(t *testing.T) {
 			check := func(joinGaps bool) error {
@@ -78,7 +85,7 @@ func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
 
 // A store that has lost the middle of its history vouches for both ends. One that took them across a gap does not, until that is filled.
 func TestAStoreDoesNotVouchAcrossAGapThatItNeverCompared(t *testing.T) {
-	own, goneBack := segmenttest.Side{}, segmenttest.Side{Name: 1, LateSeconds: 5}
+	own, goneBack := bare, bareGoneBack
 	early, late := [][2]uint64{{1, 10}, {11, 20}}, [][2]uint64{{401, 410}, {411, 420}}
 	for name, c := range map[string]struct {
 		held, added holding
@@ -122,6 +129,10 @@ func TestAStoreDoesNotVouchAcrossAGapThatItNeverCompared(t *testing.T) {
 				if err := u.checkOneSide(ctx, all, false); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "--join-gaps") {
 					t.Errorf("%v gives %v", s, err)
 				}
+				k := &keeper{store: s, sealed: sealed}
+				if err := k.checkLinks(ctx); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "--join-gaps") {
+					t.Errorf("a backup with %v gives %v", s, err)
+				}
 			}
 		})
 	}
@@ -142,8 +153,14 @@ func TestALedgerOfAnotherSideIsRefused(t *testing.T) {
 	if err := errors.Join(b.advanceLedger(t.Context(), l, own, store, nil), b.checkLedgerSide(t.Context(), own, l)); err != nil {
 		t.Fatal(err)
 	}
-	other, _ := catalogOf(holding{side: segmenttest.Side{Name: 1, LateSeconds: 5}, segments: [][2]uint64{{1, 30}}})
-	if err := b.checkLedgerSide(t.Context(), other, l); !errors.Is(err, entry.ErrFork) {
-		t.Errorf("the other side gives %v", err)
+	for _, blocks := range [][2]uint64{{1, 30}, {401, 410}} {
+		other, _ := catalogOf(holding{side: segmenttest.Side{Name: 1, LateSeconds: 5}, segments: [][2]uint64{blocks}})
+		if err := b.checkLedgerSide(t.Context(), other, l); !errors.Is(err, entry.ErrFork) {
+			t.Errorf("blocks %v of the other side give %v", blocks, err)
+		}
+		same, _ := catalogOf(holding{segments: [][2]uint64{blocks}})
+		if err := b.checkLedgerSide(t.Context(), same, l); err != nil {
+			t.Errorf("blocks %v of the same side give %v", blocks, err)
+		}
 	}
 }

@@ -57,10 +57,11 @@ func (k key) group(g entry.Group) key       { return binary.BigEndian.AppendUint
 func (k key) address(a common.Address) key  { return append(k, a[:]...) }
 func (k key) bytes(b []byte) key            { return append(k, b...) }
 
+// lastNumber returns the number that the key ends in.
+func (k key) lastNumber() uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
+
 // lastPosition returns the position that the key ends in.
-func (k key) lastPosition() entry.Position {
-	return entry.Position(binary.BigEndian.Uint64(k[len(k)-8:]))
-}
+func (k key) lastPosition() entry.Position { return entry.Position(k.lastNumber()) }
 
 // member parses a key of the groups table.
 func (k key) member() entry.Group { return entry.Group(binary.BigEndian.Uint16(k[prefixBytes:])) }

@@ -1,6 +1,8 @@
 package logstore
 
 import (
+	"slices"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
@@ -23,11 +25,22 @@ func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	return protocol.ProofOf(&b), v.failure
 }
 
-// Tenure returns that of a batch which the archive has, or has pruned; or 0 for one from before a recovery.
+// Tenure returns that of a batch which the archive has, or has pruned; or 0 if it is not known.
 func (v *View) Tenure(seq uint64) (tenure uint64) {
 	for _, value := range v.descend(lasting.table(tenures), lasting.table(tenures).number(seq+1)) {
 		unpack(value, &tenure)
 		break
 	}
 	return tenure
+}
+
+// Tenures returns the log's up to a batch which the archive has, or has pruned.
+func (v *View) Tenures(seq uint64) (all entry.Tenures) {
+	for k, value := range v.descend(lasting.table(tenures), lasting.table(tenures).number(seq+1)) {
+		t := entry.Tenure{Seq: k.lastNumber()}
+		unpack(value, &t.ID)
+		all = append(all, t)
+	}
+	slices.Reverse(all)
+	return all
 }

@@ -32,6 +32,9 @@ func (a *Archive) Seed(l *ledger.Ledger) error {
 		w.value, _ = p.MarshalMsg(w.value[:0])
 		w.set(w.table(placements).position(p.Since), w.value)
 	}
+	for _, t := range l.Tenures {
+		w.set(w.table(tenures).number(t.Seq), pack(nil, t.ID))
+	}
 	w.value, _ = l.Head.MarshalMsg(w.value[:0])
 	w.set(headKey, w.value)
 	next := era{Block: l.Head.Block + 1, Seq: l.Head.Seq + 1, First: l.Head.Position + 1}

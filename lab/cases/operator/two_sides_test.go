@@ -255,8 +255,8 @@ func TestARestoredHostDoesNotFollowTheOtherSide(t *testing.T) {
 	})
 }
 
-// The node with the first side returns after the second has lost all that would tell them apart. The backup has that loss too.
-func TestARecoveryDoesNotTakeTheWordOfANodeThatCopiedAcrossALongGap(t *testing.T) {
+// The node with the first side returns after the second has lost all blocks near the fork, and their index. The backup has that loss too.
+func TestNoNodeOrRecoveryJoinsTwoSidesAcrossALongGap(t *testing.T) {
 	t.Parallel()
 	n, backup, _, second := goneBackAfter(t, func(n *network, _ string, first *side) { n.awaitSealed(first.run(n, 4)) })
 	sealed := refsIn(n.ownStore("history-0"), segment.Segments)
@@ -279,18 +279,22 @@ func TestARecoveryDoesNotTakeTheWordOfANodeThatCopiedAcrossALongGap(t *testing.T
 		}
 	}
 	n.Do(launch.Start, "role:history")
-	n.Until("the first side's node has copied the second", func() bool {
-		return slices.ContainsFunc(refsIn(n.ownStore("history-0"), segment.Segments), func(r segment.Ref) bool { return r.LastBlock >= blockOf(last) })
-	})
+	time.Sleep(6 * time.Second) // several rounds of copying
 	n.Stop()
+	if now := refsIn(n.ownStore("history-0"), segment.Segments); !slices.Equal(now, sealed) {
+		t.Errorf("the first side's node had %d segments, and now has %d", len(sealed), len(now))
+	}
+	if slices.Contains(refsIn(n.ownStore("history-1"), segment.Segments), sealed[len(sealed)-1]) {
+		t.Error("the second side's node has copied the first")
+	}
 	command := []string{"recover", "--from", backup, "--out", t.TempDir()}
-	if said, err := n.TryWeft(append(command, "--history", n.ownStore("history-0"))...); err == nil || !strings.Contains(said, "--join-gaps") {
+	if said, err := n.TryWeft(append(command, "--history", n.ownStore("history-0"), "--join-gaps")...); err == nil || !strings.Contains(said, "are of different sides") {
 		t.Fatalf("the recovery says %s", said)
 	}
 	n.Weft(command...)
 }
 
-func TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord(t *testing.T) {
+func TestARecoveryJoinsOneSideAcrossALongGap(t *testing.T) {
 	t.Parallel()
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
 	backup, out, older, counter := filepath.Join(t.TempDir(), "backup"), t.TempDir(), filepath.Join(t.TempDir(), "store"), n.deployCounter()
@@ -315,11 +319,7 @@ func TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord(t *testing.T) {
 			n.Must(os.Remove(filepath.Join(backup, "history", ref.Name())))
 		}
 	}
-	command := []string{"recover", "--from", backup, "--out", out, "--history", older}
-	if said, err := n.TryWeft(command...); err == nil || !strings.Contains(said, "--join-gaps") {
-		t.Fatalf("the recovery says %s", said)
-	}
-	n.Weft(append(command, "--join-gaps")...)
+	n.Weft("recover", "--from", backup, "--out", out, "--history", older)
 	n.restoreAndStart(backup, out)
 	n.Until("the early receipt is back", func() bool { return n.differs(early) == "" })
 }

@@ -1,0 +1,59 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+)
+
+// The only history node loses its whole store, so it must have the tenures from a relay, and that from the recovery.
+// A store from before the recovery is then linked with the new one, across all that is lost.
+func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
+	t.Parallel()
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second})
+	backup, older, counter := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "store"), n.deployCounter()
+	early := n.count(counter)
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.Must(exec.Command("cp", "-a", filepath.Join(backup, "history"), older).Run())
+	sealed := refsIn(older, segment.Segments)
+	end := sealed[len(sealed)-1].LastBlock
+	n.Do(launch.Kill, "sequencer-0") // for another tenure
+	n.Do(launch.Start, "sequencer-0")
+	n.awaitSealed(n.count(counter))
+	n.Stop()
+	out := t.TempDir()
+	n.Weft("recover", "--from", backup, "--out", out, "--log", n.Dir)
+	n.restoreAndStart(backup, out)
+	for range 3 { // each within the time that one wait may take
+		from := n.sealed("history-0")
+		n.Until("more is sealed", func() bool { return n.sealed("history-0") > max(from, end)+entry.AncestryDepth/2 })
+	}
+	n.Do(launch.Kill, "history-0")
+	store := n.store()
+	for _, ref := range slices.Concat(refsIn(store, segment.Segments), refsIn(store, segment.Indexes)) {
+		n.Must(os.Remove(filepath.Join(store, ref.Name())))
+	}
+	n.Do(launch.Start, "history-0")
+	late := n.count(counter)
+	n.awaitSealed(late)
+	if first := refsIn(store, segment.Segments)[0].FirstBlock; first <= end+entry.AncestryDepth+1 {
+		t.Fatalf("the gap is short: from block %d to %d", end, first)
+	}
+	second, again := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", second)
+	n.Stop()
+	n.Weft("recover", "--from", second, "--out", again, "--history", older)
+	n.restoreAndStart(second, again)
+	n.Until("the receipts are back", func() bool { return n.differs(early) == "" && n.differs(late) == "" })
+}
