@@ -85,11 +85,17 @@ New are more cases in those, `TestACopyTakesNoIndexOfAnotherSideBeforeAGap`, `Te
 **Cost.** The footer of segments and indexes, the ledger, and two messages change. Older objects can't be read. Each object grows by about 12 bytes for each leader that the log has ever had, and takes 16 in memory while it is open.
 After a thousand changes of leader that is 17 MB a day on an idle network, and up to 64 MB of a node's memory. Each block takes about 9 more bytes in its segment and in the index, which is 8 MB a day for each. These figures are reckoned, not measured.
 
+**History seals no side that a running log will leave.** A sequencer whose binary derives other batches stops at the first record that names the leader's hash of one of them. History relied on that taking under four blocks, but records can be on their way for longer.
+Now each batch says how far its record has pinned the hashes (`Batch.Checked`), and the writer seals only up to there. Whoever applies that record has the same batches.
+`TestNoBlockIsSealedBeforeALaterRecordHasPinnedIt` fails without it. It was not tried with two real binaries.
+That costs a few bytes in each batch, and changes every batch's hash, so the golden log was recorded again. If the log stops while records are slow, more than four blocks stay in `unsealed`.
+
 **Not built: far ancestors.** A segment could list the hashes of ever sparser earlier blocks. That proves the earlier part only up to the last such block in it, and the sides may part after that. The rest would be refused in an honest log too.
 
 ## What is not compared
 Each of these takes two sides, and also the loss of what would show them. `TestACopyTakesNoForkedSideAcrossAGapWithoutAnIndex` shows the first, and is expected to fail. The others were reasoned about.
 - **A release's fork, across a gap of which neither store has an index.** That is outside the fault model. Both sides stem from the same records, so they have the same tenures and times, and differ only in their batches' hashes.
+  History has one side while the log goes on from the other only if a recovery or old disks have taken the log back before the record that pinned it, or if the odd sequencer restarted from a snapshot in just those moments, and so could not compare.
   To tell, the later object would need the hash of whichever block the earlier one ends with, and so of every block since the genesis. A hash of them all is no help without the lost blocks. To refuse would stop every honest log at such a gap.
 - A snapshot or a ledger of such a fork whose last block is in a gap, or any whose last block is [damaged](bug-269-damage-that-no-restore-needs.md).
 - Two sides that somebody has merged by hand with no gap between them: in a running node's store, or among a bucket's old segments, which a recovery does not read.

@@ -22,6 +22,7 @@ const (
 	tailPause   = 50 * time.Millisecond
 	tailTimeout = 3 * time.Second
 	// A fork shows a few records after it began, and then stops the log. So this many of the newest blocks are never sealed.
+	// Nor is one that is not Checked yet, since records may be on their way for longer.
 	forkBlocks = 4
 	// Once the log has been silent for this long, all the other blocks are sealed, settled or not.
 	quietTime = 2 * time.Second
@@ -82,9 +83,11 @@ func (a *assembler) next() (b *block) {
 func follow(ctx context.Context, network *peers.Network, after *segment.Block, blocks chan<- *block, watchers ...func(*entry.Batch)) error {
 	a := assembler{tenures: after.Tenures}
 	last := protocol.Head{Seq: after.Seq, Hash: after.Hash} // as far as CheckNext needs it
+	var checked uint64
+	maySeal := func() bool { return len(a.open) > forkBlocks && a.open[0].Seq <= checked }
 	for t := (tailer{network: network}); ; {
 		reply, err := t.fetch(ctx, last.Seq, func() {
-			for ; len(a.open) > forkBlocks && ctx.Err() == nil; a.open = a.open[1:] {
+			for ; maySeal() && ctx.Err() == nil; a.open = a.open[1:] {
 				select {
 				case blocks <- a.open[0]:
 				case <-ctx.Done():
@@ -106,7 +109,7 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 				watch(b)
 			}
 			a.add(b)
-			for len(a.open) > forkBlocks {
+			for checked = max(checked, b.Checked); maySeal(); {
 				next := a.next()
 				if next == nil {
 					break

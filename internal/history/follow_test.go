@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"weft.dev/weft/internal/history/segment"
@@ -13,6 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
 
@@ -34,6 +36,37 @@ func TestHistoryNeverJoinsTwoLogs(t *testing.T) {
 		err := follow(t.Context(), c.Dial(certs.Operator), &segment.Block{Seq: sealed.Seq, Hash: sealed.Hash}, make(chan *block, 10))
 		if !errors.Is(err, entry.ErrFork) || !strings.Contains(err.Error(), "batch 5") {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// The leader's records were long on their way, so a sequencer whose binary derives other batches has handed out many blocks before it notices.
+func TestNoBlockIsSealedBeforeALaterRecordHasPinnedIt(t *testing.T) {
+	const pinned, end = 5, 30
+	c := nodetest.New(t, cluster.Shape{})
+	machine := order.New(c.File)
+	var log []*entry.Batch
+	for i := range uint64(end + 1) {
+		p := &protocol.Proposal{WallMs: 1.7e12 + 100*int64(i), Derived: protocol.Checkpoint{Seq: min(i, pinned)}}
+		if i == end {
+			p.Derived.Seq = end
+		}
+		b, _ := machine.Apply(p)
+		log = append(log, b)
+	}
+	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	var have atomic.Uint64
+	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+		if request.After == have.Load() { // which ends the following
+			return &protocol.TailReply{Batches: []*entry.Batch{{Seq: request.After + 1}}}, nil
+		}
+		return &protocol.TailReply{Batches: log[request.After:have.Load()]}, nil
+	})
+	for batches, want := range map[uint64]int{end: pinned, end + 1: end + 1 - forkBlocks} {
+		have.Store(batches)
+		blocks := make(chan *block, end)
+		if err := follow(t.Context(), c.Dial(certs.Operator), new(segment.Block), blocks); len(blocks) != want {
+			t.Errorf("of %d blocks it seals %d, not %d: %v", batches, len(blocks), want, err)
 		}
 	}
 }

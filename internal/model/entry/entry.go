@@ -176,6 +176,9 @@ type Batch struct {
 	// Tenure is a random number that a leader draws when it takes over, and gives to all its batches. So two batches with the same
 	// Seq and Tenure stem from the same records, whatever became of any disk or clock.
 	Tenure uint64
+	// Checked is the Seq of the last batch whose hash the record has pinned: a sequencer that has derived another does not apply the record.
+	// So only later batches can be of a side that the log will leave.
+	Checked uint64
 	// Hash covers the rest of the batch, and so, through Parent, all the batches before it.
 	Parent, Hash uint64
 }

@@ -109,8 +109,8 @@ func (z *Attempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
@@ -142,6 +142,7 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	o = msgp.AppendUint64(o, z.Tenure)
+	o = msgp.AppendUint64(o, z.Checked)
 	o = msgp.AppendUint64(o, z.Parent)
 	o = msgp.AppendUint64(o, z.Hash)
 	return
@@ -155,8 +156,8 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -271,6 +272,11 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tenure")
 		return
 	}
+	z.Checked, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checked")
+		return
+	}
 	z.Parent, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Parent")
@@ -303,7 +309,7 @@ func (z *Batch) Msgsize() (s int) {
 	for za0003 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0003])
 	}
-	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

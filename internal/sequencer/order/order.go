@@ -84,7 +84,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	}
 	m.tick(p.WallMs)
 	m.full, m.crowded, m.head.Tenure = p.Full, p.Crowded, p.Tenure
-	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry, Tenure: p.Tenure}
+	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry, Tenure: p.Tenure, Checked: p.Derived.Seq}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {
 		replies[i] = m.serve(request, batch)
