@@ -8,7 +8,7 @@ The segments in between would be deleted with no index of them, and every unknow
 ## Cause
 The rule was older than logs' names in objects.
 
-## Fix
+## The first fix
 The rule, which only the operator carries out, now counts only the running log's indexes. No code has changed.
 To remove a lost log's objects in the recovery would not do: an old node or a merged store can bring them back, and a repeated recovery may need them.
 
@@ -19,5 +19,13 @@ It was not run on a recovered network.
 ## Cost
 After a recovery nothing can be dropped until the new log has an index, which takes a few segments.
 
+## The second fix
+A rule that the operator must apply to objects' names is easy to get wrong, and the nodes know better. The guide already has `history.droppedBeforeBlock` set, and the nodes restarted, before anything is deleted.
+Now **a node gives each segment before that block a merged index at once, and is not ready until it has.** It goes by its catalog, which has no lost log's objects. So the operator deletes what ends before that block, and reads no index's name.
+
+`TestWhatIsGivenUpGetsAnIndexWhateverALostLogHasLeft` fails without it. `TestAllThatIsGivenUpCanBeDeletedOnceHistoryIsReady` follows the guide on real processes, on a recovered network. Without the fix, ordinary merges may let that one pass.
+
+**Cost.** Up to three small merges, and a few seconds of not being ready, after that restart. While the block lies beyond history's end, that repeats for each new segment. A store that is too full for an index still needs the first fix's rule.
+
 ## Review
-A tester read the rule and ran its test, but did not apply it to a recovered network.
+A tester read the first fix's rule and ran its test, but did not apply it to a recovered network.

@@ -203,7 +203,7 @@ func (h *historian) step(ctx context.Context) error {
 		h.startWriting(ctx)
 	}
 	h.metrics.writing.Set(one(writes))
-	h.merges.Store(err == nil && (writes || !h.shared))
+	h.merges.Store(err == nil && (writes || !h.shared || h.catalog.DroppedUnmerged())) // the writer may not have that setting yet
 	return errors.Join(err, h.failure)
 }
 
@@ -428,6 +428,8 @@ func (h *historian) report(err error) {
 		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place or, if the relays still have its blocks, delete it", damaged[0].Name()))
 	case h.lacking != "":
 		h.env.SetNotReady(h.lacking)
+	case h.catalog.DroppedUnmerged():
+		h.env.SetNotReady("it is making an index of the blocks before history.droppedBeforeBlock: don't delete their segments yet")
 	default:
 		h.env.SetReady()
 	}

@@ -79,7 +79,7 @@ func TestSegmentsThatAreMergedInCountOnlyIfTheyAreOfTheLogsPast(t *testing.T) {
 	}
 }
 
-// The guide lets an operator delete the segments up to the last index of the running log. A lost log's may end later.
+// If the store is full, the guide lets an operator delete the segments up to the last index of the running log. A lost log's may end later.
 func TestOnlyTheRunningLogsIndexesSayWhatMayBeDropped(t *testing.T) {
 	own := segment.Ref{FirstBlock: 21, LastBlock: 60, Log: ownLog, Level: 1}
 	lost := segment.Ref{FirstBlock: 1, LastBlock: 70, Log: oldLog, Level: 2}
@@ -90,5 +90,27 @@ func TestOnlyTheRunningLogsIndexesSayWhatMayBeDropped(t *testing.T) {
 		if got := open(t, store).Unindexed(); !slices.Equal(got, want) {
 			t.Errorf("with the segments up to the end of %s dropped, no index has the blocks %v", index.Name(), got)
 		}
+	}
+}
+
+// The operator has gone by a lost log's index, which ends later than the running log's last.
+func TestWhatIsGivenUpGetsAnIndexWhateverALostLogHasLeft(t *testing.T) {
+	store := catalog.Lineage{}.In(newStore(t))
+	putEmpty(t, store, segment.Ref{FirstBlock: 1, LastBlock: 60, Log: oldLog, Level: 2})
+	c := openDropped(t, store, 61)
+	for first := uint64(1); first <= 70; first += 10 {
+		small.seal(t, c, first, first+9)
+	}
+	if !c.DroppedUnmerged() {
+		t.Error("before any merge, the segments may be deleted")
+	}
+	if mergeAll(t, c); c.DroppedUnmerged() {
+		t.Error("after all merges, the segments may not be deleted")
+	}
+	for _, ref := range c.Segments(0)[:6] {
+		must(t, store.Delete(t.Context(), ref.Name()))
+	}
+	if gaps := open(t, store).Unindexed(); gaps != nil {
+		t.Errorf("no index has the blocks %v", gaps)
 	}
 }

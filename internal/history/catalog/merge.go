@@ -48,6 +48,7 @@ func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err er
 
 // mergeable returns the first few whole indexes of one level with no gap between them. If there are none, it returns a segment that merges
 // have passed over, because of damage or a gap beside it: an operator may delete every segment before the end of the last merged index.
+// Or else it returns one that the operator is about to delete.
 func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref {
 	for start, i := 0, 0; i < len(indexes); i++ {
 		if r := indexes[i]; c.isDamaged(r) || !levels.have(r) || r.Bytes > mostPartBytes {
@@ -59,10 +60,16 @@ func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref 
 		}
 	}
 	i := slices.IndexFunc(indexes, func(r segment.Ref) bool { return r.Level == 0 && levels.have(r) && !c.isDamaged(r) })
-	if i >= 0 && slices.ContainsFunc(indexes[i:], func(r segment.Ref) bool { return r.Level > 0 }) {
+	if i >= 0 && (indexes[i].LastBlock < c.from || slices.ContainsFunc(indexes[i:], func(r segment.Ref) bool { return r.Level > 0 })) {
 		return indexes[i : i+1]
 	}
 	return nil
+}
+
+// DroppedUnmerged reports whether a whole segment of blocks that the operator has given up is in no merged index yet.
+// To delete it now would leave those blocks without an index.
+func (c *Catalog) DroppedUnmerged() bool {
+	return slices.ContainsFunc(c.current.Load().indexes, func(r segment.Ref) bool { return r.Level == 0 && r.LastBlock < c.from && !c.isDamaged(r) })
 }
 
 func (c *Catalog) merge(ctx context.Context, parts []segment.Ref) (err error) {

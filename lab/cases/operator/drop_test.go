@@ -1,0 +1,51 @@
+//go:build slow
+
+package operator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+)
+
+// The operator gives up segments that no index covers, as the name of a lost log's index may suggest.
+func TestAllThatIsGivenUpCanBeDeletedOnceHistoryIsReady(t *testing.T) {
+	t.Parallel()
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second})
+	backup, out, counter := filepath.Join(t.TempDir(), "backup"), t.TempDir(), n.deployCounter()
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	n.Stop()
+	n.Weft("recover", "--from", backup, "--out", out, "--log", n.Dir)
+	n.restoreAndStart(backup, out)
+	n.awaitSealed(n.count(counter))
+	n.Do(launch.Kill, "history-0")
+	store := n.store()
+	for _, ref := range refsIn(store, segment.Indexes) {
+		n.Must(os.Remove(filepath.Join(store, ref.Name())))
+	}
+	given := refsIn(store, segment.Segments)
+	file, err := cluster.Load(n.ClusterFile)
+	n.Must(err)
+	file.History.DroppedBeforeBlock = given[len(given)-1].LastBlock + 1
+	n.Must(file.Save(n.ClusterFile))
+	n.Do(launch.Start, "history-0")
+	n.AwaitReady("history-0")
+	for _, ref := range given {
+		n.Must(os.Remove(filepath.Join(store, ref.Name())))
+	}
+	n.Do(launch.Kill, "history-0") // which may have them in memory
+	n.Do(launch.Start, "history-0")
+	n.awaitPruned(n.count(counter))
+	n.Until("an unknown hash gets null", func() bool {
+		receipt, err := n.client.Try("eth_getTransactionReceipt", common.Hash{1})
+		return err == nil && receipt.Raw == "null"
+	})
+}
