@@ -30,7 +30,7 @@ Those times include the gateway's prediction, and the faults fell differently. B
 
 ## Cost
 A run that lacks eight pieces may have its host fetch code of which it only takes the hash, for as long as it lasts. A relay may have 32 more requests open from each host. No format or message changed.
-One entry can name 48 MiB of code, and the cache has 64. So several such entries at once can evict each other's code, and that of busy contracts, which is then fetched again.
+One entry can name 48 MiB of code, and the cache has 64. So several such entries at once can evict the code of busy contracts, which is then fetched again. They also evicted each other's, until the second fix.
 
 A read of a group's events still waits for that group's earlier entries, however dear they are. History's runs and traces of sealed entries still fetch code one piece at a time. Neither is on the way of recent events.
 
@@ -42,7 +42,7 @@ They found no race either, and pointed out the cost to the cache.
 A tester ran a transaction that logs the sum of the sizes of 2,000 contracts, with `--rtt 2ms`, just after the hosts had restarted. Its receipt and its `eth_getLogs` took 3.1 s without the fix and 0.25 s with it, three times each.
 In 18 more rounds a fault came while two such transactions were unanswered: one relay, both, both with all sequencers, or all hosts were killed or paused. Every sum was right, and came within 0.9 s plus the time that the sequencers or hosts were away. `weft verify` then found no mismatch.
 
-**The gain is gone once the code outgrows the cache.** With 8,000 contracts of 24 KiB in two groups, and 2,000 to a transaction, two runs gave:
+**The gain was gone once the code outgrew the cache.** With 8,000 contracts of 24 KiB in two groups, and 2,000 to a transaction, two runs gave:
 
 | At once | The slowest, before | With the fix | MiB that a host read, before | With the fix |
 |---|---|---|---|---|
@@ -51,10 +51,30 @@ In 18 more rounds a fault came while two such transactions were unanswered: one 
 | 8 | 11.8 and 11.9 s | 13.4 and 11.0 s | 175 to 201 | 245 to 368 |
 
 The bytes are all of the process's reads, from sockets and files. A host's memory peaked at about 555 MiB either way, and every answer was right.
-So a client who may deploy that much can still hold up a group's logs for seconds, and makes its hosts read about twice as much as before. By reading, heavy runs that wait for their turn load ahead too, and evict what the running ones have yet to use.
+So a client who may deploy that much could still hold up a group's logs for seconds, and made its hosts read about twice as much as before. By reading, heavy runs that waited for their turn loaded ahead too, and evicted what the running ones had yet to use.
 
 The first test fails without the fix. Both passed 20 times with the race detector.
 
+## The second fix: a run keeps its code
+What is loaded for a run now stays with it until it ends, whatever the cache drops. To bound that, at most four runs load ahead: the two long ones, one more heavy one, and a light one.
+Any other goes on one piece at a time, and takes a turn as soon as one is free. No run waits for a turn, so nothing can deadlock, and each piece is still checked against its hash.
+
+`TestCodeThatWasLoadedAheadIsStillThereForItsRun` was the marked test. It now goes through the runs' readers, and allows no second request. It fails if a run does not use what was kept. `TestRunsTakeTurnsToReadAheadAndWaitForNone` guards the bound.
+
+A developer built the tester's case again: 8,000 contracts of 24 KiB in two groups, 2,000 to a transaction, `--rtt 2ms`, four cores, and the group's hosts restarted before each round. The times are from the first send to the last `eth_getLogs`.
+They include the gateway's predictions, whose own cache was cold in the first two rounds. Every sum was right.
+
+| Round | At once | The slowest, at `2ae37aa` | With the fix | MB that a host read, before | With the fix | Its peak of memory in MiB, before | With the fix |
+|---|---|---|---|---|---|---|---|
+| 1 | 1 | 2.9 s | 2.5 s | 28 | 27 | 134 | 136 |
+| 2 | 4 | 11.2 s | 7.3 s | 171 | 102 | 413 | 372 |
+| 3 | 8 | 11.0 s | 4.8 s | 281 | 178 | 518 | 428 |
+| 4 | 4 | 5.3 s | 2.0 s | 204 | 103 | 426 | 340 |
+| 5 | 8 | 12.8 s | 3.9 s | 283 | 191 | 500 | 498 |
+
+**Cost.** Each of those four runs may hold 48 MiB outside the cache. A run holds the code that it looks at anyway, so that is more than before only for code that it names and does not use.
+A light run that finds the turn taken fetches one piece at a time meanwhile. No format or message changed.
+
 ## Still open
-That case has its row in the README. `TestCodeThatWasLoadedAheadIsStillThereForItsRun` shows its cause, and is expected to fail.
-To hold each waiting run's code outside the cache would take 48 MiB a run, and to load ahead only for runs that have a core would need the two to know of each other. Neither was built.
+A host must still load each such entry's code once, and a read of events waits for all the group's earlier entries, even those that can't emit what it asks for. So eight at once still cost seconds, and the README keeps its row.
+`TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry` shows that wait, and is expected to fail. To answer around unfinished entries was not built: a mistake there would skip events.

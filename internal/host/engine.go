@@ -66,6 +66,8 @@ type engine struct {
 	shared      atomic.Pointer[sharedOutcome] // a recent one, for the audit
 
 	readingAhead chan struct{} // has an element for each piece of code that is being loaded ahead
+	// These have an element while a light run reads ahead, and a heavy one that is not yet among the long runs.
+	lightAhead, heavyAhead chan struct{}
 
 	mu        sync.Mutex
 	graph     *schedule.Graph
@@ -99,6 +101,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 		watchers: schedule.Watchers{},
 	}
 	e.readingAhead = make(chan struct{}, readAheadAtOnce)
+	e.lightAhead, e.heavyAhead = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.settlements.Comparer = compare.New(h.env.Self.Group)
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
@@ -178,7 +181,7 @@ func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
 		if !e.unhurried(t) { // a batch fills one core for a moment, and needs no more
 			workers.Review()
 		}
-		reader.begin(t.Entry)
+		reader.begin(t.Entry, heavy(t))
 		outcome := e.longRuns.run(x, t, reader)
 		reader.end()
 		if outcome == nil {

@@ -35,6 +35,7 @@ func (l longRuns) run(x *execute.Executor, t *schedule.Task, reader *codeReader)
 	l <- struct{}{}
 	running.Add(1)
 	defer func() { <-l }()
+	reader.leaveTurns()
 	return x.Run(&t.Work, msg, library)
 }
 

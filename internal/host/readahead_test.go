@@ -102,41 +102,111 @@ func TestARunWaitsOnlyForTheCodeThatItNeeds(t *testing.T) {
 	})
 }
 
-// Two entries have their code loaded ahead, as they do while they wait for a core. Then the first runs.
-func TestCodeThatWasLoadedAheadIsStillThereForItsRun(t *testing.T) {
-	known.Bug(t, 304)
+// largeCode has a relay with 48 MiB of code for each of some entries. It returns a host's engine, and how often that has asked.
+func largeCode(t *testing.T, count int) (*engine, []*entry.Entry, *atomic.Int64) {
 	const contracts, codeBytes = 2000, 24 << 10
-	codes := map[common.Hash][]byte{}
-	var entries [2]entry.Claims
-	for i := range len(entries) * contracts {
-		code := binary.BigEndian.AppendUint32(make([]byte, codeBytes-4), uint32(i))
-		hash := crypto.Keccak256Hash(code)
-		codes[hash] = code
-		entries[i/contracts] = append(entries[i/contracts], entry.Claim{Key: entry.Key{Kind: entry.Code}, Witness: entry.Witness{Value: hash}})
+	codeOf := func(i int) []byte {
+		return binary.BigEndian.AppendUint32(make([]byte, codeBytes-4, codeBytes), uint32(i))
 	}
-	var requests atomic.Int64
+	numbers, entries, requests := map[common.Hash]int{}, make([]*entry.Entry, count), new(atomic.Int64)
+	for i := range count * contracts {
+		if i%contracts == 0 {
+			entries[i/contracts] = new(entry.Entry)
+		}
+		en, hash := entries[i/contracts], crypto.Keccak256Hash(codeOf(i))
+		numbers[hash], en.Claims = i, append(en.Claims, entry.Claim{Key: entry.Key{Kind: entry.Code}, Witness: entry.Witness{Value: hash}})
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 1})
 	c.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
 		protocol.Code.Handle(env.Server, func(_ context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
 			requests.Add(1)
-			return &protocol.CodeReply{Code: codes[request.Hash]}, nil
+			return &protocol.CodeReply{Code: codeOf(numbers[request.Hash])}, nil
 		})
 		<-ctx.Done()
 		return nil
 	})
-	e := idleEngine(t.Context(), t, c)
-	for _, claims := range entries {
-		e.readAhead(t.Context(), claims)
-	}
-	for len(e.readingAhead) > 0 {
-		time.Sleep(time.Millisecond)
-	}
+	return idleEngine(t.Context(), t, c), entries, requests
+}
 
-	requests.Store(0)
-	for _, claim := range entries[0] {
-		e.library(claim.Value)
+// missOften begins a heavy run, which asks for just enough code to read ahead.
+func missOften(e *engine, en *entry.Entry) *codeReader {
+	r := &codeReader{engine: e}
+	r.begin(en, true)
+	for _, claim := range en.Claims[:readAheadAfter] {
+		r.code(claim.Value)
 	}
-	if n := requests.Load(); n > readAheadAfter {
+	return r
+}
+
+func kept(r *codeReader) (pieces int) {
+	for range r.kept.Range {
+		pieces++
+	}
+	return pieces
+}
+
+// Two runs have their code loaded ahead, which is more than the cache holds. Then the first goes on.
+func TestCodeThatWasLoadedAheadIsStillThereForItsRun(t *testing.T) {
+	e, entries, requests := largeCode(t, 2)
+	var readers []*codeReader
+	for _, en := range entries {
+		r, before := missOften(e, en), requests.Load()
+		defer r.end()
+		for began := time.Now(); kept(r) < len(en.Claims); time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("the run has %d pieces, after %d requests", kept(r), requests.Load()-before)
+			}
+		}
+		r.leaveTurns() // it is a long run now
+		readers = append(readers, r)
+	}
+	requests.Store(0)
+	for _, claim := range entries[0].Claims {
+		readers[0].code(claim.Value)
+	}
+	if n := requests.Load(); n > 0 {
 		t.Errorf("the run fetched %d pieces of code again, one round trip after another", n)
+	}
+}
+
+func TestRunsTakeTurnsToReadAheadAndWaitForNone(t *testing.T) {
+	e, entries, _ := largeCode(t, 3)
+	first, second, third := missOften(e, entries[0]), missOften(e, entries[1]), missOften(e, entries[2])
+	if first.stop == nil || second.stop != nil || third.stop != nil || kept(second) > 1 {
+		t.Fatal("it is not just the first that reads ahead")
+	}
+	third.leaveTurns() // it is a long run now
+	if third.code(entries[2].Claims[readAheadAfter].Value); third.stop == nil {
+		t.Error("a long run does not read ahead")
+	}
+	third.end()
+	if second.code(entries[1].Claims[readAheadAfter].Value); second.stop != nil {
+		t.Error("the long run has given away the first's turn")
+	}
+	first.end()
+	if second.code(entries[1].Claims[readAheadAfter+1].Value); second.stop == nil {
+		t.Error("the second does not get the turn")
+	}
+	if second.end(); len(e.heavyAhead) > 0 {
+		t.Error("a turn is still taken")
+	}
+}
+
+// The entry can emit no event of the contract that is asked about. Its code stands for 48 MiB, and never comes.
+func TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry(t *testing.T) {
+	known.Bug(t, 304)
+	ctx, cancel := context.WithCancel(t.Context())
+	e, to := idleEngine(ctx, t, nodetest.New(t, cluster.Shape{Sequencers: 1})), common.Address{0xc0}
+	if err := e.store.Apply(nil, 1); err != nil {
+		t.Fatal("setting up:", err)
+	}
+	e.loops.Go(e.storeResults)
+	defer e.loops.Wait()
+	defer cancel()
+	claims := entry.Claims{{Key: entry.Key{Address: to, Kind: entry.Code}, Witness: entry.Witness{Value: common.Hash{1}, AsOf: entry.Forever}}}
+	en := &entry.Entry{Place: entry.Place{Position: 2, Groups: []entry.Group{0}}, Attempt: entry.Attempt{Claims: claims}}
+	e.change(func() { e.graph.Hold(en, &evm.Message{To: &to, Nonce: 1, Gas: evm.MaxTxGas}) })
+	if _, err := e.logs(ctx, &protocol.LogsRequest{First: 1, Last: 2, Filter: protocol.Filter{Addresses: []common.Address{{0xc1}}}}); err != nil {
+		t.Error(err)
 	}
 }
