@@ -1,6 +1,6 @@
 # Bug 288: a backlog of dear calls on one key takes over 45 s
 
-**Open.** It costs time, and no answer is wrong or missing.
+**Fixed for a flood of dear calls. [Some backlogs](#what-is-left) can still take longer.** It costs time, and no answer is wrong or missing.
 
 ## How it showed
 A tester ran the scenario `overload` of `lab/promises` twice on a busy machine, and both runs broke L5. About 700 calls of 1.2 million gas on one key were left after the flood, and drained steadily at 9 or 10 a second.
@@ -14,10 +14,40 @@ The backlog is bounded in bytes, and not in work. It is capacity, and no collaps
 
 That is up to three times a run's own time. Each call was run about two and a half times at the gateway, where a client with slow runs has one core and rests after each.
 
-## Why it stays
-Calls on one key run one after the other. So even at one run each, 2,500 of these take a minute, and `waiting` has room for 120,000. A faster lane would only move the limit.
-To keep 45 s for any backlog, a gateway would have to refuse by the work that waits, at a rate that it can only guess, since other gateways and clients share the key.
-It would then refuse in an outage what P5 says is only delayed. No fix was built.
+On real processes few attempts are void: 145 in a whole run of 30,000 transactions. The lane pauses after each slow run, for the sake of light calls, so it gives the flood half of its time at most.
+A faster lane would only move the limit: at one run each, 2,500 of these take a minute, and `waiting` has room for 120,000.
 
-## Test
-`TestABacklogOfDearCallsOnOneKeyEndsIn45Seconds`, in `gateway/txpool`, is expected to fail: 1,876 of 2,500 calls are unfinished after 45 s.
+## Fix
+A gateway can't know beforehand how fast a backlog will drain, since other gateways and clients share the key. So it measures that, in `gateway/txpool/pace.go`.
+Once a second it counts a client's dear transactions that have ended after waiting for over a second. After three such seconds it keeps as many as would end in 20 s at that pace, and refuses the rest with "try again later".
+
+- Refusals go through `refuse`, and only for a transaction that neither the log nor a lane may have.
+- The furthest nonces go first, and then the newest. No nonce is refused before one that stays.
+- A second in which none has ended does not count, so a stall is not taken for an overload.
+- A transaction that has waited for a group is never refused for this. Nor is one that grew late while others of its client did, since it may not have run yet. While the client has any that wait in an outage, none of its transactions is.
+
+A first version kept no least number. It refused some of a burst of 60 calls of 150 ms, which two older tests demand to run. So 64 are always kept.
+
+These are the seconds from the end of each flood of `overload` until its backlog had gone, with the client's resends. Each row is one run, on a machine that others used too.
+
+| Cores | Seed | Before | After |
+|---|---|---|---|
+| 4 | 5 | 32 and 34 | 28 and 25 |
+| 4 | 83 | 25 and 30 | 25 and 30 |
+| 2 | 5 | Over 45 in the first flood. L4 and L5 broke | 42 and 36. All promises were kept |
+
+That is more than 20 s, since refused calls come again for some seconds, and what the lane has already can't be refused when the pace falls. On two cores the margin is thin.
+
+## Cost
+A client's burst of over 64 dear calls that would take 20 to 45 s used to run whole. Now a part of it has to be sent again. While dear calls are late, the pool looks at all its transactions once a second.
+
+## What is left
+These can still take over 45 s:
+- What has waited for a group, which P5 forbids to refuse, or for a nonce at another gateway, which looks the same.
+- 64 calls for each client and gateway, and those that the lane has already, if each takes long enough.
+- Calls of under 3 ms, which are bounded only in bytes.
+- One sender's chain of over 1,024 dear nonces. Some far ones reach the lane ahead of their turn and can't be taken back, so those before them stay too.
+
+## Tests
+They are in `gateway/txpool/dear_backlog_test.go`. `TestABacklogOfDearCallsOnOneKeyEndsIn45Seconds` and three others fail without the fix, and two show that a stall and an outage only delay.
+`TestAVeryLongDearChainEndsIn45Seconds` shows the last case above, and is expected to fail.

@@ -32,7 +32,7 @@ All five passed, so there was nothing to trace. One run each does not prove that
 At the same commit `three-sequencers` ran with seed 5 and only the cores varied. On two it passed. On one it broke L1 and O4 (5.5 s), L5 (36 s) and S5 (30 s), and gave no wrong answer.
 
 ## Test
-Bug 288's test is expected to fail. It shows the backlog on one key. So is `TestTheBoundsOnWaitsHoldOnOneCore`. No test shows the waits whose cause was not traced.
+The backlog on one key has since been bounded: see bug 288. `TestTheBoundsOnWaitsHoldOnOneCore` is expected to fail. No test shows the waits whose cause was not traced.
 
 That test was wrong at first. It ran all of `three-sequencers` on one core, and gave up after three minutes, so it could fail with "context deadline exceeded" before any wait was judged.
 Now the network shares one core with a busy loop for 25 s, under the usual load and with no fault, and then has its cores back. The same judge sees the whole record. In 47 s it broke L5 (8.0 s) and S5 (26 s).

@@ -1,6 +1,7 @@
 package txpool_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -12,16 +13,102 @@ import (
 	"weft.dev/weft/lab/known"
 )
 
-// The backlog is bounded in bytes, and not in work. Each of these calls takes about 24 ms, and follows the one before.
-func TestABacklogOfDearCallsOnOneKeyEndsIn45Seconds(t *testing.T) {
-	known.Bug(t, 288)
-	dear := addressIn(0, "dear")
-	n := start(t, setup{contracts: map[common.Address]cluster.Account{dear: {Code: mint().Push(750_000).Op(vm.MLOAD, vm.POP).Bytes()}}})
+var dearMint = addressIn(0, "dear")
+
+// Each call of dearMint takes about 24 ms, and follows the one before.
+func startDear(t *testing.T, gateways int) *network {
+	code := mint().Push(750_000).Op(vm.MLOAD, vm.POP).Bytes()
+	n := start(t, setup{gateways: gateways, contracts: map[common.Address]cluster.Account{dearMint: {Code: code}}})
 	n.perGas = 20 * time.Nanosecond
-	n.heat(entry.Key{Address: dear})
-	all := n.burst("client", 2500, dear, nil)
+	n.heat(entry.Key{Address: dearMint})
+	return n
+}
+
+// endIn45Seconds demands a receipt or a refusal for each, and that no fewer than least have run.
+func (n *network) endIn45Seconds(all []*submission, least int) {
+	n.Helper()
 	n.pass(45 * time.Second)
 	if left := unanswered(all); left > 0 {
-		t.Errorf("%d of %d are unfinished", left, len(all))
+		n.Fatalf("%d of %d are unfinished", left, len(all))
+	}
+	ran, last := 0, time.Duration(0)
+	for _, s := range all {
+		if last = max(last, s.took); s.err == nil {
+			ran++
+		} else if r := s.refusal(); r == nil || !r.Retry || !strings.Contains(r.Message, "than can be run soon") {
+			n.Fatalf("the answer is %v", s.err)
+		}
+	}
+	n.Logf("%d ran, and the last answer took %v", ran, last)
+	if ran < least {
+		n.Errorf("only %d ran", ran)
+	}
+	n.isLeftEmpty()
+}
+
+func TestABacklogOfDearCallsOnOneKeyEndsIn45Seconds(t *testing.T) {
+	n := startDear(t, 1)
+	n.endIn45Seconds(n.burst("client", 2500, dearMint, nil), 200)
+}
+
+// No gateway knows what the others have, nor how many clients share the key.
+func TestDearBacklogsOfManyClientsAndGatewaysEndIn45Seconds(t *testing.T) {
+	n := startDear(t, 3)
+	var all []*submission
+	for i := range 2400 {
+		all = append(all, n.gateways[i%3].takeFrom([]string{"a", "b"}[i%2], n.newAccount().call(0, dearMint, nil)))
+	}
+	n.endIn45Seconds(all, 200)
+}
+
+func TestADearBacklogIsBoundedWhileAGroupThatItDoesNotNeedIsDown(t *testing.T) {
+	n := startDear(t, 1)
+	n.down[1] = true
+	other := n.gateways[0].takeFrom("other", n.newAccount().into(1, 0))
+	all := n.burst("client", 2500, dearMint, nil)
+	n.send(44*time.Second, nil, func() { n.down[1] = false })
+	n.endIn45Seconds(all, 200)
+	other.runs(promptly)
+}
+
+// If a nonce were refused before a later one, that would be left with a gap.
+func TestADearChainLosesItsFurthestNonces(t *testing.T) { dearChainEnds(t, 1000) }
+
+// Some nonces beyond protocol.MaxPending reach the lane ahead of their turn. They can't be refused then, and so neither can those before them.
+func TestAVeryLongDearChainEndsIn45Seconds(t *testing.T) {
+	known.Bug(t, 288)
+	dearChainEnds(t, 1500)
+}
+
+func dearChainEnds(t *testing.T, length uint64) {
+	n := startDear(t, 1)
+	a := n.newAccount()
+	var all []*submission
+	for i := range length {
+		all = append(all, n.gateways[0].take(a.call(i^1, dearMint, nil)))
+	}
+	n.endIn45Seconds(all, 200)
+}
+
+func TestAShortDearBacklogOutlastsAStall(t *testing.T) {
+	n := startDear(t, 1)
+	all := n.burst("client", 200, dearMint, nil)
+	n.pass(2500 * ms)
+	n.stalled = true
+	n.pass(4 * time.Second)
+	n.stalled = false
+	n.endIn45Seconds(all, len(all))
+}
+
+func TestDearCallsThatWaitForAGroupAreOnlyDelayed(t *testing.T) {
+	n := startDear(t, 1)
+	n.gateways[0].take(n.newAccount().call(0, dearMint, nil)).runs(time.Second)
+	n.down[0] = true
+	n.pass(3 * time.Second)
+	all := n.burst("client", 700, dearMint, nil)
+	n.pass(5 * time.Second)
+	n.down[0] = false
+	for _, s := range all {
+		s.runs(2 * time.Minute)
 	}
 }

@@ -101,6 +101,7 @@ type nature struct {
 	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group      entry.Group   // the last that it waited for
 	needsGroup bool          // and that is not in doubt
+	inOutage   bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
 	lagging    entry.Group   // the last whose brake it waited for
 	passed     []*brake      // those that have let it go
 	setbacks   int           // voids, and runs in the lane that went over the budget
@@ -313,6 +314,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	j.settle(j.owedFor(place, outcome))
 	if p.age(j) > backlogAge {
 		j.client.lateUntil, j.mayMissClient = p.clock.Now()+gapPatience, true
+		p.noteLateEnd(j)
 	}
 	if j.mayMissClient {
 		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())

@@ -137,6 +137,7 @@ type Pool struct {
 	deadlines deadlines
 	late      lateResults
 	room      room
+	paces     paces
 	cores     cores
 	senders   senders
 	probes    probes
@@ -176,6 +177,7 @@ func (p *Pool) Flush() time.Duration {
 		p.tickedAt = now
 		p.expireRequests()
 		p.shedExcess()
+		p.trimBacklogs()
 		p.late.expire(now)
 		p.retryParked()
 		p.adjustBrakes()

@@ -73,7 +73,8 @@ type client struct {
 	id        uint64
 	footprint footprint
 	cost      time.Duration // of its recent runs
-	void      int           // the sum of its jobs' voidBytes
+	pace      pace
+	void      int // the sum of its jobs' voidBytes
 
 	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
 	lateUntil time.Duration
@@ -199,6 +200,7 @@ func (p *Pool) keepOrShed(j *job) {
 	if j.state != awaitingNonce && j.state != atLane { // that may wait for a nonce too
 		r.troubledAt = p.clock.Now()
 	}
+	j.nature.inOutage = j.nature.inOutage || c.footprint.stranded > 0 && p.fetcher.Suspects()
 	why := p.reasonForWait(j)
 	switch {
 	case j.exposure == saved:
