@@ -1,6 +1,6 @@
 # Bug 145: charges can be lost, made twice, or credited to the wrong team
 
-**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). So are the accounts [at a recovery](#a-recovery-counts-again). The wrong team can still be credited. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
+**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). So are the accounts [at a recovery](#a-recovery-counts-again). The wrong team can still be credited, if [one clears what another added](#what-is-left). The sections are in the order of the work, and later ones mend what earlier ones left. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
 
 ## How it showed
 
@@ -128,3 +128,25 @@ As with a report, clearing what the team had not paid for earns an address nothi
 The fixture of `books_test.go` reported gas under an address that its payers did not name, which is now an error to be corrected. They name it now, and no expectation changed.
 
 **Cost.** A submission without a key is longer by its address, if its quota has a limit. The sequencers' snapshots have the addresses of unfinished transactions. Both formats changed.
+
+## A credit before its charge
+
+**Cause.** Gateways report at different moments. If state was added through one and cleared through another, the credit could come first. It then went to the contract's other teams, or to nobody, and the charge stayed. That needs no fault.
+
+**Fix.** The log usually knows better: the charge is settled, and waits in its gateway's book. So when a team clears more than it holds in a contract, the sequencers first post what their books have of additions there (`advanceCharges`). The gateway's report takes that back, as it does any correction.
+
+**What failed.** The first version posted any positive error of a book. A credit that is reported but not yet settled looks the same, and five tests showed the clearing team keeping it. A book now counts what its settled transactions have added, and no more than that is posted.
+To hold every uncovered credit back for 2 s was worked through, and not built. A team that clears another's slot and then fills one would have gained that credit for 2 s instead of half of one.
+
+**Tests.** `TestStateThatIsClearedThroughAnotherGatewayIsCreditedToItsTeam`, in `lab/cases/clients`, does that 20 times on real processes. Without the fix the team was 400 bytes too high in all three runs, and in two another team had lost its 100.
+`TestACreditThatIsReportedBeforeItsChargeDoesNotGoAstray`, in `gateway/quota`, has random orders of reports, and fails without the fix too. It passed once with 2,000 seeds.
+
+**Cost.** A second map in each book, and so a new format of the sequencers' snapshots. A report in which a team clears more than it holds makes one pass over the books. The speed was not measured.
+
+## What is left
+
+- **One team clears a slot that another paid for,** in a contract where it holds something itself, or where a third does. The two cases of [an owner for each slot](#an-owner-for-each-slot) still give the sequencers the same numbers, so no rule over those can be right in both.
+  Entries now name their payer, so hosts could keep each slot's owner beside it without touching outcomes or witnesses, and report whose slots were cleared. But the owners would have to travel in all that carries state: snapshots, replicas' results, the pages of a move, and backups.
+  And hosts would need a channel into the log that counts each clearing once. That was not built. `TestClearedStateIsCreditedToTheTeamThatPaidForIt` still shows this case.
+- **A credit that is reported before the charge is either reported or settled.** The sequencers then know nothing of the charge.
+- **What [a recovery](#a-recovery-counts-again) can't count.**

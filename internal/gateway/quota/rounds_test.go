@@ -3,6 +3,7 @@ package quota
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"weft.dev/weft/internal/evm"
@@ -132,6 +133,35 @@ func TestDebtsAndSharesAreCorrected(t *testing.T) {
 		late := got.GasDebt.ByIP[stranger] - want.GasDebt.ByIP[stranger]
 		if got.Total != want.Total || !maps.Equal(got.StateByIP, want.StateByIP) || got.GasDebt.Total() != got.GasDebt.ByIP[stranger] || late < 0 || late > 3000 {
 			t.Errorf("%s: the account is %+v, want %+v", fault, got, want)
+		}
+	}
+}
+
+// Two teams each fill and clear slots of their own in one contract, through any gateways. Reports come in another order than the transactions ran.
+func TestACreditThatIsReportedBeforeItsChargeDoesNotGoAstray(t *testing.T) {
+	for seed := range uint64(50) {
+		n, random := newNetwork(3, cluster.NoQuota), rand.New(rand.NewPCG(seed, 0))
+		held := map[string]int64{}
+		for _, team := range []string{"a", "b"} {
+			n.change(t, protocol.TeamChange{Name: team, Add: true})
+		}
+		for range 300 {
+			m, team, bytes := n.meters[random.IntN(3)], []string{"a", "b"}[random.IntN(2)], int64(100)
+			if held[team] > 0 && random.IntN(5) < 3 {
+				bytes = -100
+			}
+			held[team] += bytes
+			if n.runOn(t, m, team, storing(bytes), true)(); random.IntN(4) == 0 {
+				n.report(n.meters[random.IntN(3)])
+			}
+		}
+		for i := range 12 {
+			n.report(n.meters[i%3])
+		}
+		for team, want := range held {
+			if got := n.total(t, team).StateBytes; got != want {
+				t.Fatalf("seed %d: team %s has %d bytes, want %d", seed, team, got, want)
+			}
 		}
 	}
 }

@@ -39,6 +39,14 @@ func (r *Registry) Settled(payer protocol.Payer, gas uint64, growth *entry.Growt
 	if b := r.open(payer, clockMs); b != nil {
 		b.Unfinished--
 		b.Error.add(1, usageOf(gas, growth), growth.Clearable)
+		for _, c := range growth.Clearable {
+			if c.Bytes > 0 {
+				if b.Added == nil {
+					b.Added = map[string]int64{}
+				}
+				b.Added[string(c.Contract[:])] += c.Bytes
+			}
+		}
 		if payer.IP != "" {
 			used := protocol.IPUsage{IP: payer.IP, Gas: int64(gas), StateBytes: growth.Bytes()}
 			for _, c := range growth.Clearable {
@@ -65,6 +73,8 @@ func (r *Registry) reported(report *protocol.UsageReport, used *protocol.TeamUsa
 
 // Correct posts the errors of the payers that are quiet. isAlive says whether a gateway reaches the log, and so has reported all that it will.
 func (r *Registry) Correct(clockMs int64, isAlive func(gateway string) bool) {
+	var then deferred
+	defer r.finish(&then)
 	for i := len(r.state.Books) - 1; i >= 0; i-- {
 		b := &r.state.Books[i]
 		if b.Unfinished > 0 || clockMs-b.AtMs < quietMs {
@@ -72,9 +82,8 @@ func (r *Registry) Correct(clockMs int64, isAlive func(gateway string) bool) {
 		}
 		if !b.Corrected {
 			b.Corrected = true
-			var then deferred
 			r.post(b, b.Error.clone(), clockMs, &then)
-			if r.finish(&then); isAlive(b.Gateway) || b.Error.isZero() {
+			if isAlive(b.Gateway) || b.Error.isZero() {
 				r.close(i)
 			}
 		} else if clockMs-b.AtMs >= keptMs {
@@ -98,6 +107,39 @@ func (r *Registry) post(b *book, wanted tally, clockMs int64, then *deferred) {
 	}
 	r.state.Version++
 	r.enter(r.byName[b.Payer.Team], used, clockMs, then)
+}
+
+// advanceCharges comes before a credit. State can be cleared before the gateway through which it was added has reported that, and the credit would then go
+// to another team, or to nobody. So where a team clears more than it holds, what the books know to have been added there is posted first. Its report takes that back.
+func (r *Registry) advanceCharges(cleared []clearing) {
+	sums, short := map[clearing]int64{}, map[string]bool{}
+	for _, c := range cleared {
+		whose, holders := clearing{team: c.team, contract: c.contract}, r.holders(c.contract)
+		sums[whose] += c.bytes
+		if i, found := findHolder(holders, c.team); !found || holders[i].Bytes < sums[whose] {
+			short[string(c.contract[:])] = true
+		}
+	}
+	for i := 0; i < len(r.state.Books) && len(short) > 0; i++ {
+		b := &r.state.Books[i]
+		if b.Corrected {
+			continue
+		}
+		var due tally
+		for key, added := range b.Added { // the error alone might be a credit that has been reported, and is not settled yet
+			if bytes := min(added, b.Error.Clearable[key]) - b.Posted.Clearable[key]; short[key] && bytes > 0 {
+				due.add(1, protocol.Usage{}, []entry.ContractBytes{{Contract: common.BytesToAddress([]byte(key)), Bytes: bytes}})
+			}
+		}
+		if due.isZero() {
+			continue
+		}
+		team, added := r.byName[b.Payer.Team], due.contracts()
+		b.Posted = b.Posted.clone()
+		b.Posted.add(1, protocol.Usage{}, added)
+		r.state.Teams[team].capStateOfIPs()
+		r.holdOrClear(team, added)
+	}
 }
 
 // open returns a payer's book, or nil if there is no such team. It is good until the next call.

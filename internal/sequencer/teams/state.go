@@ -32,6 +32,8 @@ type book struct {
 	Posted     tally          // how much of that the account includes
 	// GasPerSecond is the quota under which the gas was taken. See protocol.OwedAt.
 	GasPerSecond int64
+	// Added is all the state that its settled transactions have added, by contract as in a tally. See advanceCharges.
+	Added map[string]int64
 }
 
 // A tally is a use, which may be negative.

@@ -229,8 +229,8 @@ func (z *State) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *book) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Payer.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Payer")
@@ -251,6 +251,11 @@ func (z *book) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.GasPerSecond)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Added)))
+	for za0001, za0002 := range z.Added {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendInt64(o, za0002)
+	}
 	return
 }
 
@@ -262,8 +267,8 @@ func (z *book) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Payer.UnmarshalMsg(bts)
@@ -306,13 +311,48 @@ func (z *book) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "GasPerSecond")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Added")
+		return
+	}
+	if z.Added == nil {
+		z.Added = make(map[string]int64, zb0002)
+	} else if len(z.Added) > 0 {
+		clear(z.Added)
+	}
+	var field []byte
+	_ = field
+	for zb0002 > 0 {
+		var za0002 int64
+		zb0002--
+		var za0001 string
+		za0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Added")
+			return
+		}
+		za0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Added", za0001)
+			return
+		}
+		z.Added[za0001] = za0002
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *book) Msgsize() (s int) {
-	s = 1 + z.Payer.Msgsize() + msgp.StringPrefixSize + len(z.Gateway) + msgp.IntSize + msgp.Int64Size + msgp.BoolSize + z.Error.Msgsize() + z.Posted.Msgsize() + msgp.Int64Size
+	s = 1 + z.Payer.Msgsize() + msgp.StringPrefixSize + len(z.Gateway) + msgp.IntSize + msgp.Int64Size + msgp.BoolSize + z.Error.Msgsize() + z.Posted.Msgsize() + msgp.Int64Size + msgp.MapHeaderSize
+	if z.Added != nil {
+		for za0001, za0002 := range z.Added {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
 	return
 }
 

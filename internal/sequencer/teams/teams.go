@@ -81,6 +81,7 @@ func (r *Registry) State() State {
 	state.Books = slices.Clone(state.Books)
 	for i := range state.Books {
 		state.Books[i].Error = state.Books[i].Error.clone() // Posted is replaced, never edited
+		state.Books[i].Added = maps.Clone(state.Books[i].Added)
 	}
 	return state
 }
@@ -192,6 +193,7 @@ func (r *Registry) enter(team int, used *protocol.TeamUsage, clockMs int64, then
 }
 
 func (r *Registry) finish(then *deferred) {
+	r.advanceCharges(then.cleared)
 	uncovered := r.credit(then.cleared)
 	for team, used := range then.byIP { // the order does not matter, since each touches only its own team
 		r.state.Teams[team].countStateOfIPs(used, uncovered[team])

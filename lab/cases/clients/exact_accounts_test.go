@@ -197,3 +197,28 @@ func TestAnIPAddressOwesWhatItsKilledGatewayDidNotReport(t *testing.T) {
 		t.Errorf("the account is %+v", a)
 	}
 }
+
+// A team fills slots through one gateway, and at once clears them through another. A second team has a slot in the same contract.
+func TestStateThatIsClearedThroughAnotherGatewayIsCreditedToItsTeam(t *testing.T) {
+	contract, code := common.Address{0xcc}, common.FromHex("6020355f3555") // stores its second word in the slot that the first names
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 2}, Genesis: map[common.Address]cluster.Account{contract: {Code: code}}})
+	a, b := addTeam(n, "a"), addTeam(n, "b")
+	store := func(c *testnet.Client, slot, value byte) {
+		c.Call("eth_sendRawTransactionSync", testnet.Call(contract, slices.Concat(common.Hash{slot}.Bytes(), common.Hash{value}.Bytes())))
+	}
+	store(b[0], 0, 1)
+	const pairs = 20
+	for i := range pairs {
+		store(a[i/10], byte(1+i), 1)
+		n.Until("the log has settled it", func() bool {
+			orphans, _, err := peers.AskLeader(t.Context(), n.Operator, protocol.Orphans, &protocol.OrphansRequest{})
+			return err == nil && len(orphans.Entries) == 0
+		})
+		store(a[1-i/10], byte(1+i), 0)
+		time.Sleep(70 * time.Millisecond)
+	}
+	n.Until("all are charged", func() bool { return useOf(n, "a").Transactions == 2*pairs && useOf(n, "b").Transactions == 1 })
+	if !testnet.Within(10*time.Second, func() bool { return useOf(n, "a").StateBytes == 2*pairs*100 && useOf(n, "b").StateBytes == 200 }) {
+		t.Errorf("a has %d bytes, but only %d nonces are left; b has %d, for a nonce and a slot", useOf(n, "a").StateBytes, 2*pairs, useOf(n, "b").StateBytes)
+	}
+}
