@@ -55,6 +55,7 @@ type pledgeSlot struct {
 type pledges struct {
 	mu     sync.Mutex
 	byCall map[int]heldPledge
+	made   bool // even if none is left
 
 	pauses   *pauses
 	patience time.Duration // see API.Patience
@@ -85,7 +86,7 @@ func (ps *pledges) keep(slot *pledgeSlot, at int, id string, answer []byte) {
 	if ps.byCall == nil {
 		ps.byCall = map[int]heldPledge{}
 	}
-	ps.byCall[at] = heldPledge{p, id}
+	ps.byCall[at], ps.made = heldPledge{p, id}, true
 }
 
 // The rest is for when all the exchange's calls have ended.
