@@ -96,3 +96,18 @@ func TestACallAtLatestSeesOneBlock(t *testing.T) {
 		u.equal("the time", common.BytesToHash(output[32:]).Big(), number(block.Get("timestamp")))
 	}
 }
+
+func TestARangeWithAnUnknownHashAndAnEmptyPositionAreRefused(t *testing.T) {
+	u := newUser(t)
+	known := u.send(&u.address, nil).Get("blockHash").Str
+	for _, end := range []string{"fromBlock", "toBlock", "blockHash"} {
+		unknown := object{end: common.Hash{1}}
+		u.fails(jsonrpc.Failed, "header not found", "eth_getLogs", unknown)
+		u.fails(jsonrpc.Failed, "header not found", "eth_newFilter", unknown)
+		u.fails(jsonrpc.Failed, "header not found", "eth_subscribe", "logs", unknown)
+	}
+	u.call("eth_getLogs", object{"fromBlock": known})
+	u.call("eth_uninstallFilter", u.call("eth_newFilter", object{"fromBlock": known}).Str)
+	u.fails(jsonrpc.InvalidParams, "empty", "eth_getCode", u.address, object{"position": ""})
+	u.fails(jsonrpc.InvalidParams, "empty", "weft_digests", "")
+}

@@ -155,3 +155,20 @@ func TestANullFieldOfACallIsAnAbsentOne(t *testing.T) {
 	block := object{"feeRecipient": nil, "prevRandao": nil, "beaconRoot": nil}
 	u.equal("the caller", u.call("eth_call", object{"from": nil, "to": caller}, "latest", nil, block).Str, common.Hash{})
 }
+
+// The gateway remembers the factory's latest nonce, and would guess that for the earlier position.
+func TestAPrestateOfACreationByAContractAtAnEarlierPosition(t *testing.T) {
+	u := newUser(t)
+	factory := u.deploy(program.New().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.CREATE))
+	earlier := object{"position": u.send(factory, nil).Get("position").Str}
+	u.send(factory, nil)
+	call := object{"from": factory, "input": hexutil.Bytes(program.New().Sstore(1, 1).Bytes())}
+	config := object{"tracer": "prestateTracer", "tracerConfig": object{"diffMode": true}}
+	for i, at := range []any{"latest", earlier} {
+		nonce := uint64(3 - i)
+		diff := u.call("debug_traceCall", call, at, config)
+		u.equal("the factory's nonce", diff.Get("pre."+strings.ToLower(factory.Hex())+".nonce"), nonce)
+		u.equal("its nonce afterwards", diff.Get("post."+strings.ToLower(factory.Hex())+".nonce"), nonce+1)
+		u.equal("the new contract's slots", diff.Get("post."+strings.ToLower(crypto.CreateAddress(*factory, nonce).Hex())+".storage.@keys.#"), 1)
+	}
+}

@@ -129,11 +129,11 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 
 func (b *backend) resolveRange(ctx context.Context, head chain.Head, c *criteria) (err error) {
 	single := c.from == c.to
-	if c.from, err = b.resolve(ctx, head, c.from); err != nil || single {
+	if c.from, err = b.resolveKnown(ctx, head, c.from); err != nil || single {
 		c.to = c.from
 		return err
 	}
-	if c.to, err = b.resolve(ctx, head, c.to); err == nil && c.from.kind == c.to.kind && c.from.value > c.to.value {
+	if c.to, err = b.resolveKnown(ctx, head, c.to); err == nil && c.from.kind == c.to.kind && c.from.value > c.to.value {
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid block range params")
 	}
 	return err

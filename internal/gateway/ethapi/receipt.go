@@ -33,6 +33,9 @@ func (r *receipt) omitLongReason() {
 	}
 }
 
+// mayHaveReverted is false for a deployment that used all its gas. If it failed to store its code, its outcome has that code as output.
+func (r receipt) mayHaveReverted() bool { return r.tx.To != nil || r.outcome.GasUsed != r.tx.Gas }
+
 // MarshalJSON implements json.Marshaler.
 func (r receipt) MarshalJSON() ([]byte, error) { return r.append(nil), nil }
 
@@ -54,9 +57,9 @@ func (r receipt) append(b []byte) []byte {
 	b = appendQuantity(append(b, `,"cumulativeGasUsed":`...), outcome.GasUsed)
 	if outcome.Verdict == entry.Committed {
 		b = append(b, `,"status":"0x1"`...)
-	} else if b = append(b, `,"status":"0x0"`...); len(outcome.Output) > 0 {
+	} else if b = append(b, `,"status":"0x0"`...); r.mayHaveReverted() && len(outcome.Output) > 0 {
 		b = appendBytes(append(b, `,"revertReason":`...), outcome.Output)
-	} else if r.omittedBytes > 0 {
+	} else if r.mayHaveReverted() && r.omittedBytes > 0 {
 		b = appendQuantity(append(b, `,"omittedRevertReasonBytes":`...), uint64(r.omittedBytes))
 	}
 	b = append(b, `,"effectiveGasPrice":"0x0","logs":[`...)

@@ -22,7 +22,15 @@ import (
 var errNoBlock = errors.New("header not found")
 
 // A position is written in hex, like any quantity, or as a JSON number.
-type position = gethmath.HexOrDecimal64
+type position uint64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *position) UnmarshalJSON(data []byte) error {
+	if string(data) == `""` { // go-ethereum would take it for 0
+		return errors.New("a position can't be empty")
+	}
+	return (*gethmath.HexOrDecimal64)(p).UnmarshalJSON(data)
+}
 
 // A blockRef is a block parameter: a tag, a number, a hash, one of EIP-1898's
 // objects or {"position": …}. The zero value is "latest".
@@ -88,6 +96,15 @@ func (b *backend) resolve(ctx context.Context, head chain.Head, r blockRef) (blo
 		number = math.MaxUint64
 	}
 	return blockRef{kind: byNumber, value: number}, err
+}
+
+// resolveKnown is resolve for the end of a range, where such a number would mean a block that is yet to come.
+func (b *backend) resolveKnown(ctx context.Context, head chain.Head, r blockRef) (blockRef, error) {
+	resolved, err := b.resolve(ctx, head, r)
+	if err == nil && r.kind == byHash && resolved.value == math.MaxUint64 {
+		err = errNoBlock
+	}
+	return resolved, err
 }
 
 func orLatest(r *blockRef) blockRef {

@@ -249,6 +249,8 @@ func (s *simulator) report(tx *types.Transaction, from common.Address, result *e
 		call.Status, call.Error = 0, &jsonrpc.Error{Code: codeHalted, Message: result.Err.Error()}
 		if revert, ok := errors.AsType[*jsonrpc.Error](failure(result)); ok {
 			call.Error = revert
+		} else {
+			call.ReturnData = nil // a creation's code, if that could not be stored
 		}
 	}
 	for _, log := range result.Logs {

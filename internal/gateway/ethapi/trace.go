@@ -159,7 +159,8 @@ func (b *backend) fetch(ctx context.Context, r *replay) error {
 		}
 	}
 	// This tracer reads more than the run does: the whole account of each address that it meets.
-	if r.message.Call && r.message.To != nil && r.overrides[r.message.From].Nonce == nil {
+	// It works out a creation's address before the EVM does, and crashes unless they agree. So the sender's nonce must never be a guess.
+	if r.message.Call && r.overrides[r.message.From].Nonce == nil {
 		if err := b.countNonces(ctx, r, r.message.From); err != nil {
 			return err
 		}
@@ -249,6 +250,7 @@ func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawM
 
 // runTraced calls ran after each run, of which only the last counts. No tracer is kept beyond that.
 func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tracer, *evm.Result)) (result *evm.Result, err error) {
+	defer survive(&err) // go-ethereum's server would log nothing
 	var invalid error
 	result, err = r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
 		var tracer *tracers.Tracer

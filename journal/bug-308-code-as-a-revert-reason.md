@@ -1,0 +1,20 @@
+# Bug 308: a failed deployment had its code as its `revertReason` (narrowed, and still open)
+
+## How it showed
+A tester deployed with too little gas to store the code, with over 24 KiB of code, and with code that begins with 0xef. Nothing reverted, but each receipt had the whole code as its reason. `eth_simulateV1` had it as `returnData`.
+
+## Cause
+go-ethereum returns the code beside those three errors. An outcome keeps the output of any failure, and does not say which error it was.
+
+## Fix
+All three use all the gas. So a receipt gives no reason for a deployment whose `gasUsed` is its limit (`mayHaveReverted`, in `ethapi/receipt.go`). That mends old receipts too. A simulation knows its error, and gives data only for a revert.
+
+## What is left
+A deployment that truly reverts with exactly its last gas, or whose limit is exactly the floor for its calldata, now loses its reason. That is far rarer, and a trace still has it.
+To tell them apart, the outcome would have to drop that output. It is in the digest and the settlement's checksum, so that needs a new version of the rules, and old outcomes would stay as they are. That was not tried.
+
+## Tests
+In `internal/gateway`, `TestADeploymentThatCannotStoreItsCodeHasNoRevertReason` fails without the fix. `TestADeploymentThatRevertsWithItsLastGasHasItsReason` is expected to fail.
+
+## Cost
+What is left, which the fix caused. No format or message changed.
