@@ -127,8 +127,16 @@ func placeAgain(file *cluster.File, machinesFile string, ports deploy.Ports) ([]
 
 func printRecovery(r *backup.Recovery, from, out string) {
 	clock := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
-	fmt.Printf("Recovered up to position %d, the end of block %d, of %s.\n", r.Position, r.Block, clock(r.Time))
-	fmt.Println("Every transaction after that is lost, even if it had a receipt. Its sender may send it again.")
+	if r.SavedPosition == r.Position {
+		fmt.Printf("Recovered up to position %d, the end of block %d, of %s.\n", r.Position, r.Block, clock(r.Time))
+		fmt.Println("Every transaction after that is lost, even if it had a receipt. Its sender may send it again.")
+	} else {
+		fmt.Printf("Recovered up to position %d. Any transaction after that may be lost, even if it had a receipt. Its sender may send it again.\n", r.SavedPosition)
+		fmt.Printf("Positions %d to %d are kept too, up to the end of block %d, of %s.\n", r.SavedPosition+1, r.Position, r.Block, clock(r.Time))
+	}
+	if r.SavedBlock < r.Block {
+		fmt.Printf("The blocks after %d end with a sequencer's last records, which nothing shows to have been saved. The old log may have had other blocks, with other receipts, in their place.\n", r.SavedBlock)
+	}
 	if r.Known > r.Position {
 		fmt.Printf("The old log had reached position %d at least.\n", r.Known)
 	}

@@ -35,6 +35,10 @@ type Recovery struct {
 	Position entry.Position
 	Block    uint64
 	Time     time.Time // of that block
+	// SavedPosition and SavedBlock say up to where the old log is known to have had nothing else. They are less than Position and
+	// Block if the end comes from a sequencer's last records, which a later leader may have replaced.
+	SavedPosition entry.Position
+	SavedBlock    uint64
 	// Unfinished counts the transactions up to Position that had only been void. They will still run.
 	Unfinished int
 	// TeamsTime is when the teams were last saved.
@@ -82,6 +86,7 @@ type recovery struct {
 	stores    []objects.Store // all that are read; own is the first
 	survivors remnants
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
+	heard     []protocol.Proof          // of those hosts
 }
 
 // Recover is RecoverWith when only stores of history have survived.
@@ -306,6 +311,7 @@ func (teams savedTeams) yieldTo(r *remnant, former identity) bool {
 func (p *plan) commit(ctx context.Context, former identity, tries []identity, teams savedTeams) (_ *Recovery, err error) {
 	head := p.ledger.Head
 	r := &Recovery{Position: head.Position, Block: head.Block, Time: time.Unix(int64(head.Time), 0), TeamsTime: teams.Time, Gaps: p.sealed.Gaps()}
+	r.SavedPosition, r.SavedBlock = p.knownSaved(former)
 	for _, unfinished := range p.ledger.Unfinished {
 		r.Unfinished += len(unfinished)
 	}

@@ -102,7 +102,7 @@ func checkMounted(places ...folder) error {
 	return nil
 }
 
-// hearHost notes how far a host had followed the log. It has none of the log itself, so all that it can tell is how much is lost.
+// hearHost notes how far a host had followed the log. It has none of the log itself, so all that it can tell is how much was saved.
 func (r *recovery) hearHost(from folder) {
 	origin, err := store.OriginOf(from.fs, from.in(host.StateFolder).path)
 	if err != nil {
@@ -110,6 +110,7 @@ func (r *recovery) hearHost(from folder) {
 		return
 	}
 	proof := origin.Reached
+	r.heard = append(r.heard, proof)
 	r.reached[proof.Log] = max(r.reached[proof.Log], proof.Position)
 }
 

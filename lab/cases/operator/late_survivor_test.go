@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -114,7 +115,11 @@ func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
 
 	out, stale := t.TempDir(), launch.NodeFolder(n.Dir, deposed)
 	staleWasLonger = n.lastBatch(deposed) > max(n.lastBatch(others[0]), n.lastBatch(others[1]))
-	n.Weft("recover", "--from", backup, "--out", t.TempDir(), "--log", stale)
+	first := n.Weft("recover", "--from", backup, "--out", t.TempDir(), "--log", stale)
+	named, err := strconv.ParseUint(regexp.MustCompile(`Recovered up to position (\d+)`).FindStringSubmatch(first)[1], 10, 64)
+	if n.Must(err); named >= testnet.Quantity(receipt.Get("position")) {
+		t.Errorf("it vouches for position %d, though the deposed leader lacks the receipt at %s", named, receipt.Get("position"))
+	}
 	again := []string{"recover", "--from", backup, "--out", out, "--log", launch.NodeFolder(n.Dir, others[0]), "--log", launch.NodeFolder(n.Dir, others[1])}
 	if said, err := n.TryWeft(again...); err != nil { // it may not know that this side is committed
 		if !strings.Contains(said, "give all of them together") {
