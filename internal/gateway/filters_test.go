@@ -2,10 +2,16 @@ package gateway_test
 
 import (
 	"cmp"
+	"math/big"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
@@ -78,4 +84,50 @@ func TestTheEventsOfAReplyThatWasLostOnItsWayComeAgain(t *testing.T) {
 	u.send(coin, transfer(1))
 	u.call("eth_getFilterChanges", filter) // a proxy drops this one
 	u.equal("the events of the next poll", u.call("eth_getFilterChanges", filter).Get("#"), 1)
+}
+
+// emitter returns a contract, and a way to have it emit some events in one transaction.
+func (u *user) emitter() (address *common.Address, emit func(events int64) (position uint64)) {
+	p, loop := program.New().Op(vm.PUSH0, vm.CALLDATALOAD).Jumpdest()
+	address = u.deploy(p.Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.LOG1).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(loop).Op(vm.JUMPI))
+	return address, func(events int64) uint64 {
+		u.nonce++
+		tx := &types.DynamicFeeTx{Nonce: u.nonce - 1, To: address, Data: common.BigToHash(big.NewInt(events)).Bytes(), Gas: 16_000_000}
+		return number(u.call("eth_sendRawTransactionSync", u.signed(tx), 60_000).Get("position"))
+	}
+}
+
+// changes tries again while the poll fails, as it may on a busy machine.
+func (u *user) changes(filter string) gjson.Result {
+	for range 20 {
+		if changes, err := u.try("eth_getFilterChanges", filter); err == nil {
+			return changes
+		}
+	}
+	return u.call("eth_getFilterChanges", filter)
+}
+
+func TestEventsThatAPollDoesNotGiveTakeNoneOfItsRoom(t *testing.T) {
+	t.Run("given already", func(t *testing.T) {
+		u := newUser(t)
+		address, emit := u.emitter()
+		filter := u.call("eth_newFilter", object{"address": address}).Str
+		emit(16_500)
+		emit(1)
+		first := u.changes(filter).Get("#").Int()
+		u.equal("the first poll was full", first < 16_500, true)
+		u.equal("the events of two polls", first+u.changes(filter).Get("#").Int(), 16_501)
+	})
+	t.Run("before its range", func(t *testing.T) {
+		u := newUser(t)
+		address, emit := u.emitter()
+		from := emit(1) + 100 // further than the next five get, even with void attempts
+		filter := u.call("eth_newFilter", object{"address": address, "fromBlock": object{"position": hexutil.Uint64(from)}}).Str
+		for range 5 {
+			emit(4000)
+		}
+		for emit(1) < from {
+		}
+		u.equal("the events of the first poll", u.changes(filter).Get("#"), 1)
+	})
 }

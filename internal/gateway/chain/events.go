@@ -37,7 +37,12 @@ func (c *Chain) BlockEvents(ctx context.Context, filter protocol.Filter, first, 
 // are too many or more than maxBytes, to an earlier one. It says which. A reader that goes
 // on from there misses none and sees none twice, whichever hosts answer.
 func (c *Chain) EventsAfter(ctx context.Context, filter protocol.Filter, after, last entry.Position, maxBytes int) ([]protocol.Event, entry.Position, error) {
-	g := &gathering{last: max(last, after), maxBytes: maxBytes}
+	return c.EventsFrom(ctx, filter, after, 0, last, maxBytes)
+}
+
+// EventsFrom is EventsAfter for a reader that has the next transaction's events below an index already. Those take no room.
+func (c *Chain) EventsFrom(ctx context.Context, filter protocol.Filter, after entry.Position, index uint32, last entry.Position, maxBytes int) ([]protocol.Event, entry.Position, error) {
+	g := &gathering{last: max(last, after), maxBytes: maxBytes, begun: after + 1, fromIndex: index}
 	events, err := c.gather(ctx, filter, after+1, g)
 	if err != nil {
 		return nil, after, err
@@ -93,6 +98,9 @@ type gathering struct {
 	maxBytes  int
 	whole     bool // fail instead
 	unbounded bool
+	// The events of the transaction at begun are left out below fromIndex.
+	begun     entry.Position
+	fromIndex uint32
 
 	mu       sync.Mutex
 	last     entry.Position
@@ -111,7 +119,9 @@ func (g *gathering) add(ctx context.Context, page []protocol.Event) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i := 0; i < len(page) && page[i].Record.Position <= g.last; i++ {
-		g.events, g.bytes = append(g.events, page[i]), g.bytes+page[i].Log.Size()
+		if page[i].Record.Position != g.begun || page[i].Index >= g.fromIndex {
+			g.events, g.bytes = append(g.events, page[i]), g.bytes+page[i].Log.Size()
+		}
 	}
 	if g.full(len(g.events)) {
 		if g.whole {

@@ -153,7 +153,7 @@ func wholeThrough(cursor uint64) entry.Position { return entry.Position((cursor+
 func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) (events, error) {
 	c := criteriaOf(f.Logs)
 	room := b.pollRoom()
-	found, through, err := b.chain.EventsAfter(chain.ForFilter(ctx, f.ID), c.filter, wholeThrough(f.Cursor), head.Position, room)
+	found, through, err := b.eventsAfterCursor(ctx, f, &c, head.Position, room)
 	if err == nil {
 		err = share.Reserve(ctx, envelopeBytes)
 	}
@@ -189,6 +189,23 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 	lease.BeginAt(cursorAt(&found[0]))
 	jsonrpc.OnReply(ctx, lease)
 	return found, nil
+}
+
+// eventsAfterCursor lets no event before the filter's range use up the room. It passes those, and moves f's cursor.
+// So if there are too many for one poll, that fails, and the next goes on from there.
+func (b *backend) eventsAfterCursor(ctx context.Context, f *protocol.InstalledFilter, c *criteria, last entry.Position, room int) (events, entry.Position, error) {
+	for {
+		found, through, err := b.chain.EventsFrom(chain.ForFilter(ctx, f.ID), c.filter, wholeThrough(f.Cursor), uint32(uint16(f.Cursor+1)), last, room)
+		early := 0
+		for early < len(found) && c.from.compare(&found[early].Record) > 0 {
+			early++
+		}
+		if err != nil || early == 0 || through >= last {
+			return found, through, err
+		}
+		f.Cursor = cursorAfter(found[early-1].Record.Position)
+		b.filters.Pass(f.ID, f.Cursor)
+	}
 }
 
 // pollRoom bounds the Size of all that a request's polls give. Its JSON is up to twice that, and must fit in a reply with room to spare.

@@ -1,0 +1,20 @@
+# Bug 315: a poll was empty or short, though earlier receipts had events for it
+
+## How it showed
+A tester had 48,000 matching events before a filter's `fromBlock`, and one after it. Two polls were empty before the third gave it (E2).
+After a transaction with more events than a reply holds, the second poll gave its rest, and not the next transaction's one event. Nothing was lost, but a client took itself to be up to date.
+
+## Cause
+The events were cut to a reply's room first. Only then were those dropped that had been given already, or lay before the range.
+
+## Fix
+Those that have been given are left out as they are gathered (`EventsFrom`). If some lie before the range and the room was used up, the poll passes them and reads again (`eventsAfterCursor`).
+They are not simply left out too: a poll that had too many to read would then fail at the same place for ever. Now it fails with its progress kept.
+
+A reply still ends before a later transaction whose events don't all fit. It is never empty then, and `docs/events.md` now says so.
+
+## Test
+`TestEventsThatAPollDoesNotGiveTakeNoneOfItsRoom`, in `internal/gateway`, has both cases on real processes. Both fail without the fix.
+
+## Cost
+A poll behind several replies' worth of events before its range may fail and have to be made again, where it was empty. No format or message changed.
