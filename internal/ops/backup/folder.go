@@ -71,6 +71,16 @@ func (f folder) exists() bool {
 	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
+// isEmpty is false also if the disk won't say. A fresh file system counts as empty.
+func (f folder) isEmpty() bool {
+	info, err := f.fs.Stat(f.path)
+	if err != nil || !info.IsDir() {
+		return err == nil && info.Size() == 0
+	}
+	names, err := f.list()
+	return err == nil && (len(names) == 0 || slices.Equal(names, []string{"lost+found"}))
+}
+
 func (f folder) remove() error { return f.fs.RemoveAll(f.path) }
 
 func (f folder) make() error {

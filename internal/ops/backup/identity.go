@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -116,6 +117,24 @@ func (b *Backup) identity() (id identity, _ error) {
 
 func (b *Backup) saveIdentity(id identity) error {
 	return b.root().in(identityFile).writeJSON(storedIdentity{id, id.checksum()})
+}
+
+// checkNotAnothers refuses a folder that is no backup, and holds anything. A backup replaces and deletes what has the names of its own parts.
+// What is empty does not count, such as a mount point or the lock of an interrupted start. Nor do hidden names, which a backup never touches.
+func (b *Backup) checkNotAnothers() error {
+	root := b.root()
+	names, err := root.list()
+	if err != nil || slices.Contains(names, identityFile) {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasPrefix(name, ".") || name == "lost+found" || strings.HasPrefix(name, identityFile+".") || root.in(name).isEmpty() {
+			continue
+		}
+		return fmt.Errorf("%s is no backup, and holds %q: choose a new or empty folder. Nothing was changed", b.Dir, name)
+	}
+	return nil
 }
 
 // claim ties a new folder to the log that the network follows, or makes sure that an old one is of that log.

@@ -128,6 +128,9 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	if err := root.make(); err != nil {
 		return err
 	}
+	if err := b.checkNotAnothers(); err != nil { // before the lock makes a file there
+		return err
+	}
 	lock, err := b.lock()
 	if err != nil {
 		return err

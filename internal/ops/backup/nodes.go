@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -27,7 +28,10 @@ func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS
 		if err := b.checkGroup(self); err != nil {
 			return "", err
 		}
-		position, err := b.Restore(ctx, self.Group, disk, dir)
+		position, err := b.restoreHost(ctx, self.Group, self.Archive, disk, dir)
+		if errors.Is(err, errKeptArchive) {
+			return fmt.Sprintf("has group %d up to position %d, since %v", self.Group, position, err), nil
+		}
 		return fmt.Sprintf("has group %d up to position %d", self.Group, position), err
 	}
 	id, own, err := b.openFolder(self, disk, dir)

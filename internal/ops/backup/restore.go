@@ -26,7 +26,15 @@ import (
 // Restore gives the folder of a stopped host its group's state as of the end of
 // the history that the backup has, which it returns. The host takes it from there, and the other
 // replicas copy it. It will follow no other log than the backup's. The backup is only read.
+// It deletes no store that it finds in the folder.
 func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir string) (entry.Position, error) {
+	return b.restoreHost(ctx, g, false, disk, dir)
+}
+
+// errKeptArchive comes with the position of an archive host's store that is better than the backup's, and was left as it is.
+var errKeptArchive = errors.New("its own store has older state than the backup, and was left as it is: it takes the rest from history when it starts")
+
+func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool, disk vfs.FS, dir string) (entry.Position, error) {
 	id, own, err := b.openFolder(cluster.Node{Role: cluster.Host, Group: g}, disk, dir)
 	if err != nil {
 		return 0, err
@@ -61,13 +69,27 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 		if err := present.stat(); err != nil { // it may be further than the backup
 			return 0, err
 		}
-		if p, _, err := inspect(ctx, present); errors.Is(err, compat.ErrUnknown) {
-			return 0, err
-		} else if err == nil && p > position {
+		p, _, damage := inspect(ctx, present)
+		if damage != nil && (errors.Is(damage, compat.ErrUnknown) || !isDamagedSnapshot(ctx, damage)) { // the store may be whole, and further
+			return 0, damage
+		} else if damage == nil && p > position {
 			return 0, fmt.Errorf("%s already has position %d, and the backup only %d: nothing was changed", dir, p, position)
 		}
+		if isArchive && mayReachFurtherBack(present, state) {
+			if damage == nil {
+				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
+			}
+			if damage == nil {
+				return p, errKeptArchive
+			}
+			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
+				"to do without it, move it away and run this again. The trouble: %w", present.path, damage)
+		}
 		aside := target.in(host.AsideFolder)
-		if err := errors.Join(ctx.Err(), aside.remove()); err != nil {
+		for n := uint64(2); aside.stat() == nil; n++ { // an earlier run may have put the last copy of something there
+			aside = target.numbered(host.AsideFolder+"-", n)
+		}
+		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
 		if err := present.moveTo(aside); err != nil {
@@ -78,6 +100,25 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 		return 0, err
 	}
 	return position, state.moveTo(present)
+}
+
+// mayReachFurtherBack reports whether a store has older state than another, or it can't be told.
+func mayReachFurtherBack(f, other folder) bool {
+	var oldest [2]entry.Position
+	for i, f := range []folder{f, other} {
+		s, err := store.Open(f.fs, f.path, store.Options{})
+		if err != nil {
+			return true
+		}
+		_, started := s.Position()
+		if oldest[i] = s.Oldest(); s.Close() != nil {
+			return true
+		}
+		if !started {
+			return false
+		}
+	}
+	return oldest[0] < oldest[1]
 }
 
 // history returns the segments of the backup's log.

@@ -53,12 +53,20 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 		return err
 	}
 	if !exists(dir, authority) {
+		if err := beginAuthority(dir); err != nil {
+			return err
+		}
 		if err := os.Remove(filepath.Join(dir, serialFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		ca := template(pkix.Name{CommonName: "Weft " + rand.Text()})
 		ca.IsCA, ca.BasicConstraintsValid, ca.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := issue(dir, authority, ca, nil); err != nil {
+			return err
+		}
+	}
+	if mark := filepath.Join(dir, unfinishedFile); isThere(mark) {
+		if err := os.Remove(mark); err != nil {
 			return err
 		}
 	}
@@ -86,6 +94,29 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 		}
 	}
 	return nil
+}
+
+// unfinishedFile is there while a new authority has a key and no certificate yet. Only such a key may be replaced.
+const unfinishedFile = authority + ".unfinished"
+
+// beginAuthority refuses a folder that has had an authority. A new one would replace its key, and be of no use to a network that runs.
+func beginAuthority(dir string) error {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	mark := filepath.Join(dir, unfinishedFile)
+	for _, file := range files {
+		if name := file.Name(); filepath.Ext(name) == ".crt" || filepath.Ext(name) == ".key" && (name != authority+".key" || !isThere(mark)) {
+			return fmt.Errorf("%s has %s, but no %s.crt: copy that back, from any of the network's machines. Nothing was changed", dir, name, authority)
+		}
+	}
+	return durable.WriteFile(mark, nil, 0o644)
+}
+
+func isThere(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func groupOf(host cluster.Node) string { return fmt.Sprint("group ", host.Group) }
