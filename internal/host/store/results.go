@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -232,7 +233,21 @@ func visitPack(it *pebble.Iterator, visit packVisitor) (more bool, err error) {
 	if err != nil || len(pack) < tallyBytes {
 		return false, errMalformed
 	}
+	if !bytes.Equal(it.Key(), packKey(nil, lastOf(pack))) { // as from another database's blob file of the same size
+		return false, fmt.Errorf("%w: the results that are stored under %x are of other positions", errMalformed, it.Key())
+	}
 	return visit(pack)
+}
+
+// lastOf returns the position of a pack's last result, or 0 if it can't be read.
+func lastOf(pack []byte) (last entry.Position) {
+	for items := pack[tallyBytes:]; len(items) > 0; {
+		var err error
+		if last, _, items, err = cutItem(items); err != nil {
+			return 0
+		}
+	}
+	return last
 }
 
 // unpack decodes a pack's results from first to last. Their Code holds hashes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -77,6 +78,9 @@ func (s *Store) Code(hash common.Hash) ([]byte, error) {
 
 func (s *Store) code(hash common.Hash) (code []byte, err error) {
 	found, err := s.lookup(codeKey(hash), func(b []byte) error {
+		if crypto.Keccak256Hash(b) != hash { // as from another database's blob file of the same size
+			return fmt.Errorf("%w: the code that is stored under %x has another hash", errMalformed, hash)
+		}
 		code = slices.Clone(b)
 		return nil
 	})

@@ -38,7 +38,7 @@ func Verify(ctx context.Context, disk vfs.FS, dir string) error {
 	if err != nil {
 		return asDamage("the catalog", err)
 	}
-	names := liveFiles(db)
+	names, sizes := liveFilesAndSizes(db)
 	if err := db.Close(); err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func Verify(ctx context.Context, disk vfs.FS, dir string) error {
 	checks.SetLimit(checksAtOnce)
 	for _, name := range names {
 		checks.Go(func() error {
-			return asDamage(name, checkFile(disk, disk.PathJoin(dir, name), func(int) error { return checking.Err() }))
+			return asDamage(name, checkLive(disk, disk.PathJoin(dir, name), sizes, func(int) error { return checking.Err() }))
 		})
 	}
 	if err := checks.Wait(); ctx.Err() == nil {
@@ -71,7 +71,13 @@ func OpenToRead(disk vfs.FS, dir string) (*pebble.DB, error) {
 }
 
 // liveFiles names the tables and blob files that make up a database now. They are finished, and never change.
-func liveFiles(db *pebble.DB) (names []string) {
+func liveFiles(db *pebble.DB) []string {
+	names, _ := liveFilesAndSizes(db)
+	return names
+}
+
+// liveFilesAndSizes also gives the size that the catalog has for each blob file.
+func liveFilesAndSizes(db *pebble.DB) (names []string, sizes blobSizes) {
 	// Nothing but the version tells the blob files, and Pebble empties one that has been replaced and is not in use.
 	// An iterator uses the version of its making, which is this one if it was current both before and after.
 	version := db.DebugCurrentVersion()
@@ -90,10 +96,37 @@ func liveFiles(db *pebble.DB) (names []string) {
 			names = append(names, table.TableBacking.DiskFileNum.String()+".sst")
 		}
 	}
+	sizes = blobSizes{}
 	for file := range version.BlobFiles.All() {
-		names = append(names, file.Physical.FileNum.String()+".blob")
+		name := file.Physical.FileNum.String() + ".blob"
+		names, sizes[name] = append(names, name), int64(file.Physical.Size)
 	}
-	return names
+	return names, sizes
+}
+
+// blobSizes tells a blob file from one of the same name out of another database, such as an old copy or a replica. That one's
+// checksums hold, and Pebble, which compares only the sizes of tables, would give its values for this database's keys.
+type blobSizes map[string]int64
+
+// check passes a file that is not listed.
+func (sizes blobSizes) check(disk vfs.FS, path string) error {
+	want, listed := sizes[disk.PathBase(path)]
+	if !listed {
+		return nil
+	}
+	info, err := disk.Stat(path)
+	if err == nil && info.Size() != want {
+		return fmt.Errorf("%s has %d bytes and not %d, so it may be from another database: %w", path, info.Size(), want, errBlob)
+	}
+	return err
+}
+
+// checkLive is checkFile for a file that the catalog names.
+func checkLive(disk vfs.FS, path string, sizes blobSizes, pace func(bytes int) error) error {
+	if err := sizes.check(disk, path); err != nil {
+		return err
+	}
+	return checkFile(disk, path, pace)
 }
 
 // checkCatalog reads the newest manifest. Pebble takes damage in one for its end, and silently goes back to an older state.

@@ -63,7 +63,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 }
 
 // Open opens a database, or makes one. It does not touch one whose format this binary does not know.
-// A blob file that is missing is reported as damage before Open returns, and the rest can be read.
+// A blob file that is missing, or has another size than it should, is reported as damage before Open returns, and the rest can be read.
 // A full disk is syscall.ENOSPC. After a failure nothing uses the folder, so it may be opened again.
 func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, error) {
 	if err := format.Claim(options.FS, dir, f); err != nil {
@@ -117,13 +117,15 @@ func IsDamage(err error) bool {
 	return err != nil && !errors.Is(err, compat.ErrUnknown) && (!system || errors.Is(err, fs.ErrNotExist))
 }
 
-// A blobGuard finds a missing blob file or a damaged footer before Pebble does,
-// because version 2.1 panics on those instead of reporting them.
+// A blobGuard finds a missing blob file, a damaged footer or another database's file before Pebble does,
+// because version 2.1 panics on those, or gives wrong values, instead of reporting them.
 type blobGuard struct {
 	vfs.FS
 	damaged func(error)
 	dir     string
-	missing []string // in dir
+	missing []string // in dir, as are the others
+	strays  []string // no part of the database, but with the number of a file that is
+	sizes   blobSizes
 }
 
 // findMissing looks for the blob files that a closed database should have. Pebble checks only its tables on opening.
@@ -134,12 +136,26 @@ func (g *blobGuard) findMissing(dir string) error {
 	} else if err != nil {
 		return err
 	}
-	live := liveFiles(db)
+	live, sizes := liveFilesAndSizes(db)
 	present, err := g.FS.List(dir)
 	if err := errors.Join(err, db.Close()); err != nil {
 		return err
 	}
 	slices.Sort(present)
+	g.sizes, g.strays = sizes, nil
+	for _, name := range live {
+		number, isBlob := strings.CutSuffix(name, ".blob")
+		twin := number + ".sst"
+		if !isBlob {
+			twin = strings.TrimSuffix(name, ".sst") + ".blob"
+		}
+		if _, found := slices.BinarySearch(present, twin); found {
+			g.strays = append(g.strays, twin)
+		}
+		if err := sizes.check(g.FS, g.PathJoin(dir, name)); errors.Is(err, errBlob) {
+			g.damaged(err)
+		}
+	}
 	g.dir, g.missing = dir, slices.DeleteFunc(live, func(name string) bool {
 		_, found := slices.BinarySearch(present, name)
 		return found
@@ -151,10 +167,11 @@ func (g *blobGuard) findMissing(dir string) error {
 }
 
 // List includes the missing files. Pebble would panic on one that it has not seen listed, without trying to Open it.
+// It leaves out the strays: Pebble knows files by their numbers, and would panic on taking one for its twin.
 func (g *blobGuard) List(dir string) ([]string, error) {
 	names, err := g.FS.List(dir)
 	if err == nil && dir == g.dir {
-		names = append(names, g.missing...)
+		names = append(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(g.strays, name) }), g.missing...)
 	}
 	return names, err
 }
@@ -166,7 +183,11 @@ func (g *blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		return vfs.NewMemFile(nil), nil
 	}
 	if strings.HasSuffix(name, ".blob") {
-		if err := g.readFooter(name); pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		err := g.sizes.check(g.FS, name)
+		if err == nil {
+			err = g.readFooter(name)
+		}
+		if pebble.IsCorruptionError(err) || errors.Is(err, errBlob) || errors.Is(err, fs.ErrNotExist) {
 			g.damaged(err)
 			return nil, fmt.Errorf("%s: %w", name, errBlob) // not Pebble's own error, on which it would panic
 		}

@@ -165,14 +165,14 @@ func (s *Scrubber) pass(ctx context.Context, db *pebble.DB) (failure error) {
 		return ctx.Err()
 	}
 	// In random order, so that a node which restarts often still gets to each.
-	names := liveFiles(db)
+	names, sizes := liveFilesAndSizes(db)
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	if i := slices.Index(names, s.badFile); i > 0 {
 		names[0], names[i] = names[i], names[0]
 	}
 	for _, name := range names {
 		s.keepNote()
-		switch err := asDamage(name, checkFile(s.disk, s.disk.PathJoin(s.dir, name), pace)); {
+		switch err := asDamage(name, checkLive(s.disk, s.disk.PathJoin(s.dir, name), sizes, pace)); {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case err == nil || !slices.Contains(liveFiles(db), name): // compacted away meanwhile

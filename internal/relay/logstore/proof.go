@@ -21,6 +21,7 @@ func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	in := v.Eras[v.find(func(e era) bool { return e.Seq > seq })]
 	if value, ok := v.need(in.table(batches).number(seq)); ok {
 		v.decode(unpack(value, &count), &b)
+		v.expect(b.Seq == seq, "batch", seq)
 	}
 	return protocol.ProofOf(&b), v.failure
 }

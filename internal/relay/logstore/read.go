@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -35,6 +36,7 @@ func (v *View) Entry(p entry.Position) (*entry.Entry, error) {
 		if value, ok := v.get(v.Eras[0].table(spared).position(p)); ok {
 			e := new(entry.Entry)
 			v.decode(value, e)
+			v.expect(e.Position == p, "entry", uint64(p))
 			return e, v.failure
 		}
 	}
@@ -54,6 +56,7 @@ func (v *View) entry(k key) *entry.Entry {
 	e := new(entry.Entry)
 	if value, ok := v.need(k); ok {
 		v.decode(value, e)
+		v.expect(e.Position == k.lastPosition(), "entry", k.lastNumber())
 	}
 	return e
 }
@@ -76,6 +79,9 @@ func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
 		var count uint64
 		b := new(entry.Batch)
 		v.decode(unpack(value, &count), b)
+		if v.expect(b.Seq == after+1, "batch", after+1); v.failure != nil {
+			break
+		}
 		for p := b.Last - entry.Position(count) + 1; p <= b.Last; p++ {
 			b.Entries = append(b.Entries, v.entry(in.table(entries).position(p)))
 		}
@@ -356,6 +362,10 @@ func (v *View) firstUntried(in era, sender common.Address, low, high uint64, at 
 // Code returns the code with a hash, if the log has brought it.
 func (v *View) Code(hash common.Hash) ([]byte, bool) {
 	value, ok := v.get(lasting.table(code).bytes(hash[:]))
+	if ok && crypto.Keccak256Hash(value) != hash {
+		v.misplaced("code", hash)
+		return nil, false
+	}
 	return bytes.Clone(value), ok
 }
 

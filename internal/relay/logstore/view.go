@@ -79,6 +79,21 @@ func (v *View) decode(value []byte, into msgp.Unmarshaler) {
 	v.fail(err)
 }
 
+// expect fails the view unless a value has proved to be that of its key.
+func (v *View) expect(isItsOwn bool, what string, number uint64) {
+	if !isItsOwn {
+		v.misplaced(what, number)
+	}
+}
+
+// misplaced reports another key's value, such as a blob file of the same name and size from another archive gives.
+func (v *View) misplaced(what string, name any) {
+	if v.failure == nil {
+		v.failure = fmt.Errorf("the archive has something else in the place of %s %v", what, name)
+		v.archive.options.Damaged(v.failure)
+	}
+}
+
 // ascend yields the keys from start on that share its first n bytes.
 func (v *View) ascend(start key, n int) iter.Seq2[key, []byte] {
 	return v.scan(start, start.end(n), (*pebble.Iterator).First, (*pebble.Iterator).Next)

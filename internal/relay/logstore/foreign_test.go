@@ -1,0 +1,39 @@
+package logstore
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A blob file of the same name and size from another archive gives sound values, but for the wrong keys.
+func TestAnotherKeysValueIsDamage(t *testing.T) {
+	hash, first := crypto.Keccak256Hash([]byte("one")), era{Seq: 1, First: 1}
+	otherEntry, _ := (&entry.Entry{Place: entry.Place{Position: 2}}).MarshalMsg(nil)
+	otherBatch, _ := (&entry.Batch{Seq: 2}).MarshalMsg(pack(nil, 0))
+	for name, c := range map[string]struct {
+		key, value []byte
+		read       func(*View)
+	}{
+		"code":  {lasting.table(code).bytes(hash[:]), []byte("two"), func(v *View) { v.Code(hash) }},
+		"entry": {first.table(entries).position(1), otherEntry, func(v *View) { _, _ = v.Entry(1) }},
+		"batch": {first.table(batches).number(1), otherBatch, func(v *View) { _, _ = v.Batches(0) }},
+	} {
+		var damage error
+		a, err := Open(Options{FS: vfs.NewMem(), Dir: "log", Log: slog.Default(), Damaged: func(err error) { damage = err }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.head.Seq, a.head.Position = 1, 1
+		_ = a.db.Set(c.key, c.value, pebble.NoSync)
+		if err := a.Read(func(v *View) error { c.read(v); return nil }); err == nil || damage == nil {
+			t.Errorf("%s: the read gives %v, and the damage is %v", name, err, damage)
+		}
+		a.Close()
+	}
+}

@@ -1,0 +1,27 @@
+# Bug 310: an old copy laid over a host's folder made it serve other contracts' code
+
+**Narrowed, and open** for a file of just the same size.
+
+## How it showed
+A tester copied one host's folder, let the host rebuild from a replica, and then put the copy back with `cp -a`, without emptying the folder. `weft status` called every node healthy, but `eth_getCode` and `eth_call` gave
+another contract's code for 25 of 113. A receipt was wrong, a healthy gateway was put in quarantine, history stopped, and the host panicked in Pebble.
+
+## Cause
+Replicas give their files the same numbers. Pebble compares the size of each table with its catalog, but not that of a blob file, where large values lie. The other file's checksums hold, so its values were given for this store's keys.
+And a stray table with a live blob file's number made Pebble panic.
+
+## Fix
+- `platform/database`, which hosts and relays share, compares each blob file's size with the catalog: on opening, in `Verify` and in each scrub. One that differs is damage, and is never read.
+- Pebble is not shown a stray file that has a live one's number.
+- For a file of the same size, values are checked against their keys: a host's code and results, and a relay's code, entries and batches. A difference is damage.
+
+## Tests
+`TestAnotherDatabasesBlobFileIsDamage` and `TestAStrayTableWithABlobFilesNumberIsIgnored`, in `platform/database`, and `TestAnotherKeysValueIsDamage`, in `host/store` and `relay/logstore`.
+The tester's case was run again once on real processes. The host set its store aside and rebuilt it, and none of 116 contracts gave a wrong read. A relay's folder was not tried so.
+
+## Cost
+Code is hashed whenever it is read from a disk. No format changed.
+
+## What is left
+Files carry no mark of their database. So a table of the same name and size still passes, and so does such a blob file for a relay's values that do not name their keys, such as settlements. Neither has been seen outside a test.
+Those who receive code do not all check its hash: they rely on the check at its source. `TestAnotherDatabasesBlobFileOfTheSameSizeIsDamage` is expected to fail.
