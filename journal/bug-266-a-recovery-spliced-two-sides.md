@@ -83,7 +83,7 @@ On real processes, `TestNoNodeOrRecoveryJoinsTwoSidesAcrossALongGap` and `TestAR
 New are more cases in those, `TestACopyTakesNoIndexOfAnotherSideBeforeAGap`, `TestNothingIsAddedWhileItsNeighbourCannotBeCompared`, `TestADamagedNeighbourNeitherStopsHistoryNorHidesASide` and `TestTwoSidesThatWereMergedByHandAcrossAGapAreFound`.
 
 **Cost.** The footer of segments and indexes, the ledger, and two messages change. Older objects can't be read. Each object grows by about 12 bytes for each leader that the log has ever had, and takes 16 in memory while it is open.
-After a thousand changes of leader that is 17 MB a day on an idle network, and up to 64 MB of a node's memory. Each block takes about 9 more bytes in its segment and in the index, which is 8 MB a day for each. These figures are reckoned, not measured.
+After a thousand changes of leader that is 17 MB a day on an idle network, and up to 64 MB of a node's memory. Each block takes about 9 more bytes in its segment and in the index, which is 8 MB a day for each. These figures are reckoned, not measured. The list is never cut, so they grow in step with the changes of leader, also across recoveries.
 
 **History seals no side that a running log will leave.** A sequencer whose binary derives other batches stops at the first record that names the leader's hash of one of them. History relied on that taking under four blocks, but records can be on their way for longer.
 Now each batch says how far its record has pinned the hashes (`Batch.Checked`), and the writer seals only up to there. Whoever applies that record has the same batches.
@@ -116,3 +116,11 @@ A developer wrote the second fix. A third tester tried it on real processes, abo
   Five runs ended early: two at [bug 290](bug-290-a-damaged-last-segment-in-a-bucket.md), two at the damage that its page ends with, and one at "still runs", most likely since another network had taken the port.
 - One log's backups and stores lost random runs of segments and indexes, or had them damaged. Of 181 recoveries 129 passed, with their restores, and the rest named missing or damaged blocks. None asked for `--join-gaps`.
 - The same with two sides, 406 times: 214 were refused for their sides and 51 for missing or damaged blocks. None of the 141 that passed left objects of both sides in the backup. Those networks were not started.
+
+A developer wrote the fourth fix. A reviewer tried it on real processes, for refusals and stops of a log with one side, and found none.
+- Six networks of three sequencers and two history nodes, two of them with a shared folder, had 128 leaders killed, 57 history nodes wiped and 101 recoveries, 60 of them after a first try. Between those came backups and dropped history.
+  No node spoke of sides or noted a seam, history always caught up, and each counter and each receipt that was not dropped was right.
+- Another was recovered with `--until-gap` four times in a row, three of them at a gap before the blocks of later leaders. The lost logs' stores were then merged into a node's, and given to a last recovery. Nothing was refused for its side.
+- The tests of this fix fail if the tenures are not compared, or if `Checked` is ignored. The two changed tests on real processes demand more than before, but left none that has a recovery ask for `--join-gaps` and take it.
+  So `TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord` is back, with the tenures taken out of the older store.
+- A bucket, damage, a release's fork and a very long list of tenures were not tried.

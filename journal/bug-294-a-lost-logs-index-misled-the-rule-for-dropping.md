@@ -29,3 +29,4 @@ Now **a node gives each segment before that block a merged index at once, and is
 
 ## Review
 A tester read the first fix's rule and ran its test, but did not apply it to a recovered network.
+A reviewer followed the second fix's rule dozens of times on real processes, with two nodes that shared a store or had their own, among [other faults and recoveries](bug-266-a-recovery-spliced-two-sides.md#review). The nodes always became ready, and at the end of each run an unknown hash got null.
