@@ -24,7 +24,8 @@ The tester's case now names position 14.
 
 ## Cost
 With a minority of the sequencers and no host, the named position may be a few records early, though their receipts are kept.
-The majority is counted by the backup's list of nodes. If the network has grown since that was saved, or a given disk is an old copy, it can vouch for too much unless a host's folder is given.
+The majority is counted by the backup's list of nodes. If the network has grown since that was saved, or a given disk is an old copy, has lost records, or is given under two paths, it can vouch for too much unless a host's folder is given.
 
 ## Review
-None yet.
+A reviewer read it, and ran a deposed leader's case with no unsaved transaction 13 times on real processes. From that leader alone, no recovery named the other side's receipt.
+That found the older [bug 317](bug-317-empty-batches-decided-a-repeated-recovery.md). A wrong count of the majority was reasoned about, and not run.

@@ -235,7 +235,7 @@ func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former ide
 	return p, former, tries, err
 }
 
-// replaces reports whether a plan is better than the last try at the same recovery. The longer is, unless they differ:
+// replaces reports whether a plan is better than the last try at the same recovery. The longer is, by entries and then by batches, unless they differ:
 // one of them then ends with records that a deposed leader never committed, and the other's may have had receipts.
 func (p *plan) replaces(ctx context.Context, try identity) (bool, error) {
 	own := &union{replicas: map[string][]*replica{}}
@@ -259,12 +259,29 @@ func (p *plan) replaces(ctx context.Context, try identity) (bool, error) {
 		if now.Entry.Hash == old.Entry.Hash && now.Entry.Ancestry == old.Entry.Ancestry && now.Verdict == old.Verdict { // other claims may void it
 			continue
 		}
-		if last, err := tried.Block(ctx, tried.End().LastBlock); at <= p.certain.Last || err == nil && p.remnants.hold(last.Seq, last.Hash) {
-			return true, nil // the plan's side is committed, or has won against the other as in an election
-		}
-		return false, fmt.Errorf("from position %d on, these survivors differ from those of the last recovery: give all of them together, so that it can tell which were right", at)
+		return p.beats(ctx, tried, at, at <= p.certain.Last)
 	}
-	return p.ledger.Head.Seq >= try.FirstSeq, nil
+	// Batches may be empty, so the one with more of them can lack the other's last entries.
+	switch next, longer := p.ledger.Head.Position+1, p.ledger.Head.Seq >= try.FirstSeq; {
+	case p.ledger.Head.Position > tried.End().Last:
+		return true, nil
+	case longer && next <= tried.End().Last:
+		old, err := tried.Record(ctx, next)
+		if err != nil {
+			return true, nil // as above
+		}
+		return p.beats(ctx, tried, next, old.Entry.Block <= p.certain.LastBlock)
+	default:
+		return longer, nil
+	}
+}
+
+// beats succeeds if the plan is right where it differs from a try: its side is committed there, or has won against the other as in an election.
+func (p *plan) beats(ctx context.Context, tried *catalog.Catalog, at entry.Position, committed bool) (bool, error) {
+	if last, err := tried.Block(ctx, tried.End().LastBlock); committed || err == nil && p.remnants.hold(last.Seq, last.Hash) {
+		return true, nil
+	}
+	return false, fmt.Errorf("from position %d on, these survivors differ from those of the last recovery: give all of them together, so that it can tell which were right", at)
 }
 
 // hasRun reports whether anything at hand shows that a log which a recovery has made was started.
