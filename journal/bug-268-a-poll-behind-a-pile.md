@@ -34,7 +34,7 @@ The first case is `TestAPollBehindAPileOfCallsAtAFrozenGatewayTakesNoEvents`, in
 With only the first fix all 50 took their events, after 45 s. With this one none did, and a second later the next polls had them all.
 
 ## Cost
-Availability. Polls that have events fail with -32603 on a WebSocket whose socket has been mostly without room for 8 s, for as long as that lasts, also if each has waited less. It takes no fault, only a client that sends faster than a busy gateway reads: see the review. That is [bug 298](bug-298-polls-starve-on-a-full-socket.md), which has since been narrowed.
+Availability. Polls that have events fail with -32603 on a WebSocket whose socket has been mostly without room for 8 s, for as long as that lasts, also if each has waited less. It takes no fault, only a client that sends faster than a busy gateway reads: see the review. That is [bug 298](bug-298-polls-starve-on-a-full-socket.md).
 The first poll may also fail after a pause on a WebSocket that has been silent since.
 Each read of a WebSocket takes one or two more system calls, and each request over HTTP one; that was not measured. No format or message changed.
 

@@ -1,6 +1,6 @@
 # Bug 298: polls fail on a WebSocket that is kept full
 
-**Narrowed, and still open.** It costs availability, and no event is missed or comes twice. The fix of [bug 268](bug-268-a-poll-behind-a-pile.md) caused it. That fix stays, since a skipped event is worse than an error.
+**Open.** It costs availability, and no event is missed or comes twice. The fix of [bug 268](bug-268-a-poll-behind-a-pile.md) caused it. That fix stays, since a skipped event is worse than an error.
 
 ## How it showed
 The reviewer of that fix polled four times a second on a healthy WebSocket with TLS, which always had 1,000 cheap calls in flight. From 8 s on, polls failed with -32603, though each was answered within 0.2 s.
@@ -32,39 +32,23 @@ Its calls were padded, by 500 and 2,000 bytes, so that the kernels' buffers coul
 
 So a pong says when a request was written, and not when its caller began to wait. A client with an old queue and one that makes each call afresh both keep the socket full, and both answer pings promptly.
 
-## The fix, for a client that waits for its replies
-Only one thing tells those two clients apart: the second stops sending when replies stop. So the gateway stops them (`jsonrpc/rundry.go`).
+## A third attempt, which was undone
+Only one thing tells those two clients apart: the second stops sending when replies stop. So another developer had the gateway stop them. [The patch](patches/run-dry.patch) has it.
+Once a crowded socket's requests counted as 3 s old, its reader began no more, and moved all that came into memory until the socket had been quiet for a second. What followed counted as new.
 
-Once a crowded socket's requests count as 3 s old, its reader begins no more. It moves all that comes into memory, until no more than 16 KiB have come in a second without a pause. The socket has then had room for a second, which is what the rule of bug 268 asks.
-What follows is no older than that moment. What was read ahead stays as old as it was, and counts as a crowded socket until it has been taken.
+It ended the errors. On real processes and busy cores, without TLS, a client polled for 25 s:
 
-If the client still sends after a second, or its share of 64 MiB is full, nothing is concluded. The time until the next try then doubles, up to a minute, so that a client which does not wait for replies is hardly held up.
-Only a socket on which a poll has found events is treated so. A larger buffer alone was not built, since it would have hidden an old queue behind a slow link.
-
-On real processes and busy cores, without TLS, a client polled for 25 s:
-
-| In flight | Polls that failed before | Now |
+| In flight | Polls that failed before | With the patch |
 |---|---|---|
 | 30,000 cheap calls | 17 of 24 | None of 26, and none of 19 |
-| 2,000 of 2 kB | 43 of 60 | None of 55 |
-| 200 of 100 kB | 48 of 67 | None of 62 |
+| 2,000 of 2 kB | 43 of 60 | None of 55 (an earlier version) |
+| 200 of 100 kB | 48 of 67 | None of 62 (an earlier version) |
 
-The last two rows are from a first version, which still failed 19 of 34 in the first. It did not try while a socket was below the mark for crowding but had not been emptied since.
+A client in Go that wrote its queue as the socket took it had no late poll. But a client that takes a call from an old queue only for each reply, while its time-outs run, also falls silent when replies stop, as does one that is frozen.
+It sends the same bytes as the client that the patch was for. So its polls would count as new, and could take events after it had given up on them. That was reasoned, and not run.
+A skipped event is worse than an error, so the change was taken out again. It had also held such a socket's calls up for a second in every four.
 
-The two cases that the pings had failed were run too, with a client in Go that had polled before and wrote its queue as the socket took it. No poll took its events late behind 28,000 padded calls with a freeze of 11 s and eight stops, or behind 140,000 with no fault.
-Neither `ws` nor a proxy was tried.
+A larger buffer for each socket was not built. It only moves the limit, and lets a stalled gateway's sockets take more of the kernel's memory.
 
-## Cost
-Such a socket's calls wait for a second in every four, sends included, or for up to two if the try fails. A gateway may take 64 MiB more. No format or message changed.
-
-[Bug 86](bug-86-a-reply-that-is-lost.md) is a little wider. A client with an old queue now looks new if it too falls silent for that second: because it is frozen itself, or because it takes a call from that queue only for each reply, and its time-outs run meanwhile.
-The second sends the same bytes as the client that this fix is for, so no fix could have told them apart.
-
-## What is left
-The first polls with events fail on a socket that has been full for 8 s by then. To prevent that, every full socket would have to be held up, also those that only send.
-Polls still fail for as long as a client keeps the socket full without waiting for replies, or has more in flight than its share of that memory.
-
-## Tests
-All are in `internal/gateway/jsonrpc`, on real sockets with and without TLS. `TestAPromptPledgeHoldsOnASaturatedSocket` fails without the fix.
-`TestAPledgeLapsesBehindAQueueThoughItsSocketIsLetRunDry` has a queue that fits in memory, one that does not, and one on a slow link. It fails if what was read ahead counts as new, or if a try that failed counts.
-`TestTheFirstPledgeHoldsOnASocketThatHasLongBeenSaturated` is expected to fail.
+## Test
+`TestAPromptPledgeHoldsOnASaturatedSocket`, in `internal/gateway/jsonrpc`, is expected to fail. It uses real sockets, with and without TLS, and both cases pass with the first attempt.

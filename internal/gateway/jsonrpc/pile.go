@@ -74,9 +74,6 @@ func (p *pile) pass(t time.Time, held unread) {
 	}
 }
 
-// ranDry notes that the socket has had room for afterPause at t, when so many bytes had yet to be read.
-func (p *pile) ranDry(t time.Time, ahead int) { p.mark, p.ahead = t, ahead }
-
 func earlier(a, b time.Time) time.Time {
 	if b.Before(a) {
 		return b

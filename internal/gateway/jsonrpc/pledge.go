@@ -55,7 +55,6 @@ type pledgeSlot struct {
 type pledges struct {
 	mu     sync.Mutex
 	byCall map[int]heldPledge
-	made   bool // even if none is left
 
 	pauses   *pauses
 	patience time.Duration // see API.Patience
@@ -86,7 +85,7 @@ func (ps *pledges) keep(slot *pledgeSlot, at int, id string, answer []byte) {
 	if ps.byCall == nil {
 		ps.byCall = map[int]heldPledge{}
 	}
-	ps.byCall[at], ps.made = heldPledge{p, id}, true
+	ps.byCall[at] = heldPledge{p, id}
 }
 
 // The rest is for when all the exchange's calls have ended.

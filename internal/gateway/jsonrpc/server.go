@@ -74,7 +74,6 @@ type Server struct {
 	medium, large                 *share.Turns // and for requests, by their size. See awaitTurn
 	stall                         time.Duration
 	sends, sockets, subscriptions *share.Pool
-	readAhead                     *share.Pool // see dryer
 	reads                         *runningReads
 	resends                       *resends
 	pauses                        pauses
@@ -115,7 +114,6 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		medium:         share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
 		large:          share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
 		stall:          stall,
-		readAhead:      share.NewPool(readAheadBytes),
 		sockets:        share.NewPool(limits.Connections),
 		sends:          share.NewPool(limits.Sends),
 		reads:          newRunningReads(limits.Reads),

@@ -32,7 +32,6 @@ type socket struct {
 	pinger  *time.Timer
 	calls   tally // the requests that have yet to be answered
 	events  *dispatcher
-	dryer   *dryer
 
 	queue   sync.Mutex // of those who wait for room
 	writing sync.Mutex
@@ -55,10 +54,9 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	if err != nil {
 		return // the upgrader has told the client
 	}
-	watched, dryer := watchedOf(r), &dryer{memory: s.readAhead, client: name, every: s.api.Patience / 3}
+	watched := watchedOf(r)
 	if watched != nil {
-		watched.pile, watched.dryer = newPile(&s.pauses, opened), dryer
-		defer dryer.release()
+		watched.pile = newPile(&s.pauses, opened)
 	}
 	ctx, endSocket := context.WithCancel(context.WithoutCancel(r.Context()))
 	running, endCalls := context.WithCancel(r.Context())
@@ -69,7 +67,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	defer cancel()
 	defer context.AfterFunc(s.serving, cancel)()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	k := &socket{ctx: ctx, running: running, hangUp: cancel, conn: conn, dryer: dryer}
+	k := &socket{ctx: ctx, running: running, hangUp: cancel, conn: conn}
 	k.events = &dispatcher{server: s, socket: k, name: name, from: from, byID: map[string]*delivery{}}
 	context.AfterFunc(ctx, k.events.removeAll)
 	if from.valid != nil {
@@ -132,9 +130,6 @@ func (e *exchange) start() {
 	defer k.calls.end()
 	defer e.held.release()
 	e.answer(k.running, parsed, func(reply []byte) {
-		if e.pledges.made {
-			k.dryer.pledged.Store(true)
-		}
 		if !e.pledges.any() {
 			k.write(reply)
 			return

@@ -24,9 +24,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 
 type watchedConn struct {
 	*net.TCPConn
-	// These are nil until it is a WebSocket.
-	pile  *pile
-	dryer *dryer
+	pile *pile // nil until it is a WebSocket
 }
 
 // A watchedAddr leads a handler to its connection, through whatever wraps that.
@@ -49,16 +47,6 @@ func (c *watchedConn) Read(b []byte) (int, error) {
 	}
 	from := time.Now()
 	held := unreadOf(c.TCPConn)
-	if (held.crowded || c.pile.stillCrowded && held.bytes > 0) && c.dryer.isDue(from, c.pile.mark) {
-		c.runDry()
-		from, held.bytes = time.Now(), unreadOf(c.TCPConn).bytes
-	}
-	if c.dryer.bytes > 0 { // to the pile, those are part of a crowded socket
-		held = unread{bytes: c.dryer.bytes + held.bytes, crowded: true}
-		n := c.dryer.take(b)
-		c.pile.read(from, from, held, n)
-		return n, nil
-	}
 	n, err := c.TCPConn.Read(b)
 	to := time.Now()
 	if took := to.Sub(from); took > longRead {
