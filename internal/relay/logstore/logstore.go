@@ -12,6 +12,7 @@
 package logstore
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"math"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -94,10 +96,7 @@ func (l *layout) Pruned() (uint64, entry.Position) {
 func Open(options Options) (*Archive, error) {
 	tuning := database.Options(options.FS, options.Log, options.Damaged)
 	tuning.CacheSize, tuning.MemTableSize = 128<<20, 32<<20 // memtables count against the cache
-	// Entries are written once, to blob files, and compactions move only their keys.
-	tuning.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5}
-	}
+	separateValues(tuning)
 	tuning.Levels[0].BlockSize = 16 << 10
 	// A damaged archive stays in use, though a compaction may fail for ever. Its writes must not wait for that.
 	tuning.L0StopWritesThreshold = math.MaxInt32
@@ -111,6 +110,34 @@ func Open(options Options) (*Archive, error) {
 	}
 	a.sieves.from = a.head.Position + 1
 	return a, nil
+}
+
+// separateValues has entries and code written once, to blob files, so that compactions move only their keys.
+func separateValues(tuning *pebble.Options) {
+	// A compaction whose keys point into too many blob files merges those. If one can't be read it would fail
+	// for ever, and what was pruned would stay on the disk. So after such a failure none are merged.
+	var unreadable atomic.Bool
+	tuning.AddEventListener(pebble.EventListener{BackgroundError: func(err error) {
+		if database.IsCorruption(err) {
+			unreadable.Store(true)
+		}
+	}})
+	tuning.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		// That ratio turns off the rewriting of single blob files, in which Pebble 2.1 panics if a read fails.
+		policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+		if unreadable.Load() {
+			policy.MaxBlobReferenceDepth = math.MaxInt32
+		}
+		return policy
+	}
+	// None needs it, because what stays shares no file with what expires. The head and the layout are soon replaced, so they count as that.
+	stays := lasting.table(code)
+	tuning.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if bytes.Compare(start, stays) < 0 {
+			end = stays
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
 }
 
 func (a *Archive) load() error {

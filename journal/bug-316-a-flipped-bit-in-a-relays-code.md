@@ -1,0 +1,31 @@
+# Bug 316: one flipped bit in a relay's archive made its node panic at every start
+
+## How it showed
+A tester stopped a lone sequencer, flipped one bit in a piece of code in a blob file of its relay, and started it. About 70 s into the run it panicked with "unknown metadata type", and then within a second of every start. Nothing needed that code.
+
+## Cause
+Pebble keeps large values in blob files. Code outlives its era, and shared those files with entries, so the archive had Pebble rewrite a file once most of it had been pruned.
+Pebble 2.1.7 panics if a read fails during such a rewrite, and picks the same file after a restart.
+
+A second fault lay behind it. A compaction whose keys point into over 100 blob files merges those files. With one that can't be read it failed for ever, and what had been pruned stayed on the disk.
+
+## Fix
+All is in `separateValues`, in `relay/logstore`.
+
+- **No blob file is rewritten.** None needs it: code and placements, which stay, get files of their own, and any other file goes when its eras have been pruned.
+- **Once a compaction has met damage, compactions merge no blob files**, and so read none, until the archive is opened again.
+
+The only other user of Pebble is `host/store`. It [already](store.md) rewrote nothing, and merges only beyond a million files.
+
+## Tests
+`TestDamagedCodeNeitherEndsTheProcessNorFillsTheDisk` gives a piece of code a flipped bit, a damaged footer, a missing file or a bad sector, and then writes, prunes and flushes 300 times on a fake clock.
+The archive must not keep growing, and all other code must be read. Without the fix it panics. With the first part alone the archive grew from 0.5 to 2.0 MB, and with both it stays at 0.5.
+The tester's case on real processes no longer crashes.
+
+## Cost
+A flush writes up to one more table and one more blob file. Speed was not measured.
+A damaged archive keeps a small file for each flush that had code, until it is replaced by another relay's.
+A damaged *table*, which holds keys, can still make a compaction fail until then. That is as before.
+
+## Review
+The fix was handed to a tester when it landed.
