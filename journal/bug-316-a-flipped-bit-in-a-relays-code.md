@@ -20,7 +20,7 @@ The only other user of Pebble is `host/store`. It [already](store.md) rewrote no
 ## Tests
 `TestDamagedCodeNeitherEndsTheProcessNorFillsTheDisk` gives a piece of code a flipped bit, a damaged footer, a missing file or a bad sector, and then writes, prunes and flushes 300 times on a fake clock.
 The archive must not keep growing, and all other code must be read. Without the fix it panics. With the first part alone the archive grew from 0.5 to 2.0 MB, and with both it stays at 0.5.
-The tester's case on real processes no longer crashes.
+The tester's case on real processes had no crash in two runs of 135 s. In the one that was measured the damaged archive stayed between 1.1 and 2.3 MB.
 
 ## Cost
 A flush writes up to one more table and one more blob file. Speed was not measured.
@@ -29,3 +29,9 @@ A damaged *table*, which holds keys, can still make a compaction fail until then
 
 ## Review
 The fix was handed to a tester when it landed.
+
+## Other failed writes
+The tester also saw a host end with a nil pointer when a blob file's last write failed with `EFBIG`. That is what [bug 258](bug-258-pebble-on-a-full-disk.md) guards against only for a full disk. It is not changed.
+To see whether it does more harm, each write, sync, creation and renaming of an archive's three openings and flushes was made to fail in turn, alone or with the next three, with `EIO`, `EDQUOT` and `EFBIG`.
+Of 846 processes 258 panicked, 36 of them with that nil pointer. None took the error for damage, and every archive opened again with all that had been flushed, and gave the right answers.
+That did not cover compactions, a host's store, a write that is done in part, or a loss of power after a failed sync.
