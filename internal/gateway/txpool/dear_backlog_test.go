@@ -112,3 +112,21 @@ func TestDearCallsThatWaitForAGroupAreOnlyDelayed(t *testing.T) {
 		s.runs(2 * time.Minute)
 	}
 }
+
+// The calls grow late before the first of them is parked, and most have yet to run when the group returns.
+func TestADearChainThatIsSentInAnOutageIsOnlyDelayed(t *testing.T) {
+	n := startDear(t, 1)
+	n.gateways[0].take(n.newAccount().call(0, dearMint, nil)).runs(time.Second)
+	n.down[0] = true
+	n.pass(3 * time.Second)
+	a := n.newAccount()
+	var all []*submission
+	for nonce := range uint64(600) {
+		all = append(all, n.gateways[0].take(a.call(nonce, dearMint, nil)))
+	}
+	n.pass(12 * time.Second)
+	n.down[0] = false
+	for _, s := range all {
+		s.runs(2 * time.Minute)
+	}
+}

@@ -36,7 +36,8 @@ type absentGroup struct {
 	id      entry.Group
 	queue   *fair.Queue[*job]
 	since   time.Duration
-	isRetry bool // its jobs were released although it has not returned
+	until   time.Duration // when it was unparked
+	isRetry bool          // its jobs were released although it has not returned
 
 	least, round, left int // jobs of the least round and of this one, and those that it has yet to release
 	isCatchingUp       bool
@@ -111,7 +112,7 @@ func (p *Pool) unpark(id entry.Group) {
 	if i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id }); i >= 0 {
 		g := p.parked.groups[i]
 		g.least = max(leastRound, g.queue.Len()/mostRounds)
-		g.round, g.left = g.least, g.least
+		g.round, g.left, g.until = g.least, g.least, p.clock.Now()
 		p.parked.released = append(p.parked.released, g)
 		p.parked.groups = slices.Delete(p.parked.groups, i, i+1)
 		p.room.troubledAt = p.clock.Now()
@@ -138,6 +139,7 @@ func (p *Pool) releaseParked() time.Duration {
 			}
 			j := dequeue(g.queue)
 			j.nature.needsGroup = !g.isRetry
+			j.client.parkedUntil = max(j.client.parkedUntil, g.until)
 			g.last = j
 			p.wake(j)
 		}

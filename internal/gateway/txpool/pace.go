@@ -44,6 +44,12 @@ type paces struct {
 
 func (j *job) isDear() bool { return j.isSlow() || j.nature.cost > fair.SlowRun }
 
+// mayHaveMetOutage reports whether the job was late while another of its client's waited for a group.
+// A client's dear jobs run one at a time, so most of a burst may not have run by the end of an outage.
+func (j *job) mayHaveMetOutage() bool {
+	return j.nature.inOutage || j.timeline.Arrived+backlogAge < j.client.parkedUntil
+}
+
 // noteLateEnd takes a job that has its outcome after more than backlogAge.
 func (p *Pool) noteLateEnd(j *job) {
 	if c := j.client; j.isDear() {
@@ -102,7 +108,7 @@ func (p *Pool) trimBacklogs() {
 // It refuses no nonce before one that stays, which would be left with a gap.
 func (p *Pool) refuseLast(jobs []*job, n int) {
 	jobs = slices.DeleteFunc(jobs, func(j *job) bool {
-		return j.exposure != unsent || p.reasonForWait(j) == "" || p.awaitsRival(j) || j.nature.inOutage
+		return j.exposure != unsent || p.reasonForWait(j) == "" || p.awaitsRival(j) || j.mayHaveMetOutage()
 	})
 	depth := func(j *job) uint64 { return j.tx.Nonce - j.sender.first().tx.Nonce }
 	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Or(cmp.Compare(depth(b), depth(a)), cmp.Compare(b.serial, a.serial)) })

@@ -78,6 +78,8 @@ type client struct {
 
 	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
 	lateUntil time.Duration
+	// Until parkedUntil, one of its jobs waited for a group. See mayHaveMetOutage.
+	parkedUntil time.Duration
 
 	postponed map[string]*step.FIFO[jobRef] // by payer, each with a timer. See postpone
 
