@@ -48,3 +48,6 @@ If every replica waits 0.1 s for code from a slow relay, others are asked, and m
 
 **What is left.** No stop is noticed in no time. And the second remains for hosts that stop without knowing it. By reading, that is so once a disk's writes have hung for so long that outcomes or entries fill the host's memory.
 To call that a stall was considered and left out: a disk that is merely slow under a flood of events looks the same, and other groups would be given that flood.
+
+**Review of the fix.** A reviewer found no fault by reading. A finding that a group is stalled lapses after 0.2 s and has to be made again, so a group that works is not passed over for good. It changes only who is asked.
+The two tests above fail without the fix. With the race detector, the new tests of `platform/peers` passed ten times and those of `internal/host` five times, and all passed 30 times without it. The case on real processes was not run again.

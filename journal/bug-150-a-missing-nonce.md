@@ -39,3 +39,5 @@ It costs one witness a second from each group, for each gateway that lacks a non
 The tests are in `gateway/txpool/roll_call_test.go`. `TestALaterNonceOutlastsAnOutageThatItsGatewayHasNotMet`, in `lab/cases/pool`, is the case on real processes. Without the fix they get "nonce too high".
 
 A gateway still can't see trouble that only another has: one that is overloaded, is cut off from a group, or takes over 5 s to release its backlog. And the minute holds in a longer outage too, as S5 says.
+
+A reviewer read the roll call and found no fault: it can only put a refusal off, and not beyond the minute. Without it two of its scripted tests fail. All passed once with the race detector, and the one on real processes passed three times. No other fault was tried on real processes.

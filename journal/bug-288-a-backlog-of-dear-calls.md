@@ -24,7 +24,7 @@ Once a second it counts a client's dear transactions that have ended after waiti
 - Refusals go through `refuse`, and only for a transaction that neither the log nor a lane may have.
 - The furthest nonces go first, and then the newest. No nonce is refused before one that stays.
 - A second in which none has ended does not count, so a stall is not taken for an overload.
-- A transaction that has waited for a group is never refused for this. Nor is one that grew late while others of its client did, since it may not have run yet. While the client has any that wait in an outage, none of its transactions is.
+- A transaction that has waited for a group is never refused for this. Nor is one that was late while others of its client did, since it may not have run yet. While the client has any that wait in an outage, none of its transactions is.
 
 A first version kept no least number. It refused some of a burst of 60 calls of 150 ms, which two older tests demand to run. So 64 are always kept.
 
@@ -51,3 +51,16 @@ These can still take over 45 s:
 ## Tests
 They are in `gateway/txpool/dear_backlog_test.go`. `TestABacklogOfDearCallsOnOneKeyEndsIn45Seconds` and three others fail without the fix, and two show that a stall and an outage only delay.
 `TestAVeryLongDearChainEndsIn45Seconds` shows the last case above, and is expected to fail.
+
+## Review
+A reviewer tried three things on real processes, once each, with two gateways. Each hash's receipt was looked up afterwards, and the contract counted its calls.
+
+| Load | Fault | Ran | Refused |
+|---|---|---|---|
+| 5,500 dear calls on one key, in four bursts | The leader was paused three times for 1.5 s | 5,022, as the counter says | 478, none with a receipt |
+| 1,600 at once | Their group was paused for 6 s | All | None |
+| 10 a second for 20 s | None | All | None |
+
+On the scripted network, 8 calls a second were never refused: with one gateway or three, a key that was hot or not, and the group or the log away for 3 or 40 s.
+Of 32 kinds of burst in an outage, two were refused in part, which is [bug 318](bug-318-a-burst-in-an-outage-was-refused.md). The tests passed once with the race detector, and the first fails without the fix.
+All of a client's late calls count as dear while its runs take over 3 ms on average, even the cheap ones.

@@ -36,3 +36,7 @@ The backlog on one key has since been bounded: see bug 288. `TestTheBoundsOnWait
 
 That test was wrong at first. It ran all of `three-sequencers` on one core, and gave up after three minutes, so it could fail with "context deadline exceeded" before any wait was judged.
 Now the network shares one core with a busy loop for 25 s, under the usual load and with no fault, and then has its cores back. The same judge sees the whole record. In 47 s it broke L5 (8.0 s) and S5 (26 s).
+
+A reviewer who did not write it checked the new test. It broke L5 (23 s) and S5 (34 s), in 53 s, and gave no wrong answer. With neither the confinement nor the busy loop it passed, on four cores. So it shows this bug.
+It is as strict as the old one: it has the same seed, scale and judge, and any broken promise fails it. The judge's second argument is only how many examples to print.
+The trigger differs. There are no faults, which could excuse a wait, and the busy loop takes a share of the one core. So it shows waits on cores that are all in use, and not on one core that the network has to itself.

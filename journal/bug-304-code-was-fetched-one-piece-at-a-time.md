@@ -75,6 +75,9 @@ They include the gateway's predictions, whose own cache was cold in the first tw
 **Cost.** Each of those four runs may hold 48 MiB outside the cache. A run holds the code that it looks at anyway, so that is more than before only for code that it names and does not use.
 A light run that finds the turn taken fetches one piece at a time meanwhile. No format or message changed.
 
+**Review.** A reviewer found no deadlock or leak by reading: no run waits for a turn, and each gives its own back when it ends or becomes a long one. A heavy run that waits for its place keeps the code that it has looked at, but its executor did so before.
+The first test fails if a run does not use what was kept. Both passed five times with the race detector and 30 times without. The case on real processes was not run again.
+
 ## Still open
 A host must still load each such entry's code once, and a read of events waits for all the group's earlier entries, even those that can't emit what it asks for. So eight at once still cost seconds, and the README keeps its row.
 `TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry` shows that wait, and is expected to fail. To answer around unfinished entries was not built: a mistake there would skip events.
