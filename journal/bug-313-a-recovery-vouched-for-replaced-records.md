@@ -24,8 +24,22 @@ The tester's case now names position 14.
 
 ## Cost
 With a minority of the sequencers and no host, the named position may be a few records early, though their receipts are kept.
-The majority is counted by the backup's list of nodes. If the network has grown since that was saved, or a given disk is an old copy, has lost records, or is given under two paths, it can vouch for too much unless a host's folder is given.
+So it may if sequencers were replaced since the backup, as the majority must hold by two lists.
+
+## What is left
+It can still vouch for too much if nothing that is given, not even a host's folder, has seen the batches that were lost.
+- A disk that is an old copy, or has lost records, counts towards the majority. With a former leader's it looks just like a majority that stopped at that moment. `TestAnOldDiskDoesNotHelpARecoveryToVouch` shows that on real processes, and is expected to fail.
+- The sequencers have changed, and neither the backup nor a given sequencer or relay has the new list.
+- A recovered log has run and left no trace, and the recovery is repeated with a survivor of the log before it.
+
+**Not built: never to trust a majority.** That would close the first two. But a recovery from all the sequencers' disks, with nothing lost, would then often tell users that receipts may be.
+Nor does a damaged Raft log lose its vote here: a damaged last record looks like the unfinished write that a crash leaves.
 
 ## Review
 A reviewer read it, and ran a deposed leader's case with no unsaved transaction 13 times on real processes. From that leader alone, no recovery named the other side's receipt.
-That found the older [bug 317](bug-317-empty-batches-decided-a-repeated-recovery.md). A wrong count of the majority was reasoned about, and not run.
+That found the older [bug 317](bug-317-empty-batches-decided-a-repeated-recovery.md).
+
+A second reviewer mended three ways to name too high a position.
+- One disk under two paths counted twice. Sequencers are now counted by the names in their folders' labels (`TestOneDiskUnderTwoPathsIsNoMajority`, on real processes).
+- Only the backup's list of nodes was used. It must now also be a majority of the newest list that a given sequencer or relay has (`TestAMajorityIsOfDifferentSequencersOnTheList`; not run on real processes).
+- A host's folder did not show that a recovered log had run. On real processes, such a log gave a receipt at position 14 and lost all but a host. From that host and a late survivor of the log before, the command named position 16, and the receipt was gone. It now names 13 (`TestAHostShowsThatARecoveredLogHasRun`).

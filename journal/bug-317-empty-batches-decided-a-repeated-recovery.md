@@ -21,4 +21,6 @@ The other direction was not run on real processes.
 A repeated recovery refuses in one more case, until it is given the earlier survivors again.
 
 ## Review
-The reviewer who found it wrote the fix. Nobody else has tried it.
+The reviewer who found it wrote the fix.
+Another deposed a leader on real processes, once idle and with more batches than the others, and once with unsaved transactions. Each time seven series of recoveries were run, from that leader, one or both of the others, or all three, in either order, and each was restored and started.
+With the idle leader all seven kept the receipt. With the other, three did, and four asked for all survivors together, as since bug 105. None dropped it silently. No run reached the new refusal, which only the unit test covers.

@@ -286,7 +286,8 @@ func (p *plan) beats(ctx context.Context, tried *catalog.Catalog, at entry.Posit
 
 // hasRun reports whether anything at hand shows that a log which a recovery has made was started.
 func (r *recovery) hasRun(ctx context.Context, id identity) (bool, error) {
-	if slices.ContainsFunc(r.survivors, func(s *remnant) bool { return s.log == id.Log && s.lastSeq() >= id.FirstSeq }) {
+	if slices.ContainsFunc(r.survivors, func(s *remnant) bool { return s.log == id.Log && s.lastSeq() >= id.FirstSeq }) ||
+		slices.ContainsFunc(r.heard, func(host protocol.Proof) bool { return host.Log == id.Log && host.Seq >= id.FirstSeq }) {
 		return true, nil
 	}
 	for _, store := range r.stores {

@@ -20,8 +20,7 @@ func (p *plan) knownSaved(ran identity) (position entry.Position, block uint64) 
 	}
 	position, block = sealed.Last, sealed.LastBlock
 	end, replaced := p.ledger.Head, false
-	proofs, voters := p.savedBatches(ran.Log)
-	for _, seen := range proofs {
+	for _, seen := range p.savedBatches(ran.Log) {
 		switch {
 		case seen.Tenure == 0 || seen.Block == 0:
 		case seen.Tenure != p.ledger.Tenures.At(min(seen.Seq, end.Seq)):
@@ -32,19 +31,18 @@ func (p *plan) knownSaved(ran identity) (position entry.Position, block uint64) 
 			position, block = max(position, seen.Position), max(block, seen.Block-1)
 		}
 	}
-	if !replaced && voters > len(p.Cluster.WithRole(cluster.Sequencer))/2 { // the best log of a majority has all that was saved
+	if !replaced && p.hasMajority(ran.Log) { // the best log of a majority has all that was saved
 		return end.Position, end.Block
 	}
 	return position, block
 }
 
-// savedBatches names the last batch that each survivor knows a log to have saved, and counts the sequencers among them.
-func (p *plan) savedBatches(log uint64) (proofs []protocol.Proof, voters int) {
+// savedBatches names the last batch that each survivor knows a log to have saved.
+func (p *plan) savedBatches(log uint64) (proofs []protocol.Proof) {
 	proofs = slices.DeleteFunc(slices.Clone(p.heard), func(seen protocol.Proof) bool { return seen.Log != log })
 	for _, run := range p.unsealed {
 		proofs = append(proofs, protocol.ProofOf(run[len(run)-1]))
 	}
-	var origins []string // a folder may be given twice
 	for _, r := range p.survivors {
 		if r.log != log && r.log != 0 {
 			continue
@@ -54,9 +52,38 @@ func (p *plan) savedBatches(log uint64) (proofs []protocol.Proof, voters int) {
 		if i := slices.IndexFunc(r.raft.Batches, func(b *entry.Batch) bool { return b.Seq == r.raft.Committed }); i >= 0 {
 			proofs = append(proofs, protocol.ProofOf(r.raft.Batches[i]))
 		}
-		if r.log == log && r.raft.End.Index > 0 && !slices.Contains(origins, r.origin) {
-			origins = append(origins, r.origin)
+	}
+	return proofs
+}
+
+// hasMajority reports whether the Raft logs of most of a log's sequencers are given: by the backup's list of nodes, and by the
+// newest that a survivor has. It goes by their names, since one disk may be given under two paths, or with a copy of itself.
+// It can't tell that a disk has lost records, which is known issue 313.
+func (p *plan) hasMajority(log uint64) bool {
+	given, newest := map[string]bool{}, (*protocol.Roster)(nil)
+	for _, r := range p.survivors {
+		if r.log != log {
+			continue
+		}
+		if r.raft.End.Index > 0 {
+			given[r.name] = true
+		}
+		if r.roster != nil && (newest == nil || r.roster.Version > newest.Version) {
+			newest = r.roster
 		}
 	}
-	return proofs, len(origins)
+	isMostOf := func(nodes []cluster.Node) bool {
+		lead := 0
+		for _, n := range nodes {
+			switch {
+			case n.Role != cluster.Sequencer:
+			case given[n.Name]:
+				lead++
+			default:
+				lead--
+			}
+		}
+		return lead > 0
+	}
+	return isMostOf(p.Cluster.Nodes) && (newest == nil || isMostOf(newest.Nodes))
 }

@@ -18,12 +18,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -83,7 +85,17 @@ func TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog(t *testing.T) {
 	t.Error("setting up: the deposed leader's log was never the longer one")
 }
 
-func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
+// A deposal is a stopped network whose former leader has records that were never saved. The others then gave a receipt.
+type deposal struct {
+	*network
+	backup, deposed string
+	others          []string
+	counter         *common.Address
+	receipt         gjson.Result
+}
+
+// depose calls whileDown once all sequencers are down, before the others go on.
+func depose(t *testing.T, whileDown func(n *network, others []string)) deposal {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: time.Hour})
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
@@ -103,6 +115,7 @@ func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
 	}
 	n.Do(launch.Kill, deposed+",role:gateway")
 	senders.Wait()
+	whileDown(n, others)
 	n.Do(launch.Start, strings.Join(others, ",")+",role:gateway")
 	for _, name := range others { // they have restarted, so they wait for the third
 		if !testnet.Within(time.Minute, func() bool { return strings.Contains(n.NotReady(name), "waiting to hear from") }) {
@@ -112,14 +125,45 @@ func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
 	n.Weft("node", "give-up", deposed, "--cluster", n.ClusterFile)
 	receipt := n.count(counter)
 	n.Do(launch.Kill, launch.All)
+	return deposal{n, backup, deposed, others, counter, receipt}
+}
 
+// checkNamed recovers from folders that lack the receipt, and checks that the position which it names is before that.
+func (d deposal) checkNamed(folders ...string) {
+	args := []string{"recover", "--from", d.backup, "--out", d.T.TempDir()}
+	for _, folder := range folders {
+		args = append(args, "--log", folder)
+	}
+	named, err := strconv.ParseUint(regexp.MustCompile(`Recovered up to position (\d+)`).FindStringSubmatch(d.Weft(args...))[1], 10, 64)
+	if d.Must(err); named >= testnet.Quantity(d.receipt.Get("position")) {
+		d.T.Errorf("it vouches for position %d, though the deposed leader lacks the receipt at %s", named, d.receipt.Get("position"))
+	}
+}
+
+func TestOneDiskUnderTwoPathsIsNoMajority(t *testing.T) {
+	t.Parallel()
+	d := depose(t, func(*network, []string) {})
+	stale, link := launch.NodeFolder(d.Dir, d.deposed), filepath.Join(t.TempDir(), "link")
+	d.Must(os.Symlink(stale, link))
+	d.checkNamed(stale, link)
+}
+
+// The former leader and an old copy of a follower look just like a majority that stopped at that moment.
+func TestAnOldDiskDoesNotHelpARecoveryToVouch(t *testing.T) {
+	known.Bug(t, 313)
+	old := t.TempDir()
+	d := depose(t, func(n *network, others []string) {
+		n.Must(os.CopyFS(old, os.DirFS(launch.NodeFolder(n.Dir, others[0]))))
+	})
+	d.checkNamed(launch.NodeFolder(d.Dir, d.deposed), old)
+}
+
+func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
+	d := depose(t, func(*network, []string) {})
+	n, backup, deposed, others, counter, receipt := d.network, d.backup, d.deposed, d.others, d.counter, d.receipt
 	out, stale := t.TempDir(), launch.NodeFolder(n.Dir, deposed)
 	staleWasLonger = n.lastBatch(deposed) > max(n.lastBatch(others[0]), n.lastBatch(others[1]))
-	first := n.Weft("recover", "--from", backup, "--out", t.TempDir(), "--log", stale)
-	named, err := strconv.ParseUint(regexp.MustCompile(`Recovered up to position (\d+)`).FindStringSubmatch(first)[1], 10, 64)
-	if n.Must(err); named >= testnet.Quantity(receipt.Get("position")) {
-		t.Errorf("it vouches for position %d, though the deposed leader lacks the receipt at %s", named, receipt.Get("position"))
-	}
+	d.checkNamed(stale)
 	again := []string{"recover", "--from", backup, "--out", out, "--log", launch.NodeFolder(n.Dir, others[0]), "--log", launch.NodeFolder(n.Dir, others[1])}
 	if said, err := n.TryWeft(again...); err != nil { // it may not know that this side is committed
 		if !strings.Contains(said, "give all of them together") {
