@@ -18,3 +18,9 @@ A reply still ends before a later transaction whose events don't all fit. It is 
 
 ## Cost
 A poll behind several replies' worth of events before its range may fail and have to be made again, where it was empty. No format or message changed.
+
+## Review
+A reviewer ran the tester's script again, which now passes, and found a third case. Two polls that overlapped read the same reply's worth of a longer backlog. One gave it, and the other was empty, though more events waited.
+Such a poll now gives back its room and reads on from where the other ended (`nextEvents`). It moves the filter only past what has been written. That costs it another read.
+`TestAPollThatAnotherHasOvertakenGoesOnToLaterEvents` failed three times of three without that.
+With up to three polls at once at two gateways, transactions of up to 19,000 events and 72,000 events before the range, each event came exactly once, before that change and after it.

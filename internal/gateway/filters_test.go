@@ -131,3 +131,25 @@ func TestEventsThatAPollDoesNotGiveTakeNoneOfItsRoom(t *testing.T) {
 		u.equal("the events of the first poll", u.changes(filter).Get("#"), 1)
 	})
 }
+
+// Both polls read the same events, and one of them gets the lease. No two of these transactions fit in a reply.
+func TestAPollThatAnotherHasOvertakenGoesOnToLaterEvents(t *testing.T) {
+	u := newUser(t)
+	address, emit := u.emitter()
+	filter := u.call("eth_newFilter", object{"address": address}).Str
+	sent := []uint64{emit(9000), emit(9000)}
+	given := make([]gjson.Result, len(sent))
+	var polls sync.WaitGroup
+	for i := range given {
+		gateway := u.at(i)
+		polls.Go(func() { given[i] = gateway.changes(filter) })
+	}
+	polls.Wait()
+	var positions []uint64
+	for _, events := range given {
+		u.equal("the events of a poll", events.Get("#"), 9000)
+		positions = append(positions, number(events.Get("0.position")))
+	}
+	slices.Sort(positions)
+	u.equal("their positions", positions, sent)
+}

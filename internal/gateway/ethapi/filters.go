@@ -171,24 +171,32 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 		}
 		return found, nil
 	}
-	switch n := fitting(ctx, found, room); {
+	n, taken := fitting(ctx, found, room)
+	switch {
 	case n == 0:
 		return nil, share.LimitError{}
 	case n < len(found):
 		found, to = found[:n], cursorAt(&found[n-1])
 	}
 	lease, err := b.filters.Lease(ctx, f, to)
-	if lease == nil {
-		return found[:0], err
+	if err != nil {
+		return nil, err
 	}
-	found = slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= lease.From })
-	if len(found) == 0 { // other polls have given them
+	if lease != nil {
+		if found = slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= lease.From }); len(found) > 0 {
+			lease.BeginAt(cursorAt(&found[0]))
+			jsonrpc.OnReply(ctx, lease)
+			return found, nil
+		}
 		lease.Settle(false)
-		return found, nil
 	}
-	lease.BeginAt(cursorAt(&found[0]))
-	jsonrpc.OnReply(ctx, lease)
-	return found, nil
+	// Other polls have given them. If more had no room, an empty reply would say that there are none.
+	if to >= cursorAfter(head.Position) {
+		return found[:0], nil
+	}
+	share.Paged(ctx).Add(-taken)
+	f.Cursor = to
+	return b.nextEvents(ctx, f, head)
 }
 
 // eventsAfterCursor lets no event before the filter's range use up the room. It passes those, and moves f's cursor.
@@ -218,16 +226,17 @@ func fittingBlocks(ctx context.Context, wanted uint64, room int) uint64 {
 	return min(wanted, uint64(max(int64(room)-before, 0)/int64(size)))
 }
 
-// fitting returns how many events have room beside those of the request's other polls. The request's first event always has.
-func fitting(ctx context.Context, found events, room int) int {
+// fitting returns how many events have room beside those of the request's other polls, and how much it has counted against that room.
+// The request's first event always has.
+func fitting(ctx context.Context, found events, room int) (n int, taken int64) {
 	paged := share.Paged(ctx)
 	for i := range found {
 		size := int64(found[i].Log.Size())
-		if paged.Add(size) > max(int64(room), size) {
-			return i
+		if taken += size; paged.Add(size) > max(int64(room), size) {
+			return i, taken
 		}
 	}
-	return len(found)
+	return len(found), taken
 }
 
 // filterError gives an error its code. viem takes the default code to mean that its filter is gone. It then
