@@ -27,3 +27,6 @@ It passed once with 8,000 calls, and with 400 against a whole go-ethereum node, 
 
 ## Cost
 Twice as many runs, half of them on the interpreter. No format or message changed.
+
+## Review
+A reviewer ran a tester's fuzzer, which has random contracts on real state, while gateways, groups and the leader were killed and paused. With each of 221 lists, go-ethereum had the gas and the outcome that Weft had named.

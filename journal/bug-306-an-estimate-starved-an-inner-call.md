@@ -25,3 +25,6 @@ In `internal/gateway`, `TestEstimatesAreEnoughForGoEthereumAndCloseToItsOwn` com
 
 ## Cost
 A few more runs for such contracts. One that does more when it has more gas is given enough for all of it. No format or message changed.
+
+## Review
+In the runs of [bug 305](bug-305-access-lists-differed.md)'s review, go-ethereum succeeded with each of 210 estimates. That fuzzer does not compare their effects.

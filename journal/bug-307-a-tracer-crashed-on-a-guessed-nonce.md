@@ -15,3 +15,6 @@ The sender's true nonce overrides the state for a creation too, as it did for ot
 
 ## Cost
 One more lookup of a nonce for such a trace.
+
+## Review
+A reviewer ran the tester's script again, which passes, and the fuzzer: 250 traced calls were go-ethereum's.

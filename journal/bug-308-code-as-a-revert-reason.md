@@ -18,3 +18,9 @@ In `internal/gateway`, `TestADeploymentThatCannotStoreItsCodeHasNoRevertReason` 
 
 ## Cost
 What is left, which the fix caused. No format or message changed.
+
+## Review
+A reviewer ran the tester's script again, which passes. Nine failed deployments then had the same receipts from the send, at two gateways, alone and in their blocks: at first, after the gateways had restarted, with all hosts down (but for one error), and from history.
+A revert with one gas to spare has its reason. One with exactly its gas, or with exactly the floor, has none anywhere, and the trace of the first has it.
+
+The reviewer saw no simple mend. Any output might be code that there was no gas to store. To run the deployment again takes its state, so a receipt would depend on which nodes answer. The fix stays, since the old bug gave wrong bytes in plain use.

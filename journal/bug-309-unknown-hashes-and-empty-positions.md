@@ -14,3 +14,6 @@ An unknown hash at either end of a range is "header not found", for logs, filter
 
 ## Cost
 None.
+
+## Review
+A reviewer ran the tester's script again. Each bad argument gets an error, and the controls their answers.

@@ -24,3 +24,4 @@ A reviewer ran the tester's script again, which now passes, and found a third ca
 Such a poll now gives back its room and reads on from where the other ended (`nextEvents`). It moves the filter only past what has been written. That costs it another read.
 `TestAPollThatAnotherHasOvertakenGoesOnToLaterEvents` failed three times of three without that.
 With up to three polls at once at two gateways, transactions of up to 19,000 events and 72,000 events before the range, each event came exactly once, before that change and after it.
+With four readers of one backlog while a gateway was killed or paused, or the leader killed, none was skipped or repeated either. A poll that is overtaken several times may fail with "response too large", and has then not moved the filter.
