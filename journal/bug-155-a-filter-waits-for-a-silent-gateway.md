@@ -66,3 +66,6 @@ The new process does not end the lease itself: it can't ask the keepers.
 On real processes, `TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut`, in `lab/cases/reads`, kills a gateway amid 64 polls. Without the fix 7 filters failed for as long as the cut lasted; with it none did, in four runs.
 
 **Cost.** One change of a cursor at each start of a gateway, and one more read in an inquiry. No format, message or rule changed.
+
+**Review.** A reviewer read it for a way to end a living process's lease, and found none while one name has one process: the block is read before the first lease, and a renewal only raises a lease's block.
+The test on real processes passed again, and so did `TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites`. Filters under load skipped and repeated nothing while gateways were killed, started again and paused, in runs that had no cuts.
