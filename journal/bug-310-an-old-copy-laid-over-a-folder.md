@@ -12,12 +12,12 @@ And a stray table with a live blob file's number made Pebble panic.
 
 ## Fix
 - `platform/database`, which hosts and relays share, compares each blob file's size with the catalog: on opening, in `Verify` and in each scrub. One that differs is damage, and is never read.
-- Pebble is not shown a stray file that has a live one's number.
+- Pebble is not shown a stray file that has a live one's number, once the catalog has been read. A stray blob file with a table's number can fail that reading, and then the folder is set aside as damaged.
 - For a file of the same size, values are checked against their keys: a host's code and results, and a relay's code, entries and batches. A difference is damage.
 
 ## Tests
 `TestAnotherDatabasesBlobFileIsDamage` and `TestAStrayTableWithABlobFilesNumberIsIgnored`, in `platform/database`, and `TestAnotherKeysValueIsDamage`, in `host/store` and `relay/logstore`.
-The tester's case was run again once on real processes. The host set its store aside and rebuilt it, and none of 116 contracts gave a wrong read. A relay's folder was not tried so.
+The tester's case was run again once on real processes. The host set its store aside and rebuilt it, and none of 116 contracts gave a wrong read.
 
 ## Cost
 Code is hashed whenever it is read from a disk. No format changed.
@@ -25,3 +25,11 @@ Code is hashed whenever it is read from a disk. No format changed.
 ## What is left
 Files carry no mark of their database. So a table of the same name and size still passes, and so does such a blob file for a relay's values that do not name their keys, such as settlements. Neither has been seen outside a test.
 Those who receive code do not all check its hash: they rely on the check at its source. `TestAnotherDatabasesBlobFileOfTheSameSizeIsDamage` is expected to fail.
+A relay that meets another key's value fails that read and asks for a copy. But its next scrub finds the checksums sound, so if no copy can be had it counts as whole again until the next such read. That is from reading the code.
+
+## Review
+A reviewer saw each new test fail without the fix, and pass 200 times with it. On real processes, under load:
+
+- An old copy was laid over a relay's archive, and two blob files changed places in a sequencer's. Each saw the damage as it started and had a whole copy within a second. All of over 2,000 transactions were read back right.
+  Without the fix, the second went unnoticed.
+- No healthy folder was taken for damaged in two runs with 101 kills and wipes of hosts, relays, sequencers and history, with pruning, and with code of 0 to 6,000 bytes. `TestTheDrill` passed, as did the stores' tests with losses of power on a simulated disk.

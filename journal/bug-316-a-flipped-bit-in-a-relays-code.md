@@ -24,11 +24,13 @@ The tester's case on real processes had no crash in two runs of 135 s. In the on
 
 ## Cost
 A flush writes up to one more table and one more blob file. Speed was not measured.
+In an archive that was written before the fix, a file that holds both code and pruned entries stays until a compaction merges the code's files.
 A damaged archive keeps a small file for each flush that had code, until it is replaced by another relay's.
 A damaged *table*, which holds keys, can still make a compaction fail until then. That is as before.
 
 ## Review
-The fix was handed to a tester when it landed.
+A reviewer saw the test fail without the fix, and without its second part. It also passed with the code's file emptied, or replaced by one of another size.
+On real processes, the tester's case crashed five times without the fix and never with it, and the folder that had crashed started and ran with it.
 
 ## Other failed writes
 The tester also saw a host end with a nil pointer when a blob file's last write failed with `EFBIG`. That is what [bug 258](bug-258-pebble-on-a-full-disk.md) guards against only for a full disk. It is not changed.
