@@ -19,3 +19,4 @@ A burst is still taken for an overload if the group returns before any of it has
 
 ## Test
 `TestADearChainThatIsSentInAnOutageIsOnlyDelayed`, in `gateway/txpool`, fails without the fix. No second reviewer has attacked it.
+With the fix, `overload` kept its promises with seed 5 and `-strict`, in one run on four cores.
