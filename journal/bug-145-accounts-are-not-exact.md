@@ -143,6 +143,11 @@ To hold every uncovered credit back for 2 s was worked through, and not built. A
 
 **Cost.** A second map in each book, and so a new format of the sequencers' snapshots. A report in which a team clears more than it holds makes one pass over the books. The speed was not measured.
 
+## Review of the last four fixes
+
+A reviewer recovered one network of real processes six times in a row, each time after a backup under load: with survivors, without, and repeated with more or fewer. The account's transactions and gas were those of the receipts every time. It had one team and no limit.
+Two registries were given the same 60,000 random steps, and one went through a snapshot after each. They never differed, and no step changed a copy that had been taken. The changed fixture of `books_test.go` checks all that it did. Many teams, and clients at the limit of a quota, were not tried.
+
 ## What is left
 
 - **One team clears a slot that another paid for,** in a contract where it holds something itself, or where a third does. The two cases of [an owner for each slot](#an-owner-for-each-slot) still give the sequencers the same numbers, so no rule over those can be right in both.

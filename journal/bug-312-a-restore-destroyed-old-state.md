@@ -20,3 +20,7 @@ The two refusals and the machine's failure have no test.
 
 ## Cost
 Each repeated restore of a host leaves one more store on its disk, for the operator to delete. A host that later rebuilds itself still replaces `state.aside`.
+
+## Review
+A reviewer repeated the case on real processes, and again with the archive as the group's only restored host, 25 s behind under load. The old read was answered, and 1,239 transactions were checked by sample with no wrong answer.
+An ordinary host's restore still succeeded in 25 cases where files of its store were missing, empty or overwritten. If the network's history had dropped what the archive needed, the restore wrongly reported success: that is [bug 319](bug-319-a-kept-archive-could-not-go-on.md).

@@ -16,3 +16,6 @@ A new authority is made only in a folder with no certificate and no key. The fil
 
 ## Cost
 A backup that has lost its file `network` is no longer taken up again: put that back, or begin in another folder. Nor can a new backup share its folder with, say, its own log.
+
+## Review
+A reviewer repeated the five cases on real processes, and each was refused. Interrupted first runs were only read through.

@@ -71,3 +71,36 @@ func TestARestoreDestroysNoOldState(t *testing.T) {
 		t.Errorf("an ordinary store began at %d. What is aside begins at %d, and the restored one at %d", want, aside, now)
 	}
 }
+
+// The archive host would get nothing from the history nodes, so a restore that leaves it its store has not restored it.
+func TestARestoreRefusesAnArchiveThatOnlyTheBackupLeadsOnFrom(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	r.Run(100)
+	r.Stop(replicas[0])
+	archive := r.CopyDisk(replicas[0])
+	r.StartHost(replicas[0])
+	r.Pruned(0, r.Last()+100)
+	b := newBackup(t, r)
+	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{0}}); err != nil {
+		t.Fatal(err)
+	}
+	file := *b.Cluster
+	b.Cluster = &file
+	restore := func(droppedBefore uint64) error {
+		file.History.DroppedBeforeBlock = droppedBefore
+		_, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: true}, archive, nodetest.Dir)
+		return err
+	}
+	if err := restore(2); err != nil {
+		t.Error("with nothing dropped that it needs:", err)
+	}
+	if err := restore(1 << 40); err == nil || !strings.Contains(err.Error(), "gives up history") {
+		t.Error("with all dropped:", err)
+	}
+	if err := archive.Rename(archive.PathJoin(nodetest.Dir, host.StateFolder), archive.PathJoin(nodetest.Dir, "moved")); err != nil {
+		t.Fatal(err)
+	}
+	if err := restore(1 << 40); err != nil {
+		t.Error("with its store moved away:", err)
+	}
+}

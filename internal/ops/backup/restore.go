@@ -77,7 +77,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		}
 		if isArchive && mayReachFurtherBack(present, state) {
 			if damage == nil {
-				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
+				damage = b.checkCatchesUp(sealed, g, p)
 			}
 			if damage == nil {
 				return p, errKeptArchive
@@ -100,6 +100,20 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		return 0, err
 	}
 	return position, state.moveTo(present)
+}
+
+// checkCatchesUp makes sure that the network's history leads on from a group's state. The backup's copy may have what that has dropped.
+func (b *Backup) checkCatchesUp(sealed *catalog.Catalog, g entry.Group, state entry.Position) error {
+	start, err := checkGroupFrom(sealed, b.loadLedger(), g, state)
+	if err != nil {
+		return err
+	}
+	for _, ref := range sealed.Segments(0) {
+		if kept := b.Cluster.History.DroppedBeforeBlock; ref.Last > start && ref.LastBlock < kept {
+			return fmt.Errorf("it ends at position %d, and the cluster file gives up history before block %d, which has what follows", state, kept)
+		}
+	}
+	return nil
 }
 
 // mayReachFurtherBack reports whether a store has older state than another, or it can't be told.

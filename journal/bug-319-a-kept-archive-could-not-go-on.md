@@ -1,0 +1,18 @@
+# Bug 319: a restore left an archive host a store that could not catch up
+
+## How it showed
+The reviewer of [bug 312](bug-312-a-restore-destroyed-old-state.md) stopped an archive host, took a backup later, and then dropped history up to beyond where that host had stopped. The group's other host was lost.
+`weft restore` left the archive its store, said that it would take the rest from history, and exited with status 0, twice. The host could not go on, and the group stayed down. Nothing was lost. The program from before that fix brought the group back, without its old state.
+
+## Cause
+The fix of bug 312 asked whether the backup's copy of history leads on from the store. But the host reads the history nodes', which may have dropped what the backup still has.
+
+## Fix
+Segments that the cluster file gives up no longer count. The restore then refuses, changes nothing, and says to move the store away and run it again. It goes by `droppedBeforeBlock`, so it needs a current cluster file, and does not see segments that the history nodes have merely lost.
+To replay the backup's history into the archive's own store would keep both the old state and the group. That was not built.
+
+## Tests
+`TestARestoreRefusesAnArchiveThatOnlyTheBackupLeadsOnFrom`, in `ops/backup`, fails without the fix. On real processes the case is now refused, and once the store is moved away the group comes back.
+
+## Cost
+It also refuses if the segments are given up but not yet deleted. That host needs no restore: start it.
