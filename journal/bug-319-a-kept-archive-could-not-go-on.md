@@ -1,5 +1,7 @@
 # Bug 319: a restore left an archive host a store that could not catch up
 
+**Narrowed, and still open.** The fix of bug 312 caused it. That fix stays, since a restore destroyed old state before it, and this loses nothing.
+
 ## How it showed
 The reviewer of [bug 312](bug-312-a-restore-destroyed-old-state.md) stopped an archive host, took a backup later, and then dropped history up to beyond where that host had stopped. The group's other host was lost.
 `weft restore` left the archive its store, said that it would take the rest from history, and exited with status 0, twice. The host could not go on, and the group stayed down. Nothing was lost. The program from before that fix brought the group back, without its old state.
@@ -13,6 +15,7 @@ To replay the backup's history into the archive's own store would keep both the 
 
 ## Tests
 `TestARestoreRefusesAnArchiveThatOnlyTheBackupLeadsOnFrom`, in `ops/backup`, fails without the fix. On real processes the case is now refused, and once the store is moved away the group comes back.
+`TestARestoreThatKeepsAnArchiveBringsItsGroupBack` has a history node that has lost its disk, and is expected to fail. It passes if the host is restored as an ordinary one.
 
 ## Cost
 It also refuses if the segments are given up but not yet deleted. That host needs no restore: start it.

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/host/store"
@@ -16,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/lab/known"
 )
 
 func TestABackupTakesOverNoFolderThatHoldsSomething(t *testing.T) {
@@ -102,5 +105,37 @@ func TestARestoreRefusesAnArchiveThatOnlyTheBackupLeadsOnFrom(t *testing.T) {
 	}
 	if err := restore(1 << 40); err != nil {
 		t.Error("with its store moved away:", err)
+	}
+}
+
+// The history node has lost what follows the archive's store, and the cluster file does not say so.
+func TestARestoreThatKeepsAnArchiveBringsItsGroupBack(t *testing.T) {
+	known.Bug(t, 319)
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	r.Run(100)
+	r.Stop(replicas[0])
+	archive := r.CopyDisk(replicas[0])
+	r.StartHost(replicas[0])
+	r.Pruned(0, r.Last()+100)
+	b := newBackup(t, r)
+	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{0}}); err != nil {
+		t.Fatal(err)
+	}
+	keeper := r.File.WithRole(cluster.History)[0].Name
+	r.Stop(keeper)
+	r.SetFS(keeper, vfs.NewCrashableMem())
+	r.Start(keeper, history.Run)
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	if _, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: true}, archive, nodetest.Dir); err != nil {
+		return // a refusal is true
+	}
+	r.SetFS(replicas[0], archive)
+	r.StartHost(replicas[0])
+	for deadline := time.Now().Add(20 * time.Second); r.Env(replicas[0]).NotReady() != ""; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the restore succeeded, but its host is not ready:", r.Env(replicas[0]).NotReady())
+		}
 	}
 }
