@@ -55,7 +55,7 @@ func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) er
 		return nil
 	}
 	last := batches[len(batches)-1].Seq
-	data, err := (&protocol.TailReply{Batches: batches, End: last}).MarshalMsg([]byte{byte(compat.Wire.Oldest)})
+	data, err := (&protocol.TailReply{Batches: batches, End: last}).MarshalMsg([]byte{byte(compat.Unsealed.Oldest)})
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) ([]*entr
 	if len(data) == 0 || !strings.HasSuffix(newest.Name, fmt.Sprintf("-%016x", xxhash.Sum64(data))) {
 		return nil, fmt.Errorf("%s: %w", newest.Name, segment.ErrDamaged)
 	}
-	if err := compat.Wire.Check(compat.Version(data[0])); err != nil {
+	if err := compat.Unsealed.Check(compat.Version(data[0])); err != nil {
 		return nil, fmt.Errorf("%s: %w", newest.Name, err)
 	}
 	var content protocol.TailReply

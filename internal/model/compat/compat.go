@@ -18,6 +18,12 @@ import (
 // A Version counts from 1. 0 stands for what was made before there were versions.
 type Version uint8
 
+// The versions so far. Each names the rules, the wire protocol and the formats of one release.
+const (
+	Version1 Version = 1 // of the first release, 470fde3b; frozen in model/version1
+	Version2 Version = 2
+)
+
 // A Span is the versions from Oldest to Newest, both included.
 type Span struct {
 	Oldest Version `json:"oldest"`
@@ -45,9 +51,9 @@ type Format struct {
 
 var (
 	// Rules decide which batches the Raft log's records yield, and which outcome each entry has.
-	Rules = Format{"the log's rules", Span{1, 1}}
+	Rules = Format{"the log's rules", Span{1, 2}}
 	// Wire is the encoding of every call between nodes.
-	Wire = Format{"the wire protocol", Span{1, 1}}
+	Wire = Format{"the wire protocol", Span{2, 2}}
 
 	Label             = Format{"a node's label", Span{1, 1}}
 	RaftLog           = Format{"the Raft log's format", Span{1, 1}}
@@ -55,6 +61,7 @@ var (
 	Archive           = Format{"the archive's format", Span{1, 1}}
 	Store             = Format{"the store's format", Span{1, 1}}
 	Segment           = Format{"the format of history's segments", Span{1, 1}}
+	Unsealed          = Format{"the format of history's unsealed batches", Span{1, 1}}
 	Backup            = Format{"the backup's format", Span{1, 1}}
 )
 
