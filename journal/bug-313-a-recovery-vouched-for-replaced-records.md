@@ -43,3 +43,21 @@ A second reviewer mended three ways to name too high a position.
 - One disk under two paths counted twice. Sequencers are now counted by the names in their folders' labels (`TestOneDiskUnderTwoPathsIsNoMajority`, on real processes).
 - Only the backup's list of nodes was used. It must now also be a majority of the newest list that a given sequencer or relay has (`TestAMajorityIsOfDifferentSequencersOnTheList`; not run on real processes).
 - A host's folder did not show that a recovered log had run. On real processes, such a log gave a receipt at position 14 and lost all but a host. From that host and a late survivor of the log before, the command named position 16, and the receipt was gone. It now names 13 (`TestAHostShowsThatARecoveredLogHasRun`).
+
+## The second fix: no majority is trusted
+What was left all came from one rule: the best log of a majority has everything that was saved. That holds only for disks that have forgotten nothing, and a recovery is run just when disks have.
+Three repairs had gone into counting the majority, and no count can tell an old copy from a sequencer that stopped. So `hasMajority` is deleted, and **a recovery names only what history or a survivor has seen saved.** The rest is listed as kept but unconfirmed.
+
+The first fix feared needless warnings. They remain, and none is false: a recovery from every sequencer's disk may call the last few records unconfirmed. One host's folder that has seen them removes the warning.
+
+A recovered log may also run and leave no trace. The backup records each sequencer that is restored, so a repeated recovery takes that as a sign that the log may have run.
+
+| Option | |
+|---|---|
+| Treat that log as the one that ran | Simplest, but a late survivor of the log before then gives nothing, though the restored network may never have started. That throws saved transactions away |
+| Keep the survivor's records, and name only what both logs share | **Chosen** (`named`, in `saved.go`). Nothing is thrown away, and nothing false is said |
+| Do so after every earlier try, restored or not | It needs no record. But each recovery that was merely interrupted would call most of its log unconfirmed |
+
+A recovery knows only what it is given. If the sequencers were restored from another copy of the backup, and every disk of that network is gone, nothing shows that it ran. That is the limit of [bug 107](bug-107-what-no-disk-has.md).
+
+`TestAnOldDiskDoesNotHelpARecoveryToVouch`, on real processes, was expected to fail and now passes. `TestARepeatedRecoveryNamesNothingWhereARestoredLogMayHaveGivenReceipts` is new. The two tests of how a majority is counted went with the rule.

@@ -1,6 +1,6 @@
 # Bug 319: a restore left an archive host a store that could not catch up
 
-**Narrowed, and still open.** The fix of bug 312 caused it. That fix stays, since a restore destroyed old state before it, and this loses nothing.
+**Fixed** by [the second fix](#the-second-fix). The fix of bug 312 caused it.
 
 ## How it showed
 The reviewer of [bug 312](bug-312-a-restore-destroyed-old-state.md) stopped an archive host, took a backup later, and then dropped history up to beyond where that host had stopped. The group's other host was lost.
@@ -19,3 +19,14 @@ To replay the backup's history into the archive's own store would keep both the 
 
 ## Cost
 It also refuses if the segments are given up but not yet deleted. That host needs no restore: start it.
+
+## The second fix
+The first fix guessed what the history nodes have from the cluster file, and a guess can be wrong. Now **the restore replays the backup's history into the archive's own store,** with the code that replays onto a snapshot.
+The host keeps its old state and needs no history node to get as far as the backup, so the guess and its refusal are deleted. The store is first checked against history's side of the log, as a snapshot is.
+A restore that is killed leaves a whole store at an earlier position, and can be repeated.
+
+The same false success had a second form, for any host: the backup ends, the relays have pruned what follows, and history has lost it. No replay helps there.
+So a restore now asks the running network what its host will ask: a relay, then the replicas, then history (`onward.go`). If none leads on, it fills the folder, says that the group will stay down, and fails.
+If no relay answers, as after a recovery, or the host's certificate is not beside the cluster file, there is nobody to ask.
+
+`TestARestoreThatKeepsAnArchiveBringsItsGroupBack` no longer accepts a refusal, and passes. `TestARestoreSaysIfNothingLeadsOnFromTheBackup` takes the place of the refusal's test.

@@ -135,7 +135,7 @@ func printRecovery(r *backup.Recovery, from, out string) {
 		fmt.Printf("Positions %d to %d are kept too, up to the end of block %d, of %s.\n", r.SavedPosition+1, r.Position, r.Block, clock(r.Time))
 	}
 	if r.SavedBlock < r.Block {
-		fmt.Printf("The blocks after %d end with a sequencer's last records, which nothing shows to have been saved. The old log may have had other blocks, with other receipts, in their place.\n", r.SavedBlock)
+		fmt.Printf("The blocks after %d are kept but unconfirmed: nothing shows that clients were given these very blocks. They may have had others, with other receipts, in their place.\n", r.SavedBlock)
 	}
 	if r.Known > r.Position {
 		fmt.Printf("The old log had reached position %d at least.\n", r.Known)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -29,8 +28,8 @@ func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS
 			return "", err
 		}
 		position, err := b.restoreHost(ctx, self.Group, self.Archive, disk, dir)
-		if errors.Is(err, errKeptArchive) {
-			return fmt.Sprintf("has group %d up to position %d, since %v", self.Group, position, err), nil
+		if err == nil {
+			err = b.checkNetworkLeadsOn(ctx, self, position)
 		}
 		return fmt.Sprintf("has group %d up to position %d", self.Group, position), err
 	}

@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/lab/known"
 )
 
 func TestABackupTakesOverNoFolderThatHoldsSomething(t *testing.T) {
@@ -75,42 +74,30 @@ func TestARestoreDestroysNoOldState(t *testing.T) {
 	}
 }
 
-// The archive host would get nothing from the history nodes, so a restore that leaves it its store has not restored it.
-func TestARestoreRefusesAnArchiveThatOnlyTheBackupLeadsOnFrom(t *testing.T) {
+// The log has gone on since the backup, and the only history node has then lost its disk.
+func TestARestoreSaysIfNothingLeadsOnFromTheBackup(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	r.Run(100)
-	r.Stop(replicas[0])
-	archive := r.CopyDisk(replicas[0])
-	r.StartHost(replicas[0])
-	r.Pruned(0, r.Last()+100)
 	b := newBackup(t, r)
-	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Groups: []entry.Group{0}}); err != nil {
-		t.Fatal(err)
-	}
-	file := *b.Cluster
-	b.Cluster = &file
-	restore := func(droppedBefore uint64) error {
-		file.History.DroppedBeforeBlock = droppedBefore
-		_, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: true}, archive, nodetest.Dir)
+	backUp(t, r, b)
+	r.Pruned(0, r.Last()+100)
+	b.Network = r.Dial(replicas[0])
+	restore := func() error {
+		_, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host}, vfs.NewMem(), nodetest.Dir)
 		return err
 	}
-	if err := restore(2); err != nil {
-		t.Error("with nothing dropped that it needs:", err)
+	for _, name := range replicas {
+		r.Stop(name)
 	}
-	if err := restore(1 << 40); err == nil || !strings.Contains(err.Error(), "gives up history") {
-		t.Error("with all dropped:", err)
-	}
-	if err := archive.Rename(archive.PathJoin(nodetest.Dir, host.StateFolder), archive.PathJoin(nodetest.Dir, "moved")); err != nil {
-		t.Fatal(err)
-	}
-	if err := restore(1 << 40); err != nil {
-		t.Error("with its store moved away:", err)
-	}
+	mustSucceed(t, restore())
+	r.Stop("history-0")
+	r.SetFS("history-0", vfs.NewCrashableMem())
+	r.Start("history-0", history.Run)
+	mustFail(t, restore(), "the group will stay down")
 }
 
 // The history node has lost what follows the archive's store, and the cluster file does not say so.
 func TestARestoreThatKeepsAnArchiveBringsItsGroupBack(t *testing.T) {
-	known.Bug(t, 319)
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	r.Run(100)
 	r.Stop(replicas[0])
@@ -129,7 +116,7 @@ func TestARestoreThatKeepsAnArchiveBringsItsGroupBack(t *testing.T) {
 		r.Stop(name)
 	}
 	if _, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: true}, archive, nodetest.Dir); err != nil {
-		return // a refusal is true
+		t.Fatal(err)
 	}
 	r.SetFS(replicas[0], archive)
 	r.StartHost(replicas[0])

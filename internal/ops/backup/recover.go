@@ -36,7 +36,7 @@ type Recovery struct {
 	Block    uint64
 	Time     time.Time // of that block
 	// SavedPosition and SavedBlock say up to where the old log is known to have had nothing else. They are less than Position and
-	// Block if the end comes from a sequencer's last records, which a later leader may have replaced.
+	// Block if the end comes from a sequencer's last records, which a later leader may have replaced, or if an earlier recovery's log may have run.
 	SavedPosition entry.Position
 	SavedBlock    uint64
 	// Unfinished counts the transactions up to Position that had only been void. They will still run.
@@ -329,7 +329,9 @@ func (teams savedTeams) yieldTo(r *remnant, former identity) bool {
 func (p *plan) commit(ctx context.Context, former identity, tries []identity, teams savedTeams) (_ *Recovery, err error) {
 	head := p.ledger.Head
 	r := &Recovery{Position: head.Position, Block: head.Block, Time: time.Unix(int64(head.Time), 0), TeamsTime: teams.Time, Gaps: p.sealed.Gaps()}
-	r.SavedPosition, r.SavedBlock = p.knownSaved(former)
+	if r.SavedPosition, r.SavedBlock, err = p.named(former, tries); err != nil {
+		return nil, err
+	}
 	for _, unfinished := range p.ledger.Unfinished {
 		r.Unfinished += len(unfinished)
 	}

@@ -25,9 +25,7 @@ const archiveFolder = "relay"
 // A remnant is a copy of what a stopped relay or sequencer has of the log. The original is never changed.
 type remnant struct {
 	origin  string
-	log     uint64           // 0 if its label is lost; the chain of hashes still tells
-	name    string           // of its node, by that label
-	roster  *protocol.Roster // that it last knew, or nil
+	log     uint64 // 0 if its label is lost; the chain of hashes still tells
 	archive *logstore.Archive
 	raft    *sequencer.Remains
 	// unreadable says that one of those two is empty only because it is damaged.
@@ -120,7 +118,7 @@ func (r *recovery) hearHost(from folder) {
 // Damage may be why the log was lost, so one damaged part does not keep the other from being read.
 func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant, err error) {
 	labelled := node.Config{Cluster: b.Cluster, FS: from.fs, Dir: from.path, Log: b.Log}
-	r = &remnant{origin: from.path, name: node.NameOfFolder(labelled), roster: node.RosterOfFolder(labelled), raft: &sequencer.Remains{}}
+	r = &remnant{origin: from.path, raft: &sequencer.Remains{}}
 	if r.log, err = node.LogOfFolder(labelled); err != nil {
 		return nil, err
 	}

@@ -31,9 +31,6 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 	return b.restoreHost(ctx, g, false, disk, dir)
 }
 
-// errKeptArchive comes with the position of an archive host's store that is better than the backup's, and was left as it is.
-var errKeptArchive = errors.New("its own store has older state than the backup, and was left as it is: it takes the rest from history when it starts")
-
 func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool, disk vfs.FS, dir string) (entry.Position, error) {
 	id, own, err := b.openFolder(cluster.Node{Role: cluster.Host, Group: g}, disk, dir)
 	if err != nil {
@@ -77,10 +74,16 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		}
 		if isArchive && mayReachFurtherBack(present, state) {
 			if damage == nil {
-				damage = b.checkCatchesUp(sealed, g, p)
+				damage = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, present, present)
 			}
 			if damage == nil {
-				return p, errKeptArchive
+				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
+			}
+			if damage == nil { // it keeps its old state, and needs no history node to get as far as the backup
+				if err := own.Bind(); err != nil {
+					return 0, err
+				}
+				return b.replay(ctx, id, sealed, g, present, p)
 			}
 			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
 				"to do without it, move it away and run this again. The trouble: %w", present.path, damage)
@@ -100,20 +103,6 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		return 0, err
 	}
 	return position, state.moveTo(present)
-}
-
-// checkCatchesUp makes sure that the network's history leads on from a group's state. The backup's copy may have what that has dropped.
-func (b *Backup) checkCatchesUp(sealed *catalog.Catalog, g entry.Group, state entry.Position) error {
-	start, err := checkGroupFrom(sealed, b.loadLedger(), g, state)
-	if err != nil {
-		return err
-	}
-	for _, ref := range sealed.Segments(0) {
-		if kept := b.Cluster.History.DroppedBeforeBlock; ref.Last > start && ref.LastBlock < kept {
-			return fmt.Errorf("it ends at position %d, and the cluster file gives up history before block %d, which has what follows", state, kept)
-		}
-	}
-	return nil
 }
 
 // mayReachFurtherBack reports whether a store has older state than another, or it can't be told.

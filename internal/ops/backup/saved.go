@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"weft.dev/weft/internal/history/segment"
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 // knownSaved returns the last position and the last whole block of the plan at which the log that ran is known to have had nothing else.
+// Only history and a survivor that has seen a batch saved can show that. A count of Raft logs can't, since any disk may be an old copy.
 // What follows comes from the end of a Raft log. It may have had receipts, or a later leader may have replaced it with what had.
 func (p *plan) knownSaved(ran identity) (position entry.Position, block uint64) {
 	var sealed segment.Ref // the later segments are a recovery's own
@@ -19,22 +19,40 @@ func (p *plan) knownSaved(ran identity) (position entry.Position, block uint64) 
 		}
 	}
 	position, block = sealed.Last, sealed.LastBlock
-	end, replaced := p.ledger.Head, false
+	end := p.ledger.Head
 	for _, seen := range p.savedBatches(ran.Log) {
+		isPlans := seen.Tenure != 0 && seen.Block != 0 && seen.Tenure == p.ledger.Tenures.At(min(seen.Seq, end.Seq))
 		switch {
-		case seen.Tenure == 0 || seen.Block == 0:
-		case seen.Tenure != p.ledger.Tenures.At(min(seen.Seq, end.Seq)):
-			replaced = replaced || seen.Block > sealed.LastBlock
+		case !isPlans:
 		case seen.Seq >= end.Seq: // its leader had all of the plan in its log
 			return end.Position, end.Block
 		default:
 			position, block = max(position, seen.Position), max(block, seen.Block-1)
 		}
 	}
-	if !replaced && p.hasMajority(ran.Log) { // the best log of a majority has all that was saved
-		return end.Position, end.Block
-	}
 	return position, block
+}
+
+// named is knownSaved, but stops where an earlier try at this recovery ended, if a sequencer was restored from that try.
+// The try's log may have run, given receipts for the positions after its end, and left no trace.
+func (p *plan) named(ran identity, tries []identity) (position entry.Position, block uint64, _ error) {
+	position, block = p.knownSaved(ran)
+	for _, try := range tries {
+		seeded, err := p.wasSeeded(try.Log)
+		if err != nil {
+			return 0, 0, err
+		}
+		if !seeded {
+			continue
+		}
+		shared := try.Past[ran.Log]
+		if try.Log == p.base.Log { // the plan has all of that try
+			shared = try.FirstBlock - 1
+		}
+		end := p.sealed.Before(shared + 1)
+		position, block = min(position, end.Last), min(block, end.LastBlock)
+	}
+	return position, block, nil
 }
 
 // savedBatches names the last batch that each survivor knows a log to have saved.
@@ -54,36 +72,4 @@ func (p *plan) savedBatches(log uint64) (proofs []protocol.Proof) {
 		}
 	}
 	return proofs
-}
-
-// hasMajority reports whether the Raft logs of most of a log's sequencers are given: by the backup's list of nodes, and by the
-// newest that a survivor has. It goes by their names, since one disk may be given under two paths, or with a copy of itself.
-// It can't tell that a disk has lost records, which is known issue 313.
-func (p *plan) hasMajority(log uint64) bool {
-	given, newest := map[string]bool{}, (*protocol.Roster)(nil)
-	for _, r := range p.survivors {
-		if r.log != log {
-			continue
-		}
-		if r.raft.End.Index > 0 {
-			given[r.name] = true
-		}
-		if r.roster != nil && (newest == nil || r.roster.Version > newest.Version) {
-			newest = r.roster
-		}
-	}
-	isMostOf := func(nodes []cluster.Node) bool {
-		lead := 0
-		for _, n := range nodes {
-			switch {
-			case n.Role != cluster.Sequencer:
-			case given[n.Name]:
-				lead++
-			default:
-				lead--
-			}
-		}
-		return lead > 0
-	}
-	return isMostOf(p.Cluster.Nodes) && (newest == nil || isMostOf(newest.Nodes))
 }

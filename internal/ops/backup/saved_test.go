@@ -1,8 +1,10 @@
 package backup
 
 import (
-	"fmt"
+	"errors"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/model/cluster"
@@ -28,20 +30,20 @@ func TestARecoveryVouchesOnlyForWhatIsKnownToBeSaved(t *testing.T) {
 		"a host has seen more of the same leader": {1, host(9, own), 5, 5},
 		"a host has seen another in its place":    {1, host(4, later), 2, 1},
 		"a host has seen a later leader":          {1, host(9, later), 2, 1},
-		"a majority":                              {2, nil, 5, 5},
+		"a majority, of which one may be old":     {2, nil, 2, 1},
 		"a majority that lacks what a host saw":   {2, host(9, later), 2, 1},
 	} {
-		file := &cluster.File{Nodes: sequencersNamed("012")}
+		file := &cluster.File{}
 		p := &plan{
 			recovery: &recovery{Backup: &Backup{Cluster: file}, heard: c.heard}, sealed: catalog.New(nil, file),
 			ledger: &ledger.Ledger{Head: protocol.Head{Seq: 5, Position: 5, Block: 5}, Tenures: entry.Tenures{{Seq: 1, ID: own}}},
 		}
-		for i := range c.sequencers {
+		for range c.sequencers {
 			r := raftRemnant(t, 1, 2, 10, 20, 30, 40, 50)
 			for _, b := range r.raft.Batches {
 				b.Tenure, b.Last, b.Block = own, entry.Position(b.Seq), b.Seq
 			}
-			r.log, r.name = log, fmt.Sprint(i)
+			r.log = log
 			p.survivors = append(p.survivors, r, r)
 		}
 		if position, block := p.knownSaved(identity{Log: log}); position != c.position || block != c.block {
@@ -50,40 +52,21 @@ func TestARecoveryVouchesOnlyForWhatIsKnownToBeSaved(t *testing.T) {
 	}
 }
 
-// sequencersNamed returns one for each letter.
-func sequencersNamed(names string) (nodes []cluster.Node) {
-	for _, name := range names {
-		nodes = append(nodes, cluster.Node{Name: string(name), Role: cluster.Sequencer})
+// The first try ended at block 10. A late survivor of the log before it leads to block 20.
+func TestARepeatedRecoveryNamesNothingWhereARestoredLogMayHaveGivenReceipts(t *testing.T) {
+	const try = 9
+	b := &Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: &cluster.File{}}
+	p := &plan{recovery: &recovery{Backup: b}, ledger: new(ledger.Ledger)}
+	p.sealed = catalog.New(holding{segments: [][2]uint64{{1, 10}, {11, 20}}}.store(t), b.Cluster)
+	if err := errors.Join(b.root().make(), p.sealed.Refresh(t.Context(), true)); err != nil {
+		t.Fatal(err)
 	}
-	return nodes
-}
-
-// Each folder has a path of its own, and nothing but a majority can vouch for its one record. Each letter is a sequencer.
-func TestAMajorityIsOfDifferentSequencersOnTheList(t *testing.T) {
-	const log = 7
-	for name, c := range map[string]struct {
-		backup, survivors, given string
-		vouches                  bool
-	}{
-		"two of three":                  {"abc", "abc", "ab", true},
-		"one disk under two paths":      {"abc", "abc", "aa", false},
-		"one that has been removed":     {"abc", "abc", "ax", false},
-		"two, of five since the backup": {"abc", "abcde", "ab", false},
-		"three of those five":           {"abc", "abcde", "abe", true},
-		"survivors with an older list":  {"abcde", "abc", "ab", false},
-	} {
-		file := &cluster.File{Nodes: sequencersNamed(c.backup)}
-		p := &plan{
-			recovery: &recovery{Backup: &Backup{Cluster: file}}, sealed: catalog.New(nil, file),
-			ledger: &ledger.Ledger{Head: protocol.Head{Seq: 1, Position: 1, Block: 1}},
+	for _, want := range []uint64{20, 10} {
+		if _, block, err := p.named(identity{}, []identity{{Log: try, FirstBlock: 11, Past: catalog.Ends{0: 10}}}); block != want || err != nil {
+			t.Errorf("it names block %d, not %d: %v", block, want, err)
 		}
-		for i, given := range c.given {
-			r := raftRemnant(t, 1, 0, 10)
-			r.log, r.origin, r.name, r.roster = log, fmt.Sprint(i), string(given), &protocol.Roster{Nodes: sequencersNamed(c.survivors)}
-			p.survivors = append(p.survivors, r)
-		}
-		if position, _ := p.knownSaved(identity{Log: log}); (position == 1) != c.vouches {
-			t.Errorf("%s: it vouches for position %d", name, position)
+		if err := b.useUpSeed(identity{Log: try}, "sequencer-0", b.root().in(seedingFile)); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

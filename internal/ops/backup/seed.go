@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
+	"strings"
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/platform/node"
@@ -87,4 +89,13 @@ func (b *Backup) useUpSeed(id identity, name string, seeding folder) error {
 		return fmt.Errorf("the backup must be writable, to record that this sequencer has been restored: %w", err)
 	}
 	return nil
+}
+
+// wasSeeded reports whether the backup has a record that some sequencer was given the start of a log.
+func (b *Backup) wasSeeded(log uint64) (bool, error) {
+	names, err := b.root().in(seededFolder).list()
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("%016x-", log)) }), err
 }

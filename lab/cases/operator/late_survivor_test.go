@@ -25,7 +25,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -140,17 +139,9 @@ func (d deposal) checkNamed(folders ...string) {
 	}
 }
 
-func TestOneDiskUnderTwoPathsIsNoMajority(t *testing.T) {
-	t.Parallel()
-	d := depose(t, func(*network, []string) {})
-	stale, link := launch.NodeFolder(d.Dir, d.deposed), filepath.Join(t.TempDir(), "link")
-	d.Must(os.Symlink(stale, link))
-	d.checkNamed(stale, link)
-}
-
 // The former leader and an old copy of a follower look just like a majority that stopped at that moment.
 func TestAnOldDiskDoesNotHelpARecoveryToVouch(t *testing.T) {
-	known.Bug(t, 313)
+	t.Parallel()
 	old := t.TempDir()
 	d := depose(t, func(n *network, others []string) {
 		n.Must(os.CopyFS(old, os.DirFS(launch.NodeFolder(n.Dir, others[0]))))
