@@ -74,7 +74,7 @@ func (m *meter) onOpcode(_ uint64, op byte, gas, cost uint64, _ tracing.OpContex
 	switch vm.OpCode(op) {
 	case vm.CALL, vm.CALLCODE, vm.DELEGATECALL, vm.STATICCALL:
 		return // checked on entry
-	case vm.NUMBER, vm.BLOCKHASH:
+	case vm.NUMBER, vm.BLOCKHASH, vm.PREVRANDAO:
 		m.readNumber = true
 	case vm.TIMESTAMP:
 		m.readTime = true

@@ -47,7 +47,7 @@ func TestAPrecompileThatIsNotRunCostsNoBudget(t *testing.T) {
 }
 
 func TestARunSaysWhatItReadOfItsBlock(t *testing.T) {
-	for op, want := range map[vm.OpCode][2]bool{vm.CHAINID: {}, vm.NUMBER: {true, false}, vm.BLOCKHASH: {true, false}, vm.TIMESTAMP: {false, true}} {
+	for op, want := range map[vm.OpCode][2]bool{vm.CHAINID: {}, vm.NUMBER: {true, false}, vm.BLOCKHASH: {true, false}, vm.PREVRANDAO: {true, false}, vm.TIMESTAMP: {false, true}} {
 		state := newMemory(program.New().StaticCall(nil, b, 0, 0, 0, 0), program.New().Op(vm.PUSH0, op, vm.STOP, vm.NUMBER, vm.TIMESTAMP))
 		r := NewMachine(1).Run(Env{Budget: NoLimit}, &Message{From: sender, To: &a, Nonce: 1, Gas: 100_000}, state)
 		if got := [2]bool{r.ReadNumber, r.ReadTime}; got != want {

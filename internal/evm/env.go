@@ -11,8 +11,10 @@ import (
 // Env is the block that a message runs in, and how much work the caller will wait for.
 type Env struct {
 	Block, Time uint64
-	// Ancestry answers BLOCKHASH, which is zero for a block that it does not cover.
+	// Ancestry answers PREVRANDAO, and BLOCKHASH, which is zero for a block that it does not cover. It also says whether the emitter exists.
 	Ancestry entry.Ancestry
+	// Mix, unless it is nil, answers PREVRANDAO in place of Ancestry. Only a client's override sets it.
+	Mix *common.Hash
 	// Budget, unless it is zero, stops a run once its PeakGas is sure to be higher, and no other run.
 	// Contracts can't see it: their gas is the message's.
 	Budget uint64
@@ -23,6 +25,13 @@ const NoLimit = math.MaxUint64
 
 // EnvOf returns the Env in which an entry runs.
 func EnvOf(p *entry.Place) Env { return Env{Block: p.Block, Time: p.Time, Ancestry: p.Ancestry} }
+
+func (e *Env) mix() common.Hash {
+	if e.Mix != nil {
+		return *e.Mix
+	}
+	return e.Ancestry.Mix()
+}
 
 // ancestors answers BLOCKHASH. It computes hashes only once a run asks for one.
 type ancestors struct {

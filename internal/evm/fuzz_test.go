@@ -96,6 +96,7 @@ func (tw twins) compareWithGoEthereum(env Env, msg *Message, before *memory, got
 	block, free := tw.plain.evm.Context, new(uint256.Int)
 	block.BlockNumber, block.Time, block.CanTransfer = new(big.Int).SetUint64(env.Block), env.Time, core.CanTransfer
 	block.GetHash = (&ancestors{wanted: env.Ancestry}).hashOf
+	block.Random = new(env.Ancestry.Mix())
 	want, err := core.ApplyMessage(vm.NewEVM(block, db, ChainConfig(1), vm.Config{}), &core.Message{
 		From: msg.From, To: msg.To, Nonce: msg.Nonce, Value: &msg.Value, GasLimit: msg.Gas, Data: msg.Data, GasPrice: free, GasFeeCap: free, GasTipCap: free,
 	}, nil)
@@ -152,7 +153,7 @@ func FuzzTraces(f *testing.F) {
 
 var ancestries = sync.OnceValue(func() (all [301]entry.Ancestry) {
 	for i := 1; i < len(all); i++ {
-		all[i] = all[i-1].Next(uint64(i))
+		all[i] = all[i-1].Next(uint64(i), entry.MixSeed{1}.Mix(uint64(i)))
 	}
 	return all
 })

@@ -78,7 +78,7 @@ type Result struct {
 	Aborted bool
 	// OverBudget means that the run needs more than Env.Budget. Nothing else is set.
 	OverBudget bool
-	// ReadNumber and ReadTime are false if a finished run never executed NUMBER or BLOCKHASH,
+	// ReadNumber and ReadTime are false if a finished run never executed NUMBER, BLOCKHASH or PREVRANDAO,
 	// and TIMESTAMP. Only a run with a Budget keeps track: without one, both are true.
 	ReadNumber, ReadTime bool
 
@@ -140,6 +140,7 @@ func (m *Machine) use(traces *compiled.Cache) {
 func (m *Machine) begin(env Env, msg *Message, state State, hooks *tracing.Hooks) {
 	m.evm.Context.BlockNumber.SetUint64(env.Block)
 	m.evm.Context.Time, m.ancestors.wanted = env.Time, env.Ancestry
+	*m.evm.Context.Random, m.world.hasEmitter = env.mix(), env.Ancestry.HasEmitter()
 	m.meter.reset(msg.Gas, env.Budget, hooks == nil)
 	if m.evm.Config.Tracer = hooks; m.meter.on {
 		m.evm.Config.Tracer = m.meter.hooks
@@ -211,7 +212,8 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 
 // apply returns an error only for a message that Check would have refused.
 func (m *Machine) apply(msg *Message) (*Result, error) {
-	if msg.From == entry.SystemAddress && !msg.Call { // only a trace of a block has these
+	opensBlock := msg.To != nil && m.world.isEmitter(*msg.To)
+	if msg.From == entry.SystemAddress && !msg.Call && !opensBlock { // only a trace of a block has these
 		m.emitFrame(msg, nil)
 		return &Result{}, nil
 	}

@@ -75,6 +75,9 @@ func (w *world) GetCode(a common.Address) []byte {
 	if hash == (common.Hash{}) {
 		return nil
 	}
+	if row.bytecode == nil && w.isEmitter(a) {
+		row.bytecode = entry.EmitterCode
+	}
 	if row.bytecode == nil {
 		code, ok := w.state.Code(a, hash)
 		if !ok {

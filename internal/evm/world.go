@@ -25,7 +25,8 @@ type world struct {
 	firstNonce  uint64 // the message's
 	signed      bool
 	// buyingGas is set while go-ethereum checks that the sender can pay for its gas.
-	buyingGas bool
+	buyingGas  bool
+	hasEmitter bool // in the block of the run
 
 	accesses []Access
 	spare    []Access // for the next result
@@ -155,8 +156,14 @@ func (w *world) codeHash(a common.Address, row *account) common.Hash {
 	if row.code == 0 && (w.signed && a == w.sender || isPrecompile(a)) {
 		return common.Hash{}
 	}
+	if row.code == 0 && w.isEmitter(a) {
+		return entry.EmitterCodeHash
+	}
 	return w.fetch(&row.code, a, entry.Code, common.Hash{}).After
 }
+
+// isEmitter reports whether the rules define a's code, which is then no input of the run.
+func (w *world) isEmitter(a common.Address) bool { return a == entry.Emitter && w.hasEmitter }
 
 // hasLocalNonce reports whether a is the sender, and not a contract that a call impersonates.
 // Such a contract needs its nonce only once it runs, by when its code has been fetched.

@@ -76,7 +76,7 @@ func TestNobodyElseSendsFromTheSystemAddress(t *testing.T) {
 	block := u.call("eth_getBlockByNumber", "0x1", true)
 	u.checkSystemTransaction(block.Get("transactions.0"))
 	u.equal("a block's hash as a transaction's", u.call("eth_getTransactionReceipt", block.Get("hash").Str).Raw, "null")
-	u.fails(-32000, "only system transactions", "eth_sendRawTransaction", hexutil.Bytes(entry.Opening(1<<40).Raw))
+	u.fails(-32000, "only system transactions", "eth_sendRawTransaction", hexutil.Bytes(entry.OpeningWithLog(1<<40).Raw))
 	u.key, _ = crypto.ToECDSA(crypto.Keccak256([]byte("weft system")))
 	u.fails(-32000, "only system transactions", "eth_sendRawTransaction", u.next(&u.address, nil))
 }

@@ -271,6 +271,9 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 		return nil, err
 	}
 	reply := &protocol.BlockReply{Number: b.Number, Time: b.Time, Ancestry: b.Ancestry, First: b.First, Last: b.Last}
+	if request.Through != 0 {
+		return reply.Extend(request.Through, func(n uint64) (*protocol.BlockReply, error) { return h.block(ctx, &protocol.BlockRequest{Number: n}) }), nil
+	}
 	if !request.List {
 		return reply, nil
 	}

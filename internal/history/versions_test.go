@@ -30,7 +30,7 @@ func sealOne(block *segment.Block) (segment.Ref, []byte) {
 }
 
 func TestASegmentHasTheVersionOfItsLayout(t *testing.T) {
-	block := &segment.Block{Number: 1, First: 1, Ancestry: entry.Ancestry("").Next(1)}
+	block := &segment.Block{Number: 1, First: 1, Ancestry: entry.Ancestry("").Next(1, [32]byte{1})}
 	_, present := sealOne(block)
 	setSpan(t, &compat.Segment, compat.Span{Oldest: 1, Newest: compat.Segment.Newest + 1})
 	if _, next := sealOne(block); !bytes.Equal(next, present) {
@@ -40,7 +40,7 @@ func TestASegmentHasTheVersionOfItsLayout(t *testing.T) {
 
 func TestARecoveryKeepsASwitchThatNoEntryHasFollowed(t *testing.T) {
 	var a assembler
-	a.add(&entry.Batch{Seq: 9, Block: 1, Last: 0, Rules: 2, Ancestry: entry.Ancestry("").Next(1)})
+	a.add(&entry.Batch{Seq: 9, Block: 1, Last: 0, Rules: 2, Ancestry: entry.Ancestry("").Next(1, [32]byte{1})})
 	store, file := objects.Folder(vfs.NewMem(), "/store"), &cluster.File{}
 	sealed := catalog.New(store, file)
 	ref, data := sealOne(&a.open[0].Block)

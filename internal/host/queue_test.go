@@ -49,7 +49,7 @@ func TestABacklogOfLargeOutcomesTakesBoundedMemory(t *testing.T) {
 			e.change(func() {
 				e.graph.Hold(first, message(first))
 				for p := entry.Position(3); p <= entries; p++ {
-					en := &entry.Entry{Place: entry.Place{Position: p, Block: 1, Ancestry: entry.Ancestry("").Next(1), Rules: compat.Rules.Newest, Groups: []entry.Group{0}}, Attempt: attempt}
+					en := &entry.Entry{Place: entry.Place{Position: p, Block: 1, Ancestry: entry.Ancestry("").Next(1, [32]byte{1}), Rules: compat.Rules.Newest, Groups: []entry.Group{0}}, Attempt: attempt}
 					e.graph.Hold(en, message(en))
 				}
 			})

@@ -206,7 +206,11 @@ func (r *Relay) block(ctx context.Context, request *protocol.BlockRequest) (*pro
 				return nil, err
 			}
 		}
-		return v.Block(number, request.List, request.Raw)
+		block, err := v.Block(number, request.List, request.Raw)
+		if err == nil && request.Through != 0 {
+			block = block.Extend(request.Through, func(n uint64) (*protocol.BlockReply, error) { return v.Block(n, false, false) })
+		}
+		return block, err
 	})
 }
 

@@ -64,7 +64,7 @@ func (c *checker) foreign(hash common.Hash, position hexutil.Uint64) bool {
 type servedBlock struct {
 	call *Call
 
-	Hash, ParentHash                common.Hash
+	Hash, ParentHash, MixHash       common.Hash
 	Number, Timestamp, LastPosition hexutil.Uint64
 	Transactions                    []common.Hash
 }
@@ -74,7 +74,7 @@ func (c *checker) checkLink(parent, child *servedBlock) {
 	if parent == nil || child == nil {
 		return
 	}
-	want := verify.HashOfHeader(parent.Hash, verify.Block{Number: uint64(child.Number), Time: uint64(child.Timestamp)})
+	want := verify.HashOfHeader(parent.Hash, verify.Block{Number: uint64(child.Number), Time: uint64(child.Timestamp), Mix: child.MixHash})
 	c.expectOf(child.call, P1, child.ParentHash == parent.Hash && child.Hash == want, "the block does not follow that of %v", parent.call)
 	positions := int(child.LastPosition - parent.LastPosition)
 	c.expectOf(child.call, P3, len(child.Transactions) == 1+positions, "%d transactions for %d positions", len(child.Transactions), positions)

@@ -155,7 +155,7 @@ type servedBlock struct {
 
 // holds reports whether the block has these transactions at their indices, and else only system transactions.
 func (b *servedBlock) holds(ran []*story) bool {
-	want := []common.Hash{entry.Opening(uint64(b.Number)).Hash}
+	want := []common.Hash{entry.OpeningWithLog(uint64(b.Number)).Hash}
 	for left := len(b.Transactions) - 2; left >= 0; left-- {
 		position := uint64(b.LastPosition) - uint64(left)
 		hash := entry.Voided(entry.Position(position)).Hash

@@ -164,7 +164,7 @@ func (w *world) replayOnOracle(facts []fact) (final state, positions map[common.
 		must(tx.UnmarshalBinary(e.Raw))
 		msg := messageOf(&evm.Message{From: e.Sender, To: tx.To(), Nonce: tx.Nonce(), Gas: tx.Gas(), Data: tx.Data()})
 		msg.Value.SetFromBig(tx.Value())
-		want, err := oracle.Apply(msg, verify.Block{Number: e.Block, Time: e.Time})
+		want, err := oracle.Apply(msg, verify.Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix()})
 		if got := verify.ReceiptOf(&msg, o); err != nil || got != want {
 			failf("P2: position %d is %v; the oracle says %v, %v", e.Position, got, want, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -172,7 +173,7 @@ func (l *Log) EnvAt(sentAt time.Duration) evm.Env {
 		n, last := l.checked, l.envs[l.checked-1]
 		seconds := max(last.Time, uint64((heard+time.Duration(n))*entry.BlockInterval/time.Second))
 		if n == len(l.envs) || l.envs[n].Time != seconds {
-			l.envs = append(l.envs[:n], evm.Env{Block: last.Block + 1, Time: seconds, Ancestry: last.Ancestry.Next(seconds)})
+			l.envs = append(l.envs[:n], evm.Env{Block: last.Block + 1, Time: seconds, Ancestry: entry.Ancestry(version1.Ancestry(last.Ancestry).Next(seconds))})
 		}
 	}
 	return l.envs[ahead]

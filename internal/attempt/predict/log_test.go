@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -21,7 +22,7 @@ func (l *leader) beginBlock(after time.Duration) predict.News {
 	l.now += after
 	h := &l.head
 	h.Seq, h.Block, h.Time = h.Seq+1, h.Block+1, uint64(l.now/time.Second)
-	h.Ancestry = h.Ancestry.Next(h.Time)
+	h.Ancestry = entry.Ancestry(version1.Ancestry(h.Ancestry).Next(h.Time))
 	return predict.News{Reply: &protocol.SubmitReply{Head: *h, WallMs: l.now.Milliseconds()}, SentAt: l.now, AnsweredAt: l.now}
 }
 

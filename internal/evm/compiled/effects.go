@@ -122,6 +122,7 @@ func (r *Runner) readBlock(op vm.OpCode, z, a *uint256.Int) {
 	case vm.GASLIMIT:
 		z.SetUint64(block.GasLimit)
 	case vm.PREVRANDAO:
+		r.exit.ReadNumber = true
 		z.SetBytes32(block.Random[:])
 	case vm.BASEFEE:
 		z.SetFromBig(block.BaseFee)

@@ -153,7 +153,7 @@ func compare(pre types.GenesisAlloc, tx *evm.Tx) (*entry.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	want, refusal := oracle.Apply(*msg, verify.Block{Number: env.Block, Time: env.Time})
+	want, refusal := oracle.Apply(*msg, verify.Block{Number: env.Block, Time: env.Time, Mix: env.Ancestry.Mix()})
 
 	n := newNetwork(pre)
 	result, err := n.send(tx)

@@ -164,7 +164,9 @@ func (c *Chain) complete(ctx context.Context, seq uint64, reply *protocol.BlockR
 		return nil, err
 	}
 	opening := entry.Place{Position: block.First - 1, Block: block.Number, Time: block.Time, Ancestry: block.Ancestry}
-	block.Transactions = append(make([]protocol.Summary, 0, 1+len(reply.Entries)), system(entry.Opening(block.Number), opening))
+	block.Transactions = append(make([]protocol.Summary, 0, 1+len(reply.Entries)), system(entry.Opening(block.Number, block.Ancestry), opening))
+	block.GasUsed = entry.OpeningOutcome(&opening).GasUsed
+	block.Transactions[0].GasUsed = block.GasUsed
 	for _, s := range reply.Entries {
 		if s.Verdict == entry.Void {
 			s = system(entry.Voided(s.Place.Position), s.Place)

@@ -198,7 +198,10 @@ func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry
 func (c *Chain) Outcomes(ctx context.Context, entries []protocol.Summary, keep func(i int, whole *entry.Outcome) *entry.Outcome) ([]*entry.Outcome, error) {
 	outcomes := make([]*entry.Outcome, len(entries))
 	return outcomes, each(ctx, len(entries), func(ctx context.Context, i int) (err error) {
-		if s := &entries[i]; s.Sender == entry.SystemAddress {
+		if s := &entries[i]; s.Sender == entry.SystemAddress && s.Place.Index == 0 {
+			outcomes[i] = entry.OpeningOutcome(&s.Place)
+			return nil
+		} else if s.Sender == entry.SystemAddress {
 			outcomes[i] = &entry.Outcome{Position: s.Place.Position, Verdict: s.Verdict}
 			return nil
 		}

@@ -1,11 +1,12 @@
 package chain
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
@@ -19,7 +20,7 @@ import (
 // Ponder and Subsquid split their range when they see its first words.
 var ErrTooMany = fmt.Errorf("query returned more than %d results or %d MiB", limits.Events, limits.EventBytes>>20)
 
-// Events returns the matching events from first to last, in log order. It asks
+// Events returns the matching events of the entries from first to last, in log order: Openings has the others. It asks
 // only the groups that hosted the filter's addresses, or all if it names none.
 //
 // A group that a contract has left answers with no events, and not with an error. So last
@@ -52,6 +53,10 @@ func (c *Chain) EventsFrom(ctx context.Context, filter protocol.Filter, after en
 
 // gather takes the start of the range from history, for as long as the hosts have pruned it, and the rest from them.
 func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.Position, g *gathering) ([]protocol.Event, error) {
+	isGrouped := func(a common.Address) bool { return a != entry.Emitter }
+	if len(filter.Addresses) > 0 && !slices.ContainsFunc(filter.Addresses, isGrouped) {
+		return nil, nil
+	}
 	for next := first; next != 0 && next <= g.last; {
 		if !c.network.Pruned(next) {
 			if err := c.gatherRecent(ctx, filter, next, g); err == nil {
@@ -166,9 +171,7 @@ func (g *gathering) trim() {
 }
 
 func (g *gathering) sort() {
-	slices.SortFunc(g.events, func(a, b protocol.Event) int {
-		return cmp.Or(cmp.Compare(a.Record.Position, b.Record.Position), cmp.Compare(a.Index, b.Index))
-	})
+	slices.SortFunc(g.events, protocol.CompareEvents)
 }
 
 // LastEntries returns the last entry of each group that has any after one saved position, up to another.
@@ -201,7 +204,9 @@ func (c *Chain) GroupsOf(filter protocol.Filter, first, last entry.Position) []e
 		}
 	}
 	for _, address := range filter.Addresses {
-		groups = append(groups, c.network.Placement().Between(address, first, last)...)
+		if address != entry.Emitter { // which is in no group
+			groups = append(groups, c.network.Placement().Between(address, first, last)...)
+		}
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups)

@@ -62,7 +62,7 @@ func TestAReceiptOfMuchGasWaitsForOtherReceiptsButForNoSearch(t *testing.T) {
 
 // The network has no history to ask, so a search there would be an error.
 func TestARecentSystemTransactionIsNotLookedForInHistory(t *testing.T) {
-	system := entry.Opening(1000).Hash
+	system := entry.OpeningWithLog(1000).Hash
 	nodes := nodetest.New(t, cluster.Shape{Gateways: 1})
 	serving := make(chan struct{})
 	nodes.Start("sequencer-0", func(ctx context.Context, env *node.Env) error {

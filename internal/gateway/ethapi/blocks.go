@@ -64,7 +64,7 @@ func newHeader(b *chain.Span) header { return headerOf(b.Ancestry.Header(), b.An
 func headerOf(h *types.Header, hash common.Hash, last entry.Position) header {
 	return header{
 		Number: hexutil.Uint64(h.Number.Uint64()), Hash: hash, ParentHash: h.ParentHash, Timestamp: hexutil.Uint64(h.Time),
-		LastPosition: hexutil.Uint64(last), GasLimit: hexutil.Uint64(h.GasLimit),
+		LastPosition: hexutil.Uint64(last), GasLimit: hexutil.Uint64(h.GasLimit), LogsBloom: h.Bloom, MixHash: h.MixDigest,
 		TransactionsRoot: h.TxHash, ReceiptsRoot: h.ReceiptHash, UnclesHash: h.UncleHash,
 		WithdrawalsRoot: *h.WithdrawalsHash, RequestsHash: *h.RequestsHash,
 	}

@@ -76,7 +76,8 @@ func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, over
 		if err != nil {
 			return nil, err
 		}
-		if p != 0 && p == head.Position && p <= head.Sealed { // the network is quiet, and may have been for longer than relays keep blocks
+		sameRules := p >= head.RulesFrom                                   // they decide whether a run finds the emitter
+		if p != 0 && p == head.Position && p <= head.Sealed && sameRules { // the network is quiet, and may have been for longer than relays keep blocks
 			s, err := b.simulateAt(ctx, args, head, head.Point(), overrides, nil)
 			if err == nil {
 				s.env.Budget = evm.NoLimit // or a slow run would not note whether it has looked at its block
@@ -112,6 +113,9 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 			}
 			s.env.Ancestry = span.Ancestry
 		}
+	}
+	if block != nil {
+		s.env.Mix = block.PrevRandao
 	}
 	if block != nil && block.Time != nil {
 		s.env.Time = uint64(*block.Time)
@@ -262,7 +266,7 @@ func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overri
 	}
 	if kind := orLatest(r).kind; block == nil && (kind == latest || kind == pending) {
 		s.env.Block, s.env.Time = s.env.Block+1, s.env.Time+1
-		s.env.Ancestry = s.env.Ancestry.Toward(s.env.Block, s.env.Time)
+		s.env.Ancestry = s.env.Ancestry.Next(s.env.Time, common.Hash{}) // its true mix is a secret
 		later, _, err := s.leastGas(ctx, gas, most)
 		if err != nil {
 			return 0, err

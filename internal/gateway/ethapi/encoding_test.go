@@ -68,7 +68,7 @@ func TestARevertsMessageHasOnlyTheStartOfALongReason(t *testing.T) {
 func TestManySimulatedBlocksWaitForTheirClientsDebtAndKeepTheirHashes(t *testing.T) {
 	var real entry.Ancestry
 	for i := range uint64(300) {
-		real = real.Next(i / 10)
+		real = real.Next(i/10, entry.MixSeed{1}.Mix(i))
 	}
 	for blocks, want := range map[uint64]bool{2: false, 250: true} {
 		for _, base := range []entry.Place{{}, {Block: 300, Time: 29, Ancestry: real}} {
@@ -79,7 +79,7 @@ func TestManySimulatedBlocksWaitForTheirClientsDebtAndKeepTheirHashes(t *testing
 				}
 				ancestry := base.Ancestry
 				for _, block := range s.blocks {
-					ancestry = ancestry.Next(uint64(block.Timestamp))
+					ancestry = ancestry.Next(uint64(block.Timestamp), block.MixHash)
 					if walked := newHeader(&chain.Span{Ancestry: ancestry}); block.Hash != walked.Hash || block.ParentHash != walked.ParentHash || block.Number != walked.Number {
 						t.Fatalf("block %d has the hash %v, and BLOCKHASH would give %v", block.Number, block.Hash, walked.Hash)
 					}

@@ -44,15 +44,15 @@ func (c *hashedCode) UnmarshalJSON(input []byte) error {
 }
 
 type blockOverrides struct {
-	Number *hexutil.Uint64 `json:"number"`
-	Time   *hexutil.Uint64 `json:"time"`
+	Number     *hexutil.Uint64 `json:"number"`
+	Time       *hexutil.Uint64 `json:"time"`
+	PrevRandao *common.Hash    `json:"prevRandao"`
 
 	// The rest are constants here. Other values are refused.
 	GasLimit     *hexutil.Uint64 `json:"gasLimit"`
 	BaseFee      *hexutil.Big    `json:"baseFeePerGas"`
 	BlobBaseFee  *hexutil.Big    `json:"blobBaseFee"`
 	FeeRecipient *common.Address `json:"feeRecipient"`
-	PrevRandao   *common.Hash    `json:"prevRandao"`
 	Withdrawals  []struct{}      `json:"withdrawals"`
 	Difficulty   *hexutil.Big    `json:"difficulty"`
 	BeaconRoot   *common.Hash    `json:"beaconRoot"`
@@ -85,9 +85,9 @@ func (o *blockOverrides) check() error {
 		return given != nil && given.ToInt().Cmp(constant) != 0
 	}
 	if o.GasLimit != nil && *o.GasLimit != entry.BlockGasLimit || differs(o.BaseFee, common.Big0) || differs(o.BlobBaseFee, common.Big1) ||
-		orZero(o.FeeRecipient) != (common.Address{}) || orZero(o.PrevRandao) != (common.Hash{}) || len(o.Withdrawals) > 0 ||
+		orZero(o.FeeRecipient) != (common.Address{}) || len(o.Withdrawals) > 0 ||
 		differs(o.Difficulty, common.Big0) || orZero(o.BeaconRoot) != (common.Hash{}) {
-		return jsonrpc.Errorf(jsonrpc.InvalidParams, "of a block only the number and the time can be overridden")
+		return jsonrpc.Errorf(jsonrpc.InvalidParams, "of a block only the number, the time and prevRandao can be overridden")
 	}
 	return nil
 }
@@ -99,6 +99,9 @@ func (o stateOverrides) check() error {
 		}
 		if account.Code != nil && evm.IsPrecompile(address) {
 			return jsonrpc.Errorf(jsonrpc.InvalidParams, "the code of a precompile, %s, can't be overridden", address)
+		}
+		if account.Code != nil && address == entry.Emitter {
+			return jsonrpc.Errorf(jsonrpc.InvalidParams, "the code of %s, which opens each block, can't be overridden", address)
 		}
 		if account.MovePrecompile != nil {
 			return jsonrpc.Errorf(jsonrpc.InvalidParams, "movePrecompileToAddress is not supported")

@@ -160,11 +160,12 @@ func (s *simulator) begin(ctx context.Context, o *blockOverrides) error {
 		return err
 	}
 	for p := &s.place; p.Block < number; {
+		var mix common.Hash // never the true mix, which may still be a secret
 		if p.Block++; p.Block == number {
-			p.Time = time
+			p.Time, mix = time, orZero(o.PrevRandao)
 		}
-		p.Ancestry = p.Ancestry.Next(p.Time)
-		next := entry.HeaderAfter(s.hash, p.Block, p.Time)
+		p.Ancestry = p.Ancestry.Next(p.Time, mix)
+		next := entry.HeaderAfter(s.hash, p.Block, p.Time, mix)
 		s.hash = next.Hash()
 		h := headerOf(next, s.hash, p.Position)
 		s.blocks = append(s.blocks, &simulatedBlock{block: block{header: h, Transactions: []any{}}, Calls: []simulatedCall{}})

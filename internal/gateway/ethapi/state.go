@@ -38,12 +38,24 @@ func (e eth) GetStorageAt(ctx context.Context, address common.Address, slot stri
 
 func (e eth) GetCode(ctx context.Context, address common.Address, r *blockRef) (hexutil.Bytes, error) {
 	return whileLatest(r, func() (hexutil.Bytes, error) {
+		if address == entry.Emitter {
+			return e.emitterCode(ctx, orLatest(r))
+		}
 		_, at, err := e.positionOf(ctx, orLatest(r))
 		if err != nil {
 			return nil, err
 		}
 		return e.runner.At(at).Code(ctx, address)
 	})
+}
+
+// emitterCode goes by the block's rules, since no group has that code.
+func (b *backend) emitterCode(ctx context.Context, r blockRef) (hexutil.Bytes, error) {
+	_, at, err := b.point(ctx, r)
+	if err != nil || !at.Ancestry.HasEmitter() {
+		return nil, err
+	}
+	return entry.EmitterCode, nil
 }
 
 func (e eth) GetTransactionCount(ctx context.Context, address common.Address, r *blockRef) (hexutil.Uint64, error) {

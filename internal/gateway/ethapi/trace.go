@@ -144,7 +144,7 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 	return r, err
 }
 
-// emptyState is enough for a system transaction, which does nothing.
+// emptyState is enough for a system transaction, which uses no state.
 type emptyState struct{}
 
 func (emptyState) Get(entry.Key) (common.Hash, bool) { return common.Hash{}, true }

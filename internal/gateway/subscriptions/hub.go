@@ -49,6 +49,7 @@ var (
 type Source interface {
 	Head(context.Context) (chain.Head, error)
 	Span(ctx context.Context, head chain.Head, number uint64) (*chain.Span, error)
+	Openings(ctx context.Context, head chain.Head, filter protocol.Filter, first, last uint64) ([]protocol.Event, error)
 	GroupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group
 	LastEntries(ctx context.Context, after, last entry.Position) ([]protocol.LastEntry, error)
 	GroupEvents(ctx context.Context, g entry.Group, first, last entry.Position) (*protocol.LogsReply, error)

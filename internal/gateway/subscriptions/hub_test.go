@@ -101,6 +101,10 @@ func (l *fakeLog) Span(_ context.Context, _ chain.Head, number uint64) (*chain.S
 	return &chain.Span{Number: number}, l.travel()
 }
 
+func (l *fakeLog) Openings(context.Context, chain.Head, protocol.Filter, uint64, uint64) ([]protocol.Event, error) {
+	return nil, nil
+}
+
 func (l *fakeLog) GroupsOf(filter protocol.Filter, first, last entry.Position) (hosting []entry.Group) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

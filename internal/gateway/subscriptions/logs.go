@@ -50,11 +50,15 @@ type logFollower struct {
 	watchers    map[entry.Group]int // how many subscriptions name a contract in each group
 	watchingAll int                 // how many name no contract
 	placements  int                 // how many of the log's the watchers are known to reflect
+	// wantingOpenings counts the subscriptions whose filters select the logs of opening transactions.
+	wantingOpenings int
 
 	// planned is where the last round ended. A watched group that is not in
 	// fetches has no event up to there that has not been matched.
 	planned entry.Position
-	fetches map[entry.Group]*fetch
+	// plannedBlock is the latest block of that round. The opening logs up to there have been matched.
+	plannedBlock uint64
+	fetches      map[entry.Group]*fetch
 
 	holding    map[*logSubscription]struct{} // those with held matches
 	progressed chan struct{}                 // asks for a release
@@ -70,16 +74,18 @@ type fetch struct {
 // A logSubscription is a follower's view of a subscription. The hub's lock guards its fields.
 type logSubscription struct {
 	*Subscription
-	query   Query
-	listing listing
-	matcher matcher
-	after   entry.Position // it gets only later events
-	groups  []entry.Group  // those that it watches; nil for all
-	held    []heldEvent
+	query      Query
+	listing    listing
+	matcher    matcher
+	after      entry.Position // it gets only later events
+	afterBlock uint64         // and only the opening logs of later blocks
+	groups     []entry.Group  // those that it watches, unless it watchesAll
+	held       []heldEvent
 }
 
 type heldEvent struct {
 	position entry.Position
+	block    uint64 // an opening log has the position before its block, so it follows that entry's logs by this
 	index    uint32
 	message  message
 }
@@ -119,17 +125,23 @@ func (s *logSubscription) filterBytes() int {
 }
 
 func (s *logSubscription) wants(e *protocol.Event) bool {
-	return e.Record.Position > s.after && s.matcher.matches(&e.Log) && (s.query.Covers == nil || s.query.Covers(&e.Record))
+	isNew := e.Record.Position > s.after
+	if e.IsOpening() {
+		isNew = e.Record.Block > s.afterBlock
+	}
+	return isNew && s.matcher.matches(&e.Log) && (s.query.Covers == nil || s.query.Covers(&e.Record))
 }
+
+func (s *logSubscription) watchesAll() bool { return len(s.query.Filter.Addresses) == 0 }
 
 func (h *Hub) startLogFollower(head chain.Head) *logFollower {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &logFollower{
-		hub: h, stop: stop, index: newIndex(), planned: head.Position, placements: head.Placements,
+		hub: h, stop: stop, index: newIndex(), planned: head.Position, plannedBlock: head.Number(), placements: head.Placements,
 		subscribers: map[*logSubscription]struct{}{}, holding: map[*logSubscription]struct{}{},
 		watchers: map[entry.Group]int{}, fetches: map[entry.Group]*fetch{}, progressed: make(chan struct{}, 1),
 	}
-	go f.runRounds(ctx, head.Position)
+	go f.runRounds(ctx, head)
 	go f.runReleases(ctx)
 	return f
 }
@@ -144,7 +156,7 @@ func (f *logFollower) endAll(why error) {
 
 func (f *logFollower) add(s *logSubscription, head chain.Head) {
 	// Rounds that have been planned may have passed over its groups.
-	s.after = max(head.Position, f.planned)
+	s.after, s.afterBlock = max(head.Position, f.planned), max(head.Number(), f.plannedBlock)
 	f.subscribers[s] = struct{}{}
 	f.index.add(s)
 	f.watch(s)
@@ -170,7 +182,10 @@ func (f *logFollower) remove(s *logSubscription) {
 
 // watch counts a subscription among the watchers of every group that has hosted one of its contracts since it began.
 func (f *logFollower) watch(s *logSubscription) {
-	if len(s.query.Filter.Addresses) == 0 {
+	if chain.WantsOpenings(&s.query.Filter) {
+		f.wantingOpenings++
+	}
+	if s.watchesAll() {
 		f.watchingAll++
 		return
 	}
@@ -181,7 +196,10 @@ func (f *logFollower) watch(s *logSubscription) {
 }
 
 func (f *logFollower) unwatch(s *logSubscription) {
-	if s.groups == nil {
+	if chain.WantsOpenings(&s.query.Filter) {
+		f.wantingOpenings--
+	}
+	if s.watchesAll() {
 		f.watchingAll--
 	}
 	for _, g := range s.groups {
@@ -191,7 +209,7 @@ func (f *logFollower) unwatch(s *logSubscription) {
 
 func (f *logFollower) watched(g entry.Group) bool { return f.watchingAll > 0 || f.watchers[g] > 0 }
 
-func (f *logFollower) runRounds(ctx context.Context, after entry.Position) {
+func (f *logFollower) runRounds(ctx context.Context, last chain.Head) {
 	source := f.hub.config.Source
 	moved := f.hub.watchdog(ctx, func() { f.endAll(ErrNoLog) })
 	for interval := roundInterval; awaitRound(ctx, interval); {
@@ -200,26 +218,40 @@ func (f *logFollower) runRounds(ctx context.Context, after entry.Position) {
 		if err != nil {
 			continue
 		}
-		if head.Position <= after {
+		if head.Position <= last.Position && head.Number() <= last.Number() {
 			moved()
 			continue
 		}
-		lastEntries, err := source.LastEntries(ctx, after, head.Position)
-		if err != nil || !wait.For(ctx, runTime) {
+		opened, err := f.fetchOpenings(ctx, head)
+		if err != nil {
 			continue
 		}
+		var lastEntries []protocol.LastEntry
+		if head.Position > last.Position {
+			if lastEntries, err = source.LastEntries(ctx, last.Position, head.Position); err != nil || !wait.For(ctx, runTime) {
+				continue
+			}
+		}
 		moved()
-		after, interval = head.Position, roundInterval
-		if asked := f.plan(ctx, head, lastEntries); asked > manyGroups {
+		asked, ok := f.plan(ctx, head, lastEntries, opened)
+		if !ok {
+			continue
+		}
+		if last, interval = head, roundInterval; asked > manyGroups {
 			interval = 2 * roundInterval
 		}
 	}
 }
 
 // plan has the watched groups fetched up to their last entries, and returns how many those are.
-func (f *logFollower) plan(ctx context.Context, head chain.Head, lastEntries []protocol.LastEntry) (asked int) {
+// It does nothing if a subscription that wants the opening logs has come since the round passed over them.
+func (f *logFollower) plan(ctx context.Context, head chain.Head, lastEntries []protocol.LastEntry, opened openings) (asked int, ok bool) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
+	if f.wantingOpenings > 0 && !opened.fetched {
+		return 0, false
+	}
+	f.holdOpenings(opened.events)
 	if head.Placements != f.placements { // a contract has moved
 		f.placements = head.Placements
 		for s := range f.subscribers {
@@ -239,8 +271,15 @@ func (f *logFollower) plan(ctx context.Context, head chain.Head, lastEntries []p
 		f.fetches[last.Group] = &fetch{through: f.planned, target: last.Position}
 		go f.runFetch(ctx, last.Group)
 	}
-	f.planned = head.Position
-	return asked
+	f.planned, f.plannedBlock = head.Position, head.Number()
+	return asked, true
+}
+
+func (f *logFollower) askForRelease() {
+	select {
+	case f.progressed <- struct{}{}:
+	default:
+	}
 }
 
 // runFetch fetches a group's events until it has caught up.
@@ -285,10 +324,7 @@ func (f *logFollower) fetchUnlessStuck(ctx context.Context, g entry.Group) (caug
 func (f *logFollower) nextRange(g entry.Group) (first, last entry.Position, behind bool) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
-	select {
-	case f.progressed <- struct{}{}:
-	default:
-	}
+	f.askForRelease()
 	running := f.fetches[g]
 	if running.through >= running.target || !f.watched(g) {
 		delete(f.fetches, g)
@@ -316,7 +352,7 @@ func (f *logFollower) hold(e *protocol.Event, given map[string]int) {
 	if len(f.matches) == 0 {
 		return
 	}
-	held := heldEvent{e.Record.Position, e.Index, newMessage(f.hub.config.EncodeEvent(e), len(f.matches))}
+	held := heldEvent{e.Record.Position, e.Record.Block, e.Index, newMessage(f.hub.config.EncodeEvent(e), len(f.matches))}
 	for _, s := range f.matches {
 		if given[s.client]++; given[s.client] > pageMatches || !s.reserve(held.message) {
 			s.end(ErrBehind)
@@ -336,7 +372,7 @@ func (f *logFollower) endWatchers(g entry.Group, lost entry.Position, why error)
 	running.through = running.target
 	for s := range f.subscribers {
 		switch {
-		case s.groups != nil && !slices.Contains(s.groups, g):
+		case !s.watchesAll() && !slices.Contains(s.groups, g):
 		case s.after < lost:
 			s.end(why)
 		default:
@@ -366,7 +402,7 @@ func (f *logFollower) release() {
 		allThrough = min(allThrough, running.through)
 	}
 	for s := range f.holding {
-		if s.groups == nil {
+		if s.watchesAll() {
 			s.releaseThrough(allThrough)
 		} else {
 			s.releaseThrough(f.matchedThrough(s.groups))
@@ -389,12 +425,12 @@ func (f *logFollower) matchedThrough(groups []entry.Group) entry.Position {
 }
 
 func (s *logSubscription) releaseThrough(p entry.Position) {
-	if p <= s.after {
+	if p < s.after {
 		return
 	}
 	s.after = p
 	slices.SortFunc(s.held, func(a, b heldEvent) int {
-		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.index, b.index))
+		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.block, b.block), cmp.Compare(a.index, b.index))
 	})
 	var messages []message
 	for len(messages) < len(s.held) && s.held[len(messages)].position <= p {

@@ -233,7 +233,7 @@ func (c *Catalog) Locate(ctx context.Context, hash common.Hash, through uint64) 
 
 func (c *Catalog) blockHas(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
 	block, err := c.Block(ctx, number)
-	if err != nil || block.Ancestry.Hash() == hash || entry.Opening(number).Hash == hash {
+	if err != nil || block.Ancestry.Hash() == hash || entry.Opening(number, block.Ancestry).Hash == hash {
 		return err == nil, err
 	}
 	for p := block.First; p <= block.Last; p++ {

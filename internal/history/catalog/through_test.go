@@ -14,7 +14,7 @@ func TestASearchForAHashEndsWhereTheRelaysBegin(t *testing.T) {
 		if attempts, err := c.Attempts(t.Context(), hashAt(b.First), through); len(attempts) != want || err != nil {
 			t.Errorf("up to block %d, a transaction of block 11 has %d attempts, %v", through, len(attempts), err)
 		}
-		if number, err := c.Locate(t.Context(), entry.Opening(b.Number).Hash, through); number != uint64(11*want) || err != nil {
+		if number, err := c.Locate(t.Context(), entry.Opening(b.Number, b.Ancestry).Hash, through); number != uint64(11*want) || err != nil {
 			t.Errorf("up to block %d, block 11 is found as %d, %v", through, number, err)
 		}
 	}

@@ -148,7 +148,7 @@ func (b *Builder) Add(block *Block, records []*Record, code [][]byte) {
 	b.append(&b.blocks, block.Number, block)
 	b.post(lastBatch(block.Hash), block.Number)
 	b.post(InBlock(block.Ancestry.Hash()), block.Number)
-	b.post(InBlock(entry.Opening(block.Number).Hash), block.Number)
+	b.post(InBlock(entry.Opening(block.Number, block.Ancestry).Hash), block.Number)
 
 	var fresh codes
 	for _, c := range code {

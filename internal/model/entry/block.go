@@ -1,13 +1,16 @@
 package entry
 
 import (
+	"bytes"
 	"encoding/binary"
-	"math/big"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/model/version1"
 )
 
 // BlockInterval is the stretch of the leader's clock that one block covers. It is among
@@ -18,7 +21,7 @@ const BlockInterval = 100 * time.Millisecond
 const BlocksPerSecond = uint64(time.Second / BlockInterval)
 
 // BlockGasLimit is what GASLIMIT and block headers report. Nothing enforces it.
-const BlockGasLimit = 1 << 40
+const BlockGasLimit = version1.BlockGasLimit
 
 // AncestryDepth is how far back an Ancestry reaches: BLOCKHASH's 256 blocks, and one
 // more, so that a block's ancestry also serves a call in the block before it.
@@ -26,51 +29,84 @@ const AncestryDepth = 257
 
 // An Ancestry yields a block's header, and the hashes of the block and of its recent ancestors.
 //
-// A header is fixed when its block begins, so that a receipt need not wait for the block's
-// end. Only its parent's hash, its number and its time vary. So one old hash and the times
-// since then determine all the later hashes, and that is what an Ancestry holds. It takes about
-// 50 bytes where the hashes would take 8 KiB, so every entry can carry its own, and
-// BLOCKHASH needs nothing but the entry.
+// A header is fixed when its block begins, so that a receipt need not wait for the block's end. Only its parent's hash, its
+// number, its time and its mix vary, and a mix reveals those before it in its epoch (see MixSeed). So one old hash, the times since
+// and one mix for each epoch determine all the later hashes, and that is what an Ancestry holds. It takes about
+// 90 bytes where the hashes would take 8 KiB, so every entry can carry its own, and BLOCKHASH needs nothing but the entry.
 //
-// The encoding is the old block's hash and number, and then the times as runs of (seconds since
-// the time before, blocks with that time, repetitions). The empty Ancestry is block 0's.
+// The encoding is the old block's hash and number, and then the times as runs of (seconds since the time before, blocks with
+// that time, repetitions). All those numbers are varints. Under rules 1 that is all. Under rules 2 the hash chains of mixes follow,
+// each as 16 bits for its length and its last mix, and then their count, in 16 bits with chainsMark. The empty Ancestry is block 0's.
 type Ancestry string
+
+const (
+	// chainsMark is a bit of an Ancestry's last byte, which no varint ends with.
+	chainsMark = 1 << 15
+	chainBytes = 2 + common.HashLength
+)
 
 // A lineage is a decoded Ancestry.
 type lineage struct {
 	base   common.Hash
 	number uint64   // of the base
 	times  []uint64 // of the blocks after it
+	// chains cover the last blocks of times, oldest first. The blocks before those are of rules 1.
+	chains []mixChain
 }
 
-var genesisHash = header(common.Hash{}, 0, 0).Hash()
+// A mixChain is a run of blocks in which each mix is the mixBefore of the next. It ends with an epoch, or where a recovery changed the seed.
+type mixChain struct {
+	blocks int // at least 1
+	last   common.Hash
+}
 
-func header(parent common.Hash, number, time uint64) *types.Header {
-	h := &types.Header{
-		ParentHash: parent, Number: new(big.Int).SetUint64(number), Time: time, GasLimit: BlockGasLimit,
-		UncleHash: types.EmptyUncleHash, Difficulty: new(big.Int), BaseFee: new(big.Int),
-		WithdrawalsHash: new(types.EmptyWithdrawalsHash), RequestsHash: new(types.EmptyRequestsHash),
-		BlobGasUsed: new(uint64), ExcessBlobGas: new(uint64), ParentBeaconRoot: new(common.Hash),
-	}
-	if number == 0 { // the only block without a transaction; the roots of the others stay zero
-		h.TxHash, h.ReceiptHash = types.EmptyTxsHash, types.EmptyReceiptsHash
+// A stamp is what a header holds besides its parent's hash.
+type stamp struct {
+	number, time uint64
+	mix          common.Hash
+	hasEmitter   bool // and a mix: the block is not of rules 1
+}
+
+// fullBloom says of every log that the block may have it. A header is fixed before its block's logs are known, so no other bloom is always true.
+var fullBloom = types.BytesToBloom(bytes.Repeat([]byte{0xff}, types.BloomByteLength))
+
+func (s *stamp) header(parent common.Hash) *types.Header {
+	h := version1.Header(parent, s.number, s.time)
+	if s.hasEmitter {
+		h.MixDigest, h.Bloom = s.mix, fullBloom
 	}
 	return h
 }
 
-// HeaderAfter returns the header of any block but block 0. It spares whoever makes many in a row the walk that an Ancestry takes for each.
-func HeaderAfter(parent common.Hash, number, time uint64) *types.Header {
-	return header(parent, number, time)
+// HeaderAfter returns the header that Next would give. It spares whoever makes many in a row the walk that an Ancestry takes for each.
+func HeaderAfter(parent common.Hash, number, time uint64, mix common.Hash) *types.Header {
+	return (&stamp{number, time, mix, true}).header(parent)
 }
 
-// Next returns the ancestry of the following block, which has the given time.
-func (a Ancestry) Next(time uint64) Ancestry {
+// Next returns the ancestry of the following block, which has the given time and mix, and is of rules 2.
+func (a Ancestry) Next(time uint64, mix common.Hash) Ancestry {
 	l := a.decode()
 	if len(l.times) == AncestryDepth {
-		l = lineage{l.hashOf(l.number + 1), l.number + 1, l.times[1:]}
+		l.dropOldest()
 	}
 	l.times = append(l.times, time)
+	if n := len(l.chains); n > 0 && l.chains[n-1].last == mixBefore(l.tip(), mix) {
+		l.chains[n-1] = mixChain{l.chains[n-1].blocks + 1, mix}
+	} else {
+		l.chains = append(l.chains, mixChain{1, mix})
+	}
 	return l.encode()
+}
+
+// dropOldest makes the block after the base the base.
+func (l *lineage) dropOldest() {
+	oldest := l.stamps(make([]stamp, 0, AncestryDepth))[0]
+	l.base, l.number, l.times = hashAfter(l.base, &oldest), oldest.number, l.times[1:]
+	if oldest.hasEmitter {
+		if l.chains[0].blocks--; l.chains[0].blocks == 0 {
+			l.chains = l.chains[1:]
+		}
+	}
 }
 
 // Parent returns the ancestry of the block before, which block 0 does not have. It reaches one block less far back.
@@ -79,33 +115,26 @@ func (a Ancestry) Parent() Ancestry {
 	if len(l.times) <= 1 {
 		return ""
 	}
+	if n := len(l.chains); n > 0 && l.chains[n-1].blocks == 1 {
+		l.chains = l.chains[:n-1]
+	} else if n > 0 {
+		l.chains[n-1] = mixChain{l.chains[n-1].blocks - 1, mixBefore(l.tip(), l.chains[n-1].last)}
+	}
 	l.times = l.times[:len(l.times)-1]
 	return l.encode()
 }
 
-// Toward returns the ancestry that a later block with the given time will probably have.
-// It expects each second in between to get its full number of blocks.
-func (a Ancestry) Toward(number, time uint64) Ancestry {
-	l := a.decode()
-	if number <= l.tip() || number-l.tip() > AncestryDepth {
-		return a
+// HasEmitter reports whether the block is of rules 2 or later: it has a mix, a full bloom, the Emitter and a log in its opening transaction.
+func (a Ancestry) HasEmitter() bool {
+	return len(a) > common.HashLength+chainBytes+2 && a[len(a)-1]&(chainsMark>>8) != 0
+}
+
+// Mix returns the block's mix, which is zero under rules 1. It decodes nothing, since every run asks for it.
+func (a Ancestry) Mix() (mix common.Hash) {
+	if a.HasEmitter() {
+		copy(mix[:], a[len(a)-2-common.HashLength:])
 	}
-	for l.tip() < number-1 {
-		next, n := time, len(l.times)
-		if n > 0 {
-			next = l.times[n-1]
-			if full := int(BlocksPerSecond); n >= full && l.times[n-full] == next && next < time {
-				next++
-			}
-		}
-		l.times = append(l.times, next)
-	}
-	l.times = append(l.times, time)
-	if extra := len(l.times) - AncestryDepth; extra > 0 {
-		base := l.number + uint64(extra)
-		l = lineage{l.hashOf(base), base, l.times[extra:]}
-	}
-	return l.encode()
+	return mix
 }
 
 // Time returns the block's.
@@ -120,46 +149,77 @@ func (a Ancestry) Time() uint64 {
 func (a Ancestry) Header() *types.Header {
 	l := a.decode()
 	if len(l.times) == 0 {
-		return header(common.Hash{}, 0, 0)
+		return new(stamp).header(common.Hash{})
 	}
-	return header(l.hashOf(l.tip()-1), l.tip(), l.times[len(l.times)-1])
+	stamps, parent := l.stamps(make([]stamp, 0, AncestryDepth)), l.base
+	for i := range len(stamps) - 1 {
+		parent = hashAfter(parent, &stamps[i])
+	}
+	return stamps[len(stamps)-1].header(parent)
 }
 
 // Hash returns the block's hash. For a recent block it costs a few nanoseconds.
 func (a Ancestry) Hash() common.Hash {
 	if len(a) < common.HashLength+1 {
-		return genesisHash
+		return version1.GenesisHash
 	}
-	// Young chains share a base, and differ in their last byte.
-	slot := &recentTips[a[0]^a[len(a)-1]^a[len(a)-2]<<4]
+	// Young chains share a base, and differ in their last bytes.
+	slot := &recentTips[a[0]^a[len(a)-1]^a[len(a)-2]<<4^a[len(a)-3]]
 	if known := slot.Load(); known != nil && known.ancestry == a {
 		return known.hash
 	}
-	l := a.decode()
-	hash := l.hashOf(l.tip())
-	slot.Store(&tip{a, hash})
-	return hash
+	_, hashes := a.Hashes()
+	slot.Store(&tip{a, hashes[len(hashes)-1]})
+	return hashes[len(hashes)-1]
 }
 
 // Hashes returns the hashes of consecutive blocks, which end with the block's own, and the first one's number.
 func (a Ancestry) Hashes() (first uint64, hashes []common.Hash) {
 	l := a.decode()
 	hashes = append(make([]common.Hash, 0, len(l.times)+1), l.base)
-	for i, time := range l.times {
-		hashes = append(hashes, hashAfter(hashes[i], l.number+uint64(i)+1, time))
+	stamps := l.stamps(make([]stamp, 0, AncestryDepth))
+	for i := range stamps {
+		hashes = append(hashes, hashAfter(hashes[i], &stamps[i]))
 	}
 	return l.number, hashes
 }
 
+// An Ancestor is a block, as an Ancestry knows it.
+type Ancestor struct {
+	Number, Time uint64
+	Hash         common.Hash
+	HasEmitter   bool
+}
+
+// Blocks returns up to AncestryDepth consecutive blocks, which end with the block itself. Block 0 is never among them.
+func (a Ancestry) Blocks() []Ancestor {
+	l := a.decode()
+	blocks, hash := make([]Ancestor, len(l.times)), l.base
+	for i, s := range l.stamps(nil) {
+		hash = hashAfter(hash, &s)
+		blocks[i] = Ancestor{s.number, s.time, hash, s.hasEmitter}
+	}
+	return blocks
+}
+
 func (l *lineage) tip() uint64 { return l.number + uint64(len(l.times)) }
 
-// hashOf takes a number from the base's to the tip's.
-func (l *lineage) hashOf(number uint64) common.Hash {
-	hash := l.base
-	for i, time := range l.times[:number-l.number] {
-		hash = hashAfter(hash, l.number+uint64(i)+1, time)
+// stamps returns those of the blocks after the base, in the memory of an empty slice.
+func (l *lineage) stamps(all []stamp) []stamp {
+	for i, time := range l.times {
+		all = append(all, stamp{number: l.number + uint64(i) + 1, time: time})
 	}
-	return hash
+	end := len(all)
+	for _, chain := range slices.Backward(l.chains) {
+		covered := all[end-chain.blocks : end]
+		for i, mix := len(covered)-1, chain.last; i >= 0; i-- {
+			if covered[i].mix, covered[i].hasEmitter = mix, true; i > 0 {
+				mix = mixBefore(covered[i].number, mix)
+			}
+		}
+		end -= chain.blocks
+	}
+	return all
 }
 
 type (
@@ -169,7 +229,7 @@ type (
 	}
 	link struct {
 		parent, hash common.Hash
-		number, time uint64
+		stamp        stamp
 	}
 )
 
@@ -179,11 +239,11 @@ var (
 	recentLinks [4096]atomic.Pointer[link]
 )
 
-func hashAfter(parent common.Hash, number, time uint64) common.Hash {
-	slot := &recentLinks[number%uint64(len(recentLinks))]
+func hashAfter(parent common.Hash, s *stamp) common.Hash {
+	slot := &recentLinks[s.number%uint64(len(recentLinks))]
 	known := slot.Load()
-	if known == nil || known.parent != parent || known.number != number || known.time != time {
-		known = &link{parent, header(parent, number, time).Hash(), number, time}
+	if known == nil || known.parent != parent || known.stamp != *s {
+		known = &link{parent, s.header(parent).Hash(), *s}
 		slot.Store(known)
 	}
 	return known.hash
@@ -203,9 +263,15 @@ func (l *lineage) encode() Ancestry {
 			runs = append(runs, next)
 		}
 	}
-	b := binary.AppendUvarint(append(make([]byte, 0, 64), l.base[:]...), l.number)
+	b := binary.AppendUvarint(append(make([]byte, 0, 128), l.base[:]...), l.number)
 	for _, r := range runs {
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.step), r.blocks), r.repeats)
+	}
+	for _, chain := range l.chains {
+		b = append(binary.LittleEndian.AppendUint16(b, uint16(chain.blocks)), chain.last[:]...)
+	}
+	if len(l.chains) > 0 {
+		b = binary.LittleEndian.AppendUint16(b, uint16(len(l.chains))|chainsMark)
 	}
 	return Ancestry(b)
 }
@@ -213,10 +279,16 @@ func (l *lineage) encode() Ancestry {
 // decode makes something bounded of any bytes.
 func (a Ancestry) decode() lineage {
 	if len(a) < common.HashLength+1 {
-		return lineage{base: genesisHash}
+		return lineage{base: version1.GenesisHash}
 	}
 	b := []byte(a)
 	l, b := lineage{base: common.Hash(b), times: make([]uint64, 0, AncestryDepth+1)}, b[common.HashLength:]
+	var chains []byte
+	if a.HasEmitter() {
+		end := len(b) - 2
+		count := min(int(binary.LittleEndian.Uint16(b[end:])&^chainsMark), end/chainBytes)
+		b, chains = b[:end-count*chainBytes], b[end-count*chainBytes:end]
+	}
 	take := func() uint64 {
 		n, size := binary.Uvarint(b)
 		b = b[max(size, min(len(b), 1)):]
@@ -230,6 +302,12 @@ func (a Ancestry) decode() lineage {
 			for range min(blocks, uint64(AncestryDepth-len(l.times))) {
 				l.times = append(l.times, time)
 			}
+		}
+	}
+	uncovered := len(l.times)
+	for chain := range slices.Chunk(chains, chainBytes) {
+		if blocks := min(int(binary.LittleEndian.Uint16(chain)), uncovered); blocks > 0 {
+			l.chains, uncovered = append(l.chains, mixChain{blocks, common.Hash(chain[2:])}), uncovered-blocks
 		}
 	}
 	return l

@@ -8,21 +8,17 @@ import (
 )
 
 // A SystemTransaction fills a place in a block that no user's transaction has. It is not in
-// the log and does nothing. But it is a well-formed transaction from SystemAddress
-// to itself, so that a client can compute its hash and recover its sender.
+// the log and changes no state. But it is a well-formed transaction from SystemAddress,
+// so that a client can compute its hash and recover its sender.
 type SystemTransaction struct {
 	Hash common.Hash
 	Raw  []byte
 }
 
-// Opening returns a block's first transaction. With it no block is empty, which
-// a header has to say before anybody knows whether a user's transaction will come.
-func Opening(block uint64) SystemTransaction { return newSystemTransaction(block, "open") }
-
 // Voided returns what a block shows for a void entry, so that its indices have no gap.
 func Voided(p Position) SystemTransaction { return newSystemTransaction(uint64(p), "void") }
 
-// systemGas is a system transaction's limit. It uses none here, but tools that replay a block on an
+// systemGas is a system transaction's limit. Tools that replay a block on an
 // EVM of their own, such as Foundry, reject a transaction whose limit is below its intrinsic gas.
 const systemGas = 30_000
 
@@ -38,10 +34,14 @@ var (
 	systemRD   = new(uint256.Int).MulMod(systemR, new(uint256.Int).SetBytes(crypto.FromECDSA(systemKey)), curveOrder)
 )
 
-// newSystemTransaction signs with an ECDSA nonce of 1. That gives away the key, which is
-// public anyway, and makes a signature one addition: relays make one for every void.
 func newSystemTransaction(nonce uint64, data string) SystemTransaction {
-	tx := &types.LegacyTx{Nonce: nonce, Gas: systemGas, To: &SystemAddress, Data: []byte(data)}
+	return signAsSystem(nonce, SystemAddress, []byte(data))
+}
+
+// signAsSystem signs with an ECDSA nonce of 1. That gives away the key, which is
+// public anyway, and makes a signature one addition: relays make one for every void.
+func signAsSystem(nonce uint64, to common.Address, data []byte) SystemTransaction {
+	tx := &types.LegacyTx{Nonce: nonce, Gas: systemGas, To: &to, Data: data}
 	digest := types.HomesteadSigner{}.Hash(types.NewTx(tx))
 	s, v := new(uint256.Int).SetBytes(digest[:]), uint64(27)
 	s.AddMod(s, systemRD, curveOrder)

@@ -912,9 +912,9 @@ func (z *Backlog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Number"
-	o = append(o, 0x86, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x87, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Number)
 	// string "Time"
 	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
@@ -941,6 +941,12 @@ func (z *BlockReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Entries", za0001)
 			return
 		}
+	}
+	// string "Firsts"
+	o = append(o, 0xa6, 0x46, 0x69, 0x72, 0x73, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Firsts)))
+	for za0002 := range z.Firsts {
+		o = msgp.AppendUint64(o, uint64(z.Firsts[za0002]))
 	}
 	return
 }
@@ -1020,6 +1026,29 @@ func (z *BlockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Firsts":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Firsts")
+				return
+			}
+			if cap(z.Firsts) >= int(zb0005) {
+				z.Firsts = (z.Firsts)[:zb0005]
+			} else {
+				z.Firsts = make([]entry.Position, zb0005)
+			}
+			for za0002 := range z.Firsts {
+				{
+					var zb0006 uint64
+					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Firsts", za0002)
+						return
+					}
+					z.Firsts[za0002] = entry.Position(zb0006)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1038,15 +1067,16 @@ func (z *BlockReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Firsts) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Seq"
-	o = append(o, 0x86, 0xa3, 0x53, 0x65, 0x71)
+	o = append(o, 0x87, 0xa3, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.Seq)
 	// string "Number"
 	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
@@ -1063,6 +1093,9 @@ func (z *BlockRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Raw"
 	o = append(o, 0xa3, 0x52, 0x61, 0x77)
 	o = msgp.AppendBool(o, z.Raw)
+	// string "Through"
+	o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+	o = msgp.AppendUint64(o, z.Through)
 	return
 }
 
@@ -1124,6 +1157,12 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Raw")
 				return
 			}
+		case "Through":
+			z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Through")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1138,7 +1177,7 @@ func (z *BlockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockRequest) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.Uint64Size + 3 + msgp.Uint64Size + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 4 + msgp.BoolSize
+	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.Uint64Size + 3 + msgp.Uint64Size + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 4 + msgp.BoolSize + 8 + msgp.Uint64Size
 	return
 }
 

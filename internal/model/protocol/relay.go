@@ -131,6 +131,9 @@ type BlockRequest struct {
 	Open   bool // do not wait for the seal: describe the block so far
 	List   bool // fill in Entries
 	Raw    bool // with their signed bytes
+	// Through, unless it is 0, asks where each block from Number up to it begins. The reply then describes
+	// the last of those that the node has, of at most entry.AncestryDepth, and has Firsts. It lists no entries.
+	Through uint64
 }
 
 // A BlockReply covers the positions from First to Last; Last is First-1 if there are none.
@@ -141,6 +144,7 @@ type BlockReply struct {
 	First    entry.Position
 	Last     entry.Position
 	Entries  []Summary
+	Firsts   []entry.Position // the First of each block from the request's Number to this one
 }
 
 // A LocateReply names a block, if one was found.

@@ -34,7 +34,7 @@ func TestEmptyBatchesDoNotDecideARepeatedRecovery(t *testing.T) {
 			records = append(records, &segment.Record{Entry: &entry.Entry{Place: entry.Place{Position: 1, Block: 1}}})
 		}
 		builder, store := segment.NewBuilder(), holding{}.store(t)
-		builder.Add(&segment.Block{Number: 1, Ancestry: entry.Ancestry("").Next(1), First: 1, Last: c.tried, Seq: 10}, records, nil)
+		builder.Add(&segment.Block{Number: 1, Ancestry: entry.Ancestry("").Next(1, [32]byte{1}), First: 1, Last: c.tried, Seq: 10}, records, nil)
 		ref, data := builder.Finish()
 		ref.Log = next
 		if err := store.Put(t.Context(), ref.Name(), bytes.NewReader(data), ref.Bytes); err != nil {

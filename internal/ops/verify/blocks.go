@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,7 +21,7 @@ func noBlockHashes(uint64) (common.Hash, error) {
 	return common.Hash{}, errors.New("a contract asked for a block's hash, and the oracle was given none")
 }
 
-// A Chain has the hash of every block from genesis. It computes them from the blocks' times alone.
+// A Chain has the hash of every block from genesis. It computes them from the blocks' times and mixes alone.
 type Chain struct{ hashes []common.Hash }
 
 // NewChain returns the chain that has only block 0.
@@ -53,6 +54,9 @@ func HashOfHeader(parent common.Hash, block Block) common.Hash {
 		GasLimit: blockGasLimit, Difficulty: common.Big0, BaseFee: common.Big0,
 		UncleHash: types.EmptyUncleHash, WithdrawalsHash: &types.EmptyWithdrawalsHash, RequestsHash: &types.EmptyRequestsHash,
 		BlobGasUsed: new(uint64), ExcessBlobGas: new(uint64), ParentBeaconRoot: &common.Hash{},
+	}
+	if block.Mix != (common.Hash{}) {
+		h.MixDigest, h.Bloom = block.Mix, types.BytesToBloom(bytes.Repeat([]byte{0xff}, types.BloomByteLength))
 	}
 	if block.Number == 0 {
 		h.TxHash, h.ReceiptHash = types.EmptyTxsHash, types.EmptyReceiptsHash

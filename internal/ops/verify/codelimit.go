@@ -15,6 +15,9 @@ var errCodeLimit = errors.New("the message looks at too much code")
 
 // Empty is how EXTCODEHASH, SELFDESTRUCT and a call with value first look at an account's code.
 func (r *recorder) Empty(address common.Address) bool {
+	if r.isEmitter(address) {
+		return false
+	}
 	r.inspected = append(r.inspected, address)
 	return r.StateDB.Empty(address)
 }

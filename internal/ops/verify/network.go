@@ -200,7 +200,7 @@ func (a *auditor) replay(ctx context.Context, b batch) error {
 // checkPlaces holds a batch and its entries to the chain of headers.
 func (a *auditor) checkPlaces(b *entry.Batch) error {
 	if b.Block != a.block.Number {
-		a.block, a.index = Block{Number: b.Block, Time: b.Time}, 0
+		a.block, a.index = Block{Number: b.Block, Time: b.Time, Mix: b.Ancestry.Mix()}, 0
 	}
 	if err := a.chain.Reach(a.block); err != nil {
 		return err
@@ -260,7 +260,7 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 	}
 	a.Replayed++
 	a.senders[msg.From] = struct{}{}
-	want, err := a.oracle.Apply(*msg, Block{Number: e.Block, Time: e.Time})
+	want, err := a.oracle.Apply(*msg, Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix()})
 	if err != nil {
 		a.Mismatches.Addf("position %d (%v) could not have run there: %v", e.Position, e.Hash, err)
 		return

@@ -32,7 +32,11 @@ const (
 )
 
 // Block is the part of the block context that changes.
-type Block struct{ Number, Time uint64 }
+type Block struct {
+	Number, Time uint64
+	// Mix is the header's mixHash. It is zero exactly in a block of rules 1, which has an empty bloom and no emitter.
+	Mix common.Hash
+}
 
 // Oracle is one machine that holds all the state. It is not safe for concurrent use.
 type Oracle struct {
@@ -205,6 +209,7 @@ func (m *machine) begin(msg *core.Message, block Block) {
 	}
 	m.evm.Context.BlockNumber.SetUint64(block.Number)
 	m.evm.Context.Time, m.hashErr = block.Time, nil
+	*m.evm.Context.Random, m.db.hasEmitter = block.Mix, block.Mix != common.Hash{}
 	m.db.begin(msg.From)
 }
 

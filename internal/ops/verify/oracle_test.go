@@ -26,19 +26,19 @@ func oracleWith(code *program.Program) *Oracle {
 func TestBlockContext(t *testing.T) {
 	chain, ancestry := NewChain(), entry.Ancestry("")
 	for n := uint64(1); n <= 8; n++ {
-		if err := chain.Reach(Block{n, 40 + n/3}); err != nil {
+		if err := chain.Reach(Block{n, 40 + n/3, entry.MixSeed{1}.Mix(n)}); err != nil {
 			t.Fatal(err)
 		}
-		ancestry = ancestry.Next(40 + n/3)
+		ancestry = ancestry.Next(40+n/3, entry.MixSeed{1}.Mix(n))
 	}
 	for op, want := range map[vm.OpCode]common.Hash{
-		vm.COINBASE: {}, vm.BASEFEE: {}, vm.GASPRICE: {}, vm.PREVRANDAO: {},
+		vm.COINBASE: {}, vm.BASEFEE: {}, vm.GASPRICE: {}, vm.PREVRANDAO: {9},
 		vm.BLOBBASEFEE: {31: 1}, vm.CHAINID: {31: 7}, vm.NUMBER: {31: 9}, vm.TIMESTAMP: {31: 50},
 		vm.GASLIMIT: uint256.NewInt(entry.BlockGasLimit).Bytes32(), vm.BLOCKHASH: ancestry.Hash(),
 	} {
 		o := oracleWith(program.New().Push(8).Op(op).Push(0).Op(vm.MSTORE).Return(0, 32))
 		o.SetBlockHashes(chain.Hash)
-		got, err := o.Call(core.Message{From: bob, To: &contract, GasLimit: 1e5, GasPrice: uint256.NewInt(5)}, Block{9, 50})
+		got, err := o.Call(core.Message{From: bob, To: &contract, GasLimit: 1e5, GasPrice: uint256.NewInt(5)}, Block{9, 50, common.Hash{9}})
 		if err != nil || common.BytesToHash(got) != want {
 			t.Errorf("%v: got %x, %v", op, got, err)
 		}
@@ -77,7 +77,7 @@ func TestStateOutlivesItsStateDBAndCallsLeaveNone(t *testing.T) {
 
 func TestARunFailsForABlockHashThatTheOracleLacks(t *testing.T) {
 	o := oracleWith(program.New().Push(8).Op(vm.BLOCKHASH))
-	if _, err := o.Apply(core.Message{From: bob, To: &contract, GasLimit: 1e5}, Block{9, 50}); err == nil {
+	if _, err := o.Apply(core.Message{From: bob, To: &contract, GasLimit: 1e5}, Block{Number: 9, Time: 50}); err == nil {
 		t.Error("it made up a hash")
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/model/entry"
 )
 
 // world is the whole state in flat maps. It has no tries to hash, and its large maps have no pointers
@@ -111,7 +113,8 @@ type recorder struct {
 	sender  common.Address
 	touched []common.Address
 	// inspected are the accounts whose code the message has looked at.
-	inspected []common.Address
+	inspected  []common.Address
+	hasEmitter bool // in the message's block
 }
 
 func newRecorder() *recorder {
@@ -144,7 +147,7 @@ func (r *recorder) begin(sender common.Address) {
 func (r *recorder) listChanges(changes *values, w *world) {
 	for address := range r.dirtyAccounts {
 		v := accountValue{address: address}
-		if r.Exist(address) {
+		if r.StateDB.Exist(address) {
 			v.account = account{r.GetNonce(address), *r.GetBalance(address), r.StateDB.GetCodeHash(address)}
 			if v.account.codeHash != types.EmptyCodeHash && !w.Has(address, v.account.codeHash) {
 				v.code = r.StateDB.GetCode(address)
@@ -179,16 +182,25 @@ func (r *recorder) move(address common.Address, amount *uint256.Int) {
 }
 
 func (r *recorder) GetCode(address common.Address) []byte {
+	if r.isEmitter(address) {
+		return entry.EmitterCode
+	}
 	r.lookAt(address)
 	return r.StateDB.GetCode(address)
 }
 
 func (r *recorder) GetCodeSize(address common.Address) int {
+	if r.isEmitter(address) {
+		return len(entry.EmitterCode)
+	}
 	r.lookAt(address)
 	return r.StateDB.GetCodeSize(address)
 }
 
 func (r *recorder) GetCodeHash(address common.Address) common.Hash {
+	if r.isEmitter(address) {
+		return entry.EmitterCodeHash
+	}
 	r.lookAt(address)
 	return r.StateDB.GetCodeHash(address)
 }

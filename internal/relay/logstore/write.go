@@ -152,7 +152,7 @@ func (w *writer) header(b *entry.Batch) {
 }
 
 func (w *writer) indexBlock(first *entry.Batch) {
-	for _, hash := range []common.Hash{first.Ancestry.Hash(), entry.Opening(first.Block).Hash} {
+	for _, hash := range []common.Hash{first.Ancestry.Hash(), entry.Opening(first.Block, first.Ancestry).Hash} {
 		w.set(w.table(located).bytes(hash[:]), pack(nil, first.Block, 0))
 	}
 }

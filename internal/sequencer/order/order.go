@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/sequencer/teams"
 )
 
@@ -107,7 +108,7 @@ func (m *Machine) tick(wallMs int64) {
 	if blockMs := entry.BlockInterval.Milliseconds(); m.head.Block == 0 || wallMs/blockMs != m.wallMs/blockMs {
 		m.head.Block++
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
-		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time)
+		m.head.Ancestry = entry.Ancestry(version1.Ancestry(m.head.Ancestry).Next(m.head.Time))
 		m.head.Sealed = m.head.Position
 		m.sweepCursors()
 		m.teams.Correct(m.clockMs, m.alive)

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/version1"
 )
 
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
@@ -172,7 +173,10 @@ func (p *player) submission(c command) protocol.Submission {
 		s.After = []uint64{c.number("after")}
 	}
 	if head := p.machine.Head(); c.HasArg("ahead") {
-		s.Ancestry = head.Ancestry.Toward(head.Block+c.number("ahead"), head.Time)
+		s.Ancestry = head.Ancestry
+		for range c.number("ahead") {
+			s.Ancestry = entry.Ancestry(version1.Ancestry(s.Ancestry).Next(head.Time))
+		}
 	}
 	return s
 }

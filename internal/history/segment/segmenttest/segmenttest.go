@@ -33,7 +33,7 @@ func (s Side) Segment(first, last uint64) (segment.Ref, []byte) {
 		if !s.NoTenures {
 			b.Tenures = b.Tenures.With(&entry.Batch{Seq: b.Seq, Tenure: tenure})
 		}
-		if b.Ancestry = b.Ancestry.Next(b.Time); b.Number >= first {
+		if b.Ancestry = b.Ancestry.Next(b.Time, entry.MixSeed{}.Mix(b.Number)); b.Number >= first {
 			builder.Add(&b, nil, nil)
 		}
 	}
