@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/order"
 )
@@ -252,6 +253,7 @@ type leadership struct {
 	open      bool           // it takes calls
 	checking  bool           // the applier, or the other nodes, are being asked whether it may
 	canvassed bool           // the other nodes' proofs have been compared with the log
+	gap       *clock.Gap     // in the log's time, for which it awaits the operator's word before it opens
 	rounds    []*round       // uncommitted, oldest first
 	rules     compat.Version // for its proposals
 	tenure    uint64         // likewise
@@ -276,7 +278,7 @@ func (s *sequencer) stepUp() {
 }
 
 // prepare has a new leader take calls once it has applied all that came before,
-// the log has a name, and nobody is known to have seen more of it. Until then, each tick tries again.
+// the log has a name, nobody is known to have seen more of it, and its time is known. Until then, each tick tries again.
 func (s *sequencer) prepare() {
 	l := s.lead
 	if l.checking || s.notes.read().Loss != nil {
@@ -284,7 +286,7 @@ func (s *sequencer) prepare() {
 	}
 	l.checking = true
 	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
-		named, seq, wallMs := s.applier.roster.Log != 0, m.Head().Seq, m.WallMs()
+		named, seq, stamp := s.applier.roster.Log != 0, m.Head().Seq, lastStamp(m)
 		rules := cmp.Or(m.Head().Rules, compat.Rules.Newest) // a new log has none
 		s.post(func() {
 			switch l.checking = false; {
@@ -297,9 +299,8 @@ func (s *sequencer) prepare() {
 					"saved transactions, and to go on would contradict them", seq, s.relayedSeq)
 			case !named:
 				_ = s.nameLog() // it fails while the last try is under way
-			default:
+			case s.leadClock(stamp):
 				l.open, l.rules = true, rules
-				s.clock.Lead(s.moment(time.Now()), time.Duration(wallMs)*time.Millisecond)
 				s.inbox.setOpen(true)
 			}
 		})
@@ -309,6 +310,7 @@ func (s *sequencer) prepare() {
 func (s *sequencer) stepDown() {
 	s.inbox.setOpen(false)
 	s.metrics.leader.Set(0)
+	s.clock.Follow()
 	for _, r := range s.lead.rounds {
 		s.inbox.fail(r, errDeposed)
 	}
@@ -326,7 +328,7 @@ func (s *sequencer) stepDown() {
 // returns when it should be called again at the latest.
 func (s *sequencer) propose(now time.Time) time.Duration {
 	l := s.lead
-	stamp := s.clock.Stamp(s.moment(now), s.raft.ID, s.status.Members.Voters)
+	stamp := s.clock.Stamp(s.moment(), s.voters())
 	untilBlock := entry.BlockInterval - stamp%entry.BlockInterval
 	if !s.inbox.waiting() {
 		if stamp/entry.BlockInterval == l.stamped/entry.BlockInterval {

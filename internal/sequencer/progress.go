@@ -114,6 +114,9 @@ func (s *sequencer) noteFollowers() {
 func (a *applier) noteProgress(proposal *protocol.Proposal) {
 	p, head, now := &a.s.progress, a.machine.Head(), uptime()
 	p.appliedAt.Store(int64(now))
+	if int64(head.Time) > proposal.WallMs/1000 {
+		a.s.proofs.stoodAt.Store(head.Time)
+	}
 	for _, request := range proposal.Requests {
 		p.heardIn[request.Gateway] = head.Block
 	}

@@ -32,6 +32,8 @@ var errNotCompared = errors.New("this sequencer's relay can't yet compare the pr
 // any other sequencer may just be behind.
 type proofs struct {
 	named atomic.Pointer[namedRoster] // nil until the log has a name
+	// stoodAt is the last time of a block that was seen to stand still, because it was ahead of the clocks.
+	stoodAt atomic.Uint64
 
 	mu       sync.Mutex
 	examined map[protocol.Checkpoint]bool // those too old for the chain: true once they have passed
@@ -173,7 +175,7 @@ func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proo
 	switch {
 	case fromOneRecord(own, p):
 		return fmt.Sprintf("this node has seen batch %d with the hash %016x, and the leader has derived %016x", p.Seq, p.Hash, own.Hash), nil
-	case s.proofs.named.Load().wasLeftBy(p, own):
+	case p.Time > s.proofs.stoodAt.Load() && s.proofs.named.Load().wasLeftBy(p, own): // a time that stands still tells no branches apart
 		return fmt.Sprintf("this node has seen a batch %d of a sequencer that had gone back to an older list of nodes, and led a log of its own", p.Seq), nil
 	}
 	s.noteLoss(witness, p)

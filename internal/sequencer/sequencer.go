@@ -113,7 +113,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		return err
 	}
 	s.status, s.relayedSeq = s.raft.Status(), embedded.Durable()
-	s.clock = clock.New(s.moment(time.Now()))
+	s.clock = clock.New(s.moment())
 	s.applier = newApplier(s, embedded, c)
 	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
@@ -129,6 +129,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveHails()
 	s.serveLinks()
 	s.serveOperator()
+	s.serveTime()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
 		workers.Go(work)
@@ -143,10 +144,6 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 func idOf(name string) uint64 { return xxhash.Sum64String(name)%consensus.MaxID + 1 }
 
 var started = time.Now()
-
-func (s *sequencer) moment(now time.Time) clock.Moment {
-	return clock.Moment{Uptime: now.Sub(started), Wall: s.env.Wall(now)}
-}
 
 func (s *sequencer) loop() error {
 	ticker := time.NewTicker(consensus.TickInterval)
@@ -189,7 +186,7 @@ func (s *sequencer) tick() {
 	}
 	s.noteArrivals()
 	s.raft.Tick()
-	s.clock.Read(s.moment(time.Now()))
+	s.clock.Read(s.moment())
 	switch {
 	case s.lead == nil:
 	case s.lead.open:
@@ -251,6 +248,8 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(loss.String())
 	case s.lost != "":
 		s.env.SetNotReady(s.lost)
+	case s.lead != nil && s.lead.gap != nil:
+		s.env.SetNotReady(waitingForWord(s.lead.gap))
 	case len(s.status.Unheard) > 0:
 		var names []string
 		for _, id := range s.status.Unheard {

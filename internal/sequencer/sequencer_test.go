@@ -39,7 +39,10 @@ type group struct {
 func newGroup(t *testing.T, shape cluster.Shape, role node.Role) *group {
 	t.Parallel()
 	shape.Gateways = max(shape.Gateways, 1)
-	c := nodetest.New(t, shape)
+	return startGroup(t, nodetest.New(t, shape), role)
+}
+
+func startGroup(t *testing.T, c *nodetest.Cluster, role node.Role) *group {
 	g := &group{
 		Cluster: c, t: t, role: role, envs: map[string]*node.Env{},
 		gateway: c.Dial("gateway-0"), operator: c.Dial(certs.Operator), saved: map[entry.Position]*entry.Attempt{},

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const year = 8760 * time.Hour
@@ -56,12 +61,43 @@ func TestTheLogsTimeOutlastsAJumpOfEveryClock(t *testing.T) {
 	g.expectTrueTime()
 }
 
+// awaitsWord returns once some sequencer says that it waits for the operator.
+func (g *group) awaitsWord() {
+	g.t.Helper()
+	g.eventually("the leader asks for the operator's word", func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(g.envs)), func(env *node.Env) bool { return strings.Contains(env.NotReady(), "weft time confirm") })
+	})
+}
+
+func (g *group) confirmTime() error {
+	_, _, err := peers.AskLeader(g.t.Context(), g.operator, protocol.ConfirmTime, &protocol.TimeConfirmation{WallMs: time.Now().UnixMilli()})
+	return err
+}
+
 func TestTheLogsTimeReturnsOnceEveryClockIsRightAgain(t *testing.T) {
-	known.Bug(t, 175)
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+	g.submit(1)
 	g.restartWithClocks(func(string) time.Duration { return year })
+	g.awaitsWord()
+	if err := g.confirmTime(); rpc.CodeOf(err) != rpc.Invalid {
+		t.Errorf("an operator whose clock is right is told: %v", err)
+	}
+	g.restartWithClocks(nil)
+	g.expectTrueTime()
+}
+
+func TestTheLogGoesOnAtTheOperatorsWordAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
+	c.ClockError = func(string) time.Duration { return -year }
+	g := startGroup(t, c, Run)
 	g.submit(1)
 	g.restartWithClocks(nil)
+	g.awaitsWord()
+	if err := g.confirmTime(); err != nil {
+		t.Fatal(err)
+	}
+	g.submit(1)
 	g.expectTrueTime()
 }
 

@@ -51,7 +51,7 @@ func (s *sequencer) nameOf(id uint64) string {
 
 // encode returns a request that is good until the next call.
 func (s *sequencer) encode(m consensus.Message) *protocol.RaftRequest {
-	request := &protocol.RaftRequest{From: m.From, WallMs: s.clock.Read(s.moment(time.Now())).Milliseconds(), Survey: m.Survey, Report: m.Report}
+	request := &protocol.RaftRequest{From: m.From, Clocks: s.readClocks(), Survey: m.Survey, Report: m.Report}
 	request.Fitness = s.fitness.own
 	if m.Raft != nil {
 		s.transport.buffer, _ = proto.MarshalOptions{}.MarshalAppend(s.transport.buffer[:0], m.Raft) // every message is valid
@@ -133,7 +133,7 @@ func (s *sequencer) servePeers() {
 		if m.Raft.GetType() != pb.MsgSnap {
 			done(s.offer(func() {
 				s.fitness.peers[m.From] = heardFitness{request.Fitness, time.Now()}
-				s.receive(connection, m, request.WallMs)
+				s.receive(connection, m, request.Clocks)
 			}))
 		} else if err := s.offer(func() { s.receiveSnapshot(m, done) }); err != nil {
 			done(err)
@@ -158,8 +158,8 @@ func (s *sequencer) noteArrivals() {
 	}
 }
 
-func (s *sequencer) receive(connection context.Context, m consensus.Message, wallMs int64) {
-	s.clock.Hear(s.moment(time.Now()), m.From, time.Duration(wallMs)*time.Millisecond)
+func (s *sequencer) receive(connection context.Context, m consensus.Message, clocks protocol.Clocks) {
+	s.hearClocks(m.From, clocks)
 	if inbound, from := s.transport.inbound, m.From; inbound[from] != connection {
 		inbound[from] = connection
 		context.AfterFunc(connection, func() {

@@ -1623,6 +1623,54 @@ func (z ClearRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Clocks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.WallMs)
+	o = msgp.AppendInt64(o, z.ReckonedMs)
+	o = msgp.AppendInt64(o, z.StampMs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Clocks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WallMs")
+		return
+	}
+	z.ReckonedMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReckonedMs")
+		return
+	}
+	z.StampMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StampMs")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Clocks) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CodeRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -9249,7 +9297,11 @@ func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 6
 	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.From)
-	o = msgp.AppendInt64(o, z.WallMs)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Clocks.WallMs)
+	o = msgp.AppendInt64(o, z.Clocks.ReckonedMs)
+	o = msgp.AppendInt64(o, z.Clocks.StampMs)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Fitness.Hangs)
@@ -9294,19 +9346,39 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
-	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WallMs")
-		return
-	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Fitness")
+		err = msgp.WrapError(err, "Clocks")
 		return
 	}
 	if zb0002 != 3 {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Clocks.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clocks", "WallMs")
+		return
+	}
+	z.Clocks.ReckonedMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clocks", "ReckonedMs")
+		return
+	}
+	z.Clocks.StampMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clocks", "StampMs")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness")
+		return
+	}
+	if zb0003 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 		return
 	}
 	z.Fitness.Hangs, bts, err = msgp.ReadBoolBytes(bts)
@@ -9339,14 +9411,14 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Survey == nil {
 			z.Survey = new(Survey)
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Survey")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		z.Survey.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9387,7 +9459,7 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft)
+	s = 1 + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft)
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
@@ -16178,6 +16250,42 @@ func (z *Testimony) Msgsize() (s int) {
 		s += z.Roster.Msgsize()
 	}
 	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TimeConfirmation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.WallMs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TimeConfirmation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WallMs")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TimeConfirmation) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 

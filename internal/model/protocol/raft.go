@@ -47,7 +47,7 @@ type GiveUpRequest struct {
 // A RaftRequest holds one of Raft, Survey and Report.
 type RaftRequest struct {
 	From    uint64
-	WallMs  int64 // the sender's opinion of the time
+	Clocks  Clocks
 	Fitness Fitness
 	Raft    []byte // a raftpb.Message
 	Survey  *Survey

@@ -170,7 +170,7 @@ type Admission struct {
 type Proposal struct {
 	Rules    compat.Version // from this record on, unless newer ones are in force. It stays first: see RulesOf
 	Derived  Checkpoint     // the leader's newest batch
-	WallMs   int64          // the leader's clock, in Unix milliseconds
+	WallMs   int64          // the leader's clock, in Unix milliseconds. It may jump either way
 	Tenure   uint64         // for the batch
 	Full     bool           // the leader wants no new transactions
 	Crowded  bool           // or only those whose attempts can't be void

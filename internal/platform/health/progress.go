@@ -80,7 +80,8 @@ func (s *survey) judgeProgress(r *Report) {
 		// One that is behind compares its clock with old records.
 		if own := reply.Log; own != nil && ms(own.ClockErrorMs).Abs() > clockLimit && reply.Block+entry.BlocksPerSecond >= leader.Block {
 			side := map[bool]string{true: "ahead of", false: "behind"}[own.ClockErrorMs > 0]
-			r.add(false, "The clock of %s is %v %s the log's time", n.Name, seconds(own.ClockErrorMs).Abs(), side)
+			advice := map[bool]string{true: `: set it right or, if it is right, run "weft time confirm"`}[own.ClockErrorMs > 0]
+			r.add(false, "The clock of %s is %v %s the log's time%s", n.Name, seconds(own.ClockErrorMs).Abs(), side, advice)
 		}
 	}
 }

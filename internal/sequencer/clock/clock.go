@@ -1,14 +1,19 @@
-// Package clock decides which time the leader stamps on the log. That time becomes block.timestamp and can
-// never be taken back, so no single wall clock is trusted with it:
+// Package clock decides which time the leader stamps on the log. The highest stamp so far is block.timestamp, which can
+// never be taken back, so wall clocks alone are not trusted with it:
 //
 //  1. Each sequencer ignores a step of its own wall clock until the step has lasted. Its monotonic clock carries on meanwhile.
-//  2. Sequencers tell each other that time in every message, and the leader goes by the latest that a majority of the voters has reached.
-//  3. If the log is ahead all the same, its time runs a little slow until it is right. It never stands still.
+//  2. Sequencers tell each other that time in every message. The stamps run by the leader's monotonic clock, and are
+//     corrected only if a majority of the voters says that they are behind, or that they are ahead.
+//  3. The stamps jump forward only if the monotonic clocks of most sequencers that kept running confirm that so much time has passed.
+//     If none kept running, a gap of up to longestGap is believed. Any other jump needs the operator's word.
+//  4. Stamps that are ahead step back. Blocks then go on at their usual pace, and block.timestamp stands still until it is right.
 //
 // The package reads no clock itself, and none of this is among the log's rules: followers take the stamps as they are.
 package clock
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -21,32 +26,63 @@ const (
 	stepLasts = 30 * time.Second
 	// A sequencer's clock stops counting once others have been heard for this long without it.
 	forgetAfter = 10 * time.Second
-	// A log that is ahead loses one part in slew.
-	slew = 64
+	// smallStep is how far the stamps may jump beyond what is confirmed. It covers a change of leader among clocks that agree.
+	smallStep = 5 * time.Second
+	// longestGap is the longest outage of all sequencers after which the log goes on by itself.
+	longestGap = time.Hour
+	// Stamps that are ahead lose one part in slew. They step back once they have been over the tolerance for aheadLasts,
+	// and not at once, because late messages also make the others' clocks seem behind.
+	slew       = 64
+	aheadLasts = 10 * time.Second
+	// operatorsError is how far the operator's clock may be from the sequencers'.
+	operatorsError = time.Minute
 )
+
+// ErrUnheard means that the clocks of a majority of the voters have yet to be heard.
+var ErrUnheard = errors.New("most sequencers' clocks have not been heard yet")
 
 // A Moment is one reading of a machine's two clocks.
 type Moment struct {
-	Uptime time.Duration // monotonic
+	Uptime time.Duration // monotonic, and counts suspension
 	Wall   time.Duration // since 1970
+}
+
+// A Reading is what one sequencer tells another. Its times count from 1970.
+type Reading struct {
+	Wall time.Duration // the time that it believes
+	// Reckoned is the latest that any stamp it has seen, plus its uptime since, comes to. It is 0 if it has seen none since it started.
+	Reckoned time.Duration
+	Stamp    time.Duration // the present one, if it leads, or else 0
 }
 
 // An offset is what must be added to the uptime to get some clock's time, as of an uptime.
 type offset struct{ by, since time.Duration }
 
+// A peer is another sequencer's last Reading, as offsets.
+type peer struct {
+	wall     offset
+	reckoned *time.Duration
+}
+
 // A Clock belongs to one sequencer. It is not safe for concurrent use.
 type Clock struct {
-	own   time.Duration // the offset that is believed
-	step  *offset       // another that the wall clock has shown since
-	peers map[uint64]offset
-	log   offset // of the last stamp
+	own  time.Duration // the offset that is believed
+	step *offset       // another that the wall clock has shown since
+	// reckoned is the highest offset of any stamp that this sequencer has made, or heard from a leader as it was made.
+	// It is nil until the first. Records can't set it, since nothing says how old they are.
+	reckoned *time.Duration
+	peers    map[uint64]peer
+
+	leads    bool          // from Lead until Follow. The rest counts only then
+	log      offset        // of the last stamp
+	notAhead time.Duration // the last uptime at which the stamps were not known to be ahead
 }
 
 // New returns a clock that believes the machine's.
-func New(now Moment) *Clock { return &Clock{own: now.Wall - now.Uptime, peers: map[uint64]offset{}} }
+func New(now Moment) *Clock { return &Clock{own: now.Wall - now.Uptime, peers: map[uint64]peer{}} }
 
 // Read returns this sequencer's opinion of the time. Call it every second or so at least.
-func (c *Clock) Read(now Moment) time.Duration {
+func (c *Clock) Read(now Moment) Reading {
 	switch shown := now.Wall - now.Uptime; {
 	case (shown - c.own).Abs() <= tolerance:
 		c.own, c.step = shown, nil
@@ -55,45 +91,158 @@ func (c *Clock) Read(now Moment) time.Duration {
 	case now.Uptime-c.step.since >= stepLasts:
 		c.own, c.step = shown, nil
 	}
-	return now.Uptime + c.own
+	reading := Reading{Wall: now.Uptime + c.own}
+	if c.reckoned != nil {
+		reading.Reckoned = now.Uptime + *c.reckoned
+	}
+	if c.leads {
+		reading.Stamp = now.Uptime + c.log.by
+	}
+	return reading
 }
 
-// Hear notes what another sequencer's Read returned. A late message makes its clock seem behind, which is the safe side.
-func (c *Clock) Hear(now Moment, from uint64, theirs time.Duration) {
-	c.peers[from] = offset{theirs - now.Uptime, now.Uptime}
-	maps.DeleteFunc(c.peers, func(_ uint64, o offset) bool { return now.Uptime-o.since > forgetAfter })
+// Hear notes what another sequencer's Read returned. A late message makes its clocks seem behind, which is the safe side.
+func (c *Clock) Hear(now Moment, from uint64, theirs Reading) {
+	heard := peer{wall: offset{theirs.Wall - now.Uptime, now.Uptime}}
+	if theirs.Reckoned != 0 {
+		heard.reckoned = new(theirs.Reckoned - now.Uptime)
+	}
+	if theirs.Stamp != 0 {
+		c.reckonFrom(theirs.Stamp - now.Uptime)
+	}
+	c.peers[from] = heard
+	maps.DeleteFunc(c.peers, func(_ uint64, p peer) bool { return now.Uptime-p.wall.since > forgetAfter })
 }
 
-// Lead starts from the log's last stamp. A leader has just heard a majority, so it needs no other preparation.
-func (c *Clock) Lead(now Moment, last time.Duration) { c.log = offset{last - now.Uptime, now.Uptime} }
-
-// Stamp returns the time for the leader's next record. The voters are all that there are, heard or not, and self is this one.
-func (c *Clock) Stamp(now Moment, self uint64, voters []uint64) time.Duration {
-	slowest := c.log.by - (now.Uptime-c.log.since)/slew
-	c.log = offset{max(c.agreed(now, self, voters), slowest), now.Uptime}
-	return now.Uptime + c.log.by
+func (c *Clock) reckonFrom(stamp time.Duration) {
+	if c.reckoned == nil || stamp > *c.reckoned {
+		c.reckoned = new(stamp)
+	}
 }
 
-// agreed returns the offset of the latest time that a majority of the voters has reached. If all are heard, that is the median.
-// One that is not heard counts as behind, because a log that is behind catches up at once, and one that is ahead hardly ever.
-// So a minority of clocks never moves the log ahead, whoever else is away.
-func (c *Clock) agreed(now Moment, self uint64, voters []uint64) time.Duration {
+// Voters are all the sequencers that vote, heard or not.
+type Voters struct {
+	Self uint64 // this one, which need not be among them
+	All  []uint64
+}
+
+// A Gap is a forward jump that nothing confirms. Its times count from 1970.
+type Gap struct{ From, To time.Duration }
+
+func (g *Gap) Error() string {
+	return fmt.Sprintf("the log's time is %s, but the sequencers' clocks say %s", date(g.From), date(g.To))
+}
+
+func date(t time.Duration) string {
+	return time.Unix(0, int64(t)).UTC().Format("2006-01-02 15:04:05 UTC")
+}
+
+// Lead goes on from the log's last stamp, which is 0 in a new log. After an error, which is ErrUnheard
+// or a *Gap, the leader must stamp nothing. It tries again: the clocks may be mended, or Confirm may be called.
+func (c *Clock) Lead(now Moment, voters Voters, last time.Duration) error {
+	reached, _, heard := c.bounds(now, voters)
+	if !heard {
+		return ErrUnheard
+	}
+	start := last - now.Uptime
+	if _, someKeptRunning := c.confirmed(voters); !someKeptRunning {
+		if last != 0 && reached-start > longestGap {
+			return &Gap{From: last, To: now.Uptime + reached}
+		}
+		start = max(start, reached)
+	}
+	c.leads, c.log, c.notAhead = true, offset{start, now.Uptime}, now.Uptime
+	c.Stamp(now, voters)
+	return nil
+}
+
+// Follow ends what Lead began.
+func (c *Clock) Follow() { c.leads = false }
+
+// Stamp returns the time for the leader's next record.
+func (c *Clock) Stamp(now Moment, voters Voters) time.Duration {
+	by := c.log.by
+	reached, notPassed, heard := c.bounds(now, voters)
+	if !heard || by <= notPassed+tolerance {
+		c.notAhead = now.Uptime
+	}
+	switch {
+	case !heard: // the stamps run on as they did
+	case by < reached:
+		if confirmed, ok := c.confirmed(voters); ok {
+			by = max(by, confirmed)
+		}
+		if reached <= by+smallStep {
+			by = reached
+		}
+	case now.Uptime-c.notAhead >= aheadLasts:
+		by = notPassed
+	case by > notPassed:
+		by = max(notPassed, by-(now.Uptime-c.log.since)/slew)
+	}
+	c.log = offset{by, now.Uptime}
+	c.reckonFrom(by)
+	return now.Uptime + by
+}
+
+// Confirm takes the operator's word that the sequencers' clocks are right, with the time on the operator's own.
+// Only a leader may be given it, before or after Lead. The word is for this moment, and allows no later jump.
+func (c *Clock) Confirm(now Moment, voters Voters, operators time.Duration) error {
+	reached, _, heard := c.bounds(now, voters)
+	if !heard {
+		return ErrUnheard
+	}
+	if (now.Uptime + reached - operators).Abs() > operatorsError {
+		return fmt.Errorf("the sequencers' clocks say %s, but the clock of this command's machine says %s: set the wrong ones right first", date(now.Uptime+reached), date(operators))
+	}
+	c.reckonFrom(reached) // so a Lead that waits finds a sequencer that kept running
+	c.log.by = max(c.log.by, reached)
+	return nil
+}
+
+// bounds returns the offsets of the latest time that a majority of the voters has reached, and of the earliest that
+// a majority has not passed. If all are heard, both are the median. So a minority of clocks never moves the stamps, whoever else is away.
+func (c *Clock) bounds(now Moment, voters Voters) (reached, notPassed time.Duration, ok bool) {
 	c.Read(now)
 	heard := make([]time.Duration, 0, 8)
-	for _, id := range voters {
-		if id == self {
+	for _, id := range voters.All {
+		if id == voters.Self {
 			heard = append(heard, c.own)
-		} else if o, ok := c.peers[id]; ok {
-			heard = append(heard, o.by)
+		} else if p, ok := c.peers[id]; ok {
+			heard = append(heard, p.wall.by)
 		}
 	}
-	majority := len(voters)/2 + 1
+	majority := len(voters.All)/2 + 1
 	if len(heard) < majority {
-		return c.log.by // the log's time runs on as it did
+		return 0, 0, false
 	}
 	slices.Sort(heard)
-	if reached := heard[len(heard)-majority]; (reached - c.own).Abs() > tolerance {
-		return reached
+	return c.preferOwn(heard[len(heard)-majority]), c.preferOwn(heard[majority-1]), true
+}
+
+// preferOwn returns this sequencer's offset if that agrees with another, since it has none of the messages' jitter.
+func (c *Clock) preferOwn(other time.Duration) time.Duration {
+	if (other - c.own).Abs() > tolerance {
+		return other
 	}
-	return c.own // which has none of the messages' jitter
+	return c.own
+}
+
+// confirmed returns the offset of the latest time that most of the voters which kept running have reckoned, if any kept running.
+func (c *Clock) confirmed(voters Voters) (time.Duration, bool) {
+	running := make([]time.Duration, 0, 8)
+	for _, id := range voters.All {
+		reckoned := c.peers[id].reckoned
+		if id == voters.Self {
+			reckoned = c.reckoned
+		}
+		if reckoned != nil {
+			running = append(running, *reckoned)
+		}
+	}
+	if len(running) == 0 {
+		return 0, false
+	}
+	slices.Sort(running)
+	return running[(len(running)-1)/2], true
 }

@@ -1,0 +1,76 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	machine "weft.dev/weft/internal/platform/uptime"
+	"weft.dev/weft/internal/sequencer/clock"
+	"weft.dev/weft/internal/sequencer/order"
+)
+
+// This file connects package clock to the machine's clocks, the other sequencers and the operator. It runs on the loop.
+
+func (s *sequencer) moment() clock.Moment {
+	wall := s.env.Wall(time.Now()) // first, so that a pause in between makes it seem behind, which is the safe side
+	return clock.Moment{Uptime: machine.Now(), Wall: wall}
+}
+
+func (s *sequencer) voters() clock.Voters {
+	return clock.Voters{Self: s.raft.ID, All: s.status.Members.Voters}
+}
+
+func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func (s *sequencer) readClocks() protocol.Clocks {
+	r := s.clock.Read(s.moment())
+	return protocol.Clocks{WallMs: r.Wall.Milliseconds(), ReckonedMs: r.Reckoned.Milliseconds(), StampMs: r.Stamp.Milliseconds()}
+}
+
+func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
+	s.clock.Hear(s.moment(), from, clock.Reading{Wall: milliseconds(c.WallMs), Reckoned: milliseconds(c.ReckonedMs), Stamp: milliseconds(c.StampMs)})
+}
+
+// lastStamp returns 0 for a new log. A recovered log knows only its last block's time.
+func lastStamp(m *order.Machine) time.Duration {
+	return cmp.Or(milliseconds(m.WallMs()), time.Duration(m.Head().Time)*time.Second)
+}
+
+// leadClock reports whether a new leader may begin to stamp records.
+func (s *sequencer) leadClock(last time.Duration) bool {
+	err := s.clock.Lead(s.moment(), s.voters(), last)
+	gap, _ := errors.AsType[*clock.Gap](err)
+	if gap != nil && s.lead.gap == nil {
+		s.env.Log.Warn(waitingForWord(gap))
+	}
+	s.lead.gap = gap
+	return err == nil
+}
+
+func waitingForWord(gap *clock.Gap) string {
+	return fmt.Sprintf(`waiting for the operator: %v, and no sequencer has kept running to confirm that. If the clocks are right, run "weft time confirm"; if not, set them right`, gap)
+}
+
+func (s *sequencer) serveTime() {
+	protocol.ConfirmTime.Handle(s.env.Server, func(ctx context.Context, word *protocol.TimeConfirmation) (*protocol.None, error) {
+		return onLoop(ctx, s, func() (*protocol.None, error) { return new(protocol.None), s.confirmTime(milliseconds(word.WallMs)) })
+	})
+}
+
+func (s *sequencer) confirmTime(operators time.Duration) error {
+	if s.lead == nil || !s.lead.open && s.lead.gap == nil {
+		return errNotLeader
+	}
+	switch err := s.clock.Confirm(s.moment(), s.voters(), operators); {
+	case errors.Is(err, clock.ErrUnheard):
+		return rpc.Errorf(rpc.NotReady, "%v", err)
+	case err != nil:
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	return nil
+}
