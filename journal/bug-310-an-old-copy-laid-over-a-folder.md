@@ -1,6 +1,6 @@
 # Bug 310: an old copy laid over a host's folder made it serve other contracts' code
 
-**Narrowed, and open** for a file of just the same size.
+**Fixed,** in two steps. The last section has the second.
 
 ## How it showed
 A tester copied one host's folder, let the host rebuild from a replica, and then put the copy back with `cp -a`, without emptying the folder. `weft status` called every node healthy, but `eth_getCode` and `eth_call` gave
@@ -33,3 +33,21 @@ A reviewer saw each new test fail without the fix, and pass 200 times with it. O
 - An old copy was laid over a relay's archive, and two blob files changed places in a sequencer's. Each saw the damage as it started and had a whole copy within a second. All of over 2,000 transactions were read back right.
   Without the fix, the second went unnoticed.
 - No healthy folder was taken for damaged in two runs with 101 kills and wipes of hosts, relays, sequencers and history, with pruning, and with code of 0 to 6,000 bytes. `TestTheDrill` passed, as did the stores' tests with losses of power on a simulated disk.
+
+## Names that no two copies share
+Sizes and keys only made a collision less likely. The cause is that every database numbers its files from 1.
+
+| Option | |
+|---|---|
+| A mark of the database in each file | Pebble has no place for one in a blob file, and a replica that was built from a checkpoint has the same mark as its source |
+| A list of checksums beside the catalog | It must be durable together with each of Pebble's edits, and every opening would read every file |
+| **Number each opening's files from a random point** | One empty file before each opening. Taken |
+
+`skipNumbers` makes `temporary.N.dbtmp`, with N up to 2^36 above the folder's highest number. Pebble numbers on from there, and removes the file. A file of another copy then has a name
+that the catalog does not list, and is deleted as obsolete. If the other copy's catalog comes along and wins, the node has that copy's whole state, which is an old disk, and those are borne.
+The first idea was 2^40, but a node that restarts in a loop would use up 64 bits in 33 million openings.
+
+`TestAnotherDatabasesFilesGiveNoWrongValue` lays tables, blob files or both over a folder, from a stranger and from a copy that has gone its own way. It replaces the marked test, which renamed a file by hand.
+
+Files that `470fde3b` wrote keep their low numbers until they are compacted away, so the checks of sizes and keys stay for them.
+The sequencers' own files were read for the same fault: the table's runs have random names, and a Raft segment's checksums continue those of the segment before it.

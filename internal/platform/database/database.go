@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,7 +29,7 @@ import (
 func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
 	slow := &brake{FS: disk}
 	o := &pebble.Options{
-		FS:                 &blobGuard{FS: slow, damaged: damaged},
+		FS:                 &blobGuard{FS: slow, log: logger{log}, damaged: damaged},
 		Logger:             logger{log},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The network's log is the write-ahead log.
@@ -48,7 +49,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 				if pebble.IsCorruptionError(err) {
 					damaged(err)
 				}
-				if errors.Is(err, syscall.ENOSPC) {
+				if isFull(err) {
 					fullAt.Store(new(time.Now()))
 				}
 				slow.on.Store(true)
@@ -78,6 +79,9 @@ func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, err
 		}
 	}
 	if err := checkRoom(options.FS, dir); err != nil {
+		return nil, err
+	}
+	if err := skipNumbers(options.FS, dir); err != nil {
 		return nil, err
 	}
 	return openWithoutCompacting(dir, options)
@@ -121,6 +125,7 @@ func IsDamage(err error) bool {
 // because version 2.1 panics on those, or gives wrong values, instead of reporting them.
 type blobGuard struct {
 	vfs.FS
+	log     pebble.Logger
 	damaged func(error)
 	dir     string
 	missing []string // in dir, as are the others
@@ -212,4 +217,9 @@ type logger struct{ log *slog.Logger }
 
 func (l logger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
 func (l logger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
-func (l logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+
+// Fatalf ends the process, as Pebble requires when it can't write its catalog. A failing disk is no bug, so no stack is printed.
+func (l logger) Fatalf(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "weft: the database can't go on, so this node stops. Remove the cause, and start it again: "+format+"\n", args...)
+	os.Exit(1)
+}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"weft.dev/weft/lab/known"
 )
 
 // get returns nil if the read fails.
@@ -26,7 +24,7 @@ func get(db *pebble.DB, key string) []byte {
 	return value
 }
 
-// As when an old copy of a folder is laid over the present one.
+// Files that the first release wrote have the same names in every database.
 func TestAnotherDatabasesBlobFileIsDamage(t *testing.T) {
 	disk, other := newSample(t), vfs.NewMem()
 	db := openSample(t, other, func(err error) { t.Error(err) })
@@ -34,9 +32,9 @@ func TestAnotherDatabasesBlobFileIsDamage(t *testing.T) {
 		noError(t, db.Set([]byte{byte(i)}, []byte(strings.Repeat("x", 200)), pebble.NoSync))
 	}
 	noError(t, errors.Join(db.Flush(), db.Close()))
-	path := sampleFiles(t, other, ".blob")[0]
+	path := slices.Min(sampleFiles(t, disk, ".blob"))
 	noError(t, disk.Remove(path))
-	noError(t, vfs.CopyAcrossFS(other, path, disk, path))
+	noError(t, vfs.CopyAcrossFS(other, sampleFiles(t, other, ".blob")[0], disk, path))
 
 	if err := Verify(t.Context(), disk, sampleDir); !errors.Is(err, ErrDamaged) {
 		t.Errorf("Verify gives %v", err)
@@ -81,19 +79,39 @@ func (d sortedDisk) List(dir string) ([]string, error) {
 	return names, err
 }
 
-// Hosts and relays catch this in code, results, entries and batches, but not in a settlement.
-func TestAnotherDatabasesBlobFileOfTheSameSizeIsDamage(t *testing.T) {
-	known.Bug(t, 310)
-	disks := [2]vfs.FS{vfs.NewMem(), vfs.NewMem()}
-	for i, disk := range disks {
-		db := openSample(t, disk, func(err error) { t.Error(err) })
-		noError(t, errors.Join(db.Set([]byte("a"), []byte(strings.Repeat("xy"[i:i+1], 200)), pebble.NoSync), db.Flush(), db.Close()))
+// overlay copies the files with one of the endings over another disk's folder, as cp does.
+func overlay(t *testing.T, from, onto vfs.FS, endings ...string) {
+	for _, ending := range endings {
+		for _, path := range sampleFiles(t, from, ending) {
+			noError(t, onto.RemoveAll(path))
+			noError(t, vfs.CopyAcrossFS(from, path, onto, path))
+		}
 	}
-	path := sampleFiles(t, disks[0], ".blob")[0]
-	noError(t, errors.Join(disks[0].Remove(path), vfs.CopyAcrossFS(disks[1], path, disks[0], path)))
-	db := openSample(t, disks[0], func(error) {})
-	defer db.Close()
-	if value := get(db, "a"); value != nil && value[0] != 'x' {
-		t.Error("a key has the other database's value")
+}
+
+// Two databases write the same keys with values of the same length, so all their files have the same sizes.
+func TestAnotherDatabasesFilesGiveNoWrongValue(t *testing.T) {
+	write := func(disk vfs.FS, letter string) {
+		db := openSample(t, disk, func(err error) { t.Error(err) })
+		noError(t, db.Set([]byte("in a blob"), []byte(strings.Repeat(letter, 200)), pebble.NoSync))
+		noError(t, errors.Join(db.Set([]byte("in a table"), []byte(letter), pebble.NoSync), db.Flush(), db.Close()))
+	}
+	for _, endings := range [][]string{{".blob"}, {".sst"}, {".blob", ".sst"}} {
+		for _, isCopy := range []bool{false, true} {
+			own, other := vfs.NewMem(), vfs.NewMem()
+			if isCopy { // a replica that was built from this one, and went its own way
+				write(own, "w")
+				_, err := vfs.Clone(own, other, sampleDir, sampleDir)
+				noError(t, err)
+			}
+			write(own, "x")
+			write(other, "y")
+			overlay(t, other, own, endings...)
+			db := openSample(t, own, func(err error) { t.Error(err) })
+			if large, small := get(db, "in a blob"), get(db, "in a table"); string(large) != strings.Repeat("x", 200) || string(small) != "x" {
+				t.Errorf("with the other's %v files (a copy: %v), the keys have %.5q and %q", endings, isCopy, large, small)
+			}
+			noError(t, db.Close())
+		}
 	}
 }

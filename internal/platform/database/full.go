@@ -3,7 +3,6 @@ package database
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,6 +26,9 @@ func LacksRoom() bool {
 	at := fullAt.Load()
 	return at != nil && time.Since(*at) < 3*time.Second
 }
+
+// isFull reports whether a write failed for lack of room, on the disk or in a quota.
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // checkRoom fails unless the disk has room for another catalog. Pebble writes one at each opening, and ends the process if it can't.
 func checkRoom(disk vfs.FS, dir string) error {
@@ -77,45 +79,4 @@ func (s *heldScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 		return false, nil
 	}
 	return s.CompactionScheduler.TrySchedule()
-}
-
-// lastWriteBytes is the size of Pebble's buffer. Only the last write of a file is shorter.
-const lastWriteBytes = 4096
-
-// Create makes sure that a full disk does not fail a blob file's last write, on which Pebble 2.1 panics. It bears any other's failure.
-func (g *blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := g.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".blob") {
-		return file, err
-	}
-	f := &reservingFile{File: file}
-	if err := f.reserve(lastWriteBytes); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), file.Close(), g.FS.Remove(name))
-	}
-	return f, nil
-}
-
-// A reservingFile always has room reserved for its last write.
-type reservingFile struct {
-	vfs.File
-	written, reserved int64
-}
-
-func (f *reservingFile) Write(p []byte) (int, error) {
-	if end := f.written + int64(len(p)) + lastWriteBytes; len(p) >= lastWriteBytes && end > f.reserved {
-		if err := f.reserve(end + min(end/32, 1<<20)); err != nil { // with some more, to make few calls
-			return 0, err
-		}
-	}
-	n, err := f.File.Write(p)
-	f.written += int64(n)
-	return n, err
-}
-
-func (f *reservingFile) reserve(end int64) error {
-	if err := f.Preallocate(f.reserved, end-f.reserved); errors.Is(err, syscall.ENOSPC) { // some file systems can't reserve at all
-		return err
-	}
-	f.reserved = end
-	return nil
 }
