@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
-	"syscall"
 	"time"
 
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 )
 
@@ -84,7 +84,10 @@ func (c *Catalog) blame(ref segment.Ref, err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, segment.ErrDamaged) || errors.Is(err, syscall.EIO) { // a bad sector gives the latter
+	if objects.IsUnreadable(err) {
+		err = fmt.Errorf("%w: %w", segment.ErrDamaged, err)
+	}
+	if errors.Is(err, segment.ErrDamaged) {
 		c.damaged.LoadOrStore(ref, false)
 	}
 	return c.explain(fmt.Errorf("%s: %w", ref.Name(), err))

@@ -24,12 +24,13 @@ var errStopped = errors.New("the reading was stopped")
 
 // Scrub reads every segment and merged index and compares them with their checksums, so that damage is found while there
 // is still a good copy. It calls rest after each megabyte, and stops if that returns false.
-// An object that can't be read counts as damaged, and the scrub goes on: it fails only if the whole store does.
+// An object that the store does not give is not damaged. The scrub goes on past it while listings work, and then fails.
 // It begins anywhere, so that no object is left out by a node that is restarted more often than a pass ends.
 func (c *Catalog) Scrub(ctx context.Context, rest func() bool) error {
 	s := c.current.Load()
 	refs := slices.Concat(s.segments, s.merged)
 	start, lost := rand.IntN(len(refs)+1), false
+	var unread error
 	for _, ref := range slices.Concat(refs[start:], refs[:start]) {
 		switch err := c.verify(ctx, ref, rest); {
 		case errors.Is(err, errStopped):
@@ -37,13 +38,16 @@ func (c *Catalog) Scrub(ctx context.Context, rest func() bool) error {
 		case errors.Is(err, fs.ErrNotExist):
 			lost = lost || ref.Level == 0 // an index may have been merged away meanwhile
 		case err != nil && !errors.Is(err, segment.ErrDamaged): // Damaged tells of that
-			return err
+			if _, away := c.listNotes(ctx); away != nil || !rest() {
+				return err
+			}
+			unread = err
 		}
 	}
 	if lost {
-		return c.relist(ctx) // Gaps tells of it
+		return errors.Join(unread, c.relist(ctx)) // Gaps tells of it
 	}
-	return nil
+	return unread
 }
 
 // ReadThrough makes sure that the store has a block whole, by reading its segment, unless it has within maxAge.
@@ -92,26 +96,8 @@ func (c *Catalog) confirm(ctx context.Context, ref segment.Ref, maxAge time.Dura
 }
 
 // verify reads a whole object from the store, and notes any damage. rest is as for Scrub, or nil.
-// An object that fails twice while the store answers is damaged too, whatever the error: a bad sector and a short file have their own.
 func (c *Catalog) verify(ctx context.Context, ref segment.Ref, rest func() bool) error {
-	unexplained := func(err error) bool {
-		return err != nil && ctx.Err() == nil && !errors.Is(err, segment.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errStopped)
-	}
-	err := c.readWhole(ctx, ref, rest)
-	if unexplained(err) {
-		if away := c.answers(ctx); away != nil {
-			return away
-		}
-		if err = c.readWhole(ctx, ref, rest); unexplained(err) && c.answers(ctx) == nil {
-			err = fmt.Errorf("%w: %w", segment.ErrDamaged, err)
-		}
-	}
-	return c.blame(ref, err)
-}
-
-func (c *Catalog) answers(ctx context.Context) error {
-	_, err := c.listNotes(ctx)
-	return err
+	return c.blame(ref, c.readWhole(ctx, ref, rest))
 }
 
 func (c *Catalog) readWhole(ctx context.Context, ref segment.Ref, rest func() bool) error {

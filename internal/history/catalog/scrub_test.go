@@ -38,7 +38,7 @@ func (w *worn) Put(ctx context.Context, name string, data io.Reader, size int64)
 func always() bool { return true }
 
 func TestAScrubGoesPastWhatItCannotReadAndThatIsMended(t *testing.T) {
-	for _, failure := range []error{syscall.EIO, io.ErrUnexpectedEOF, errors.New("structure needs cleaning")} {
+	for _, failure := range []error{syscall.EIO, objects.ErrShort, syscall.Errno(117)} {
 		store := &worn{Store: newStore(t), err: failure}
 		c, whole := open(t, store), open(t, newStore(t))
 		var refs []segment.Ref
@@ -56,6 +56,22 @@ func TestAScrubGoesPastWhatItCannotReadAndThatIsMended(t *testing.T) {
 			t.Fatalf("with %v, a copy leaves %v", failure, c.Damaged())
 		}
 		small.check(t, c, rand.New(rand.NewPCG(1, 1)), 30)
+	}
+}
+
+func TestWhatAStoreDoesNotGiveIsNeitherDamagedNorWhole(t *testing.T) {
+	for _, failure := range []error{errors.New("503 SlowDown"), io.ErrUnexpectedEOF, syscall.EMFILE, context.DeadlineExceeded} {
+		store := &worn{Store: newStore(t), err: failure}
+		c := open(t, store)
+		withheld, flipped := small.seal(t, c, 1, 10), small.seal(t, c, 11, 20)
+		flip(t, store, flipped, 100)
+		store.name = withheld.Name()
+		if err := c.Scrub(t.Context(), always); !errors.Is(err, failure) || !slices.Equal(c.Damaged(), []segment.Ref{flipped}) {
+			t.Errorf("with %v, a scrub finds %v, and ends with %v", failure, c.Damaged(), err)
+		}
+		if _, err := c.ReadThrough(t.Context(), 1, time.Minute); err == nil || errors.Is(err, segment.ErrDamaged) {
+			t.Errorf("with %v, reading the segment through gives %v", failure, err)
+		}
 	}
 }
 

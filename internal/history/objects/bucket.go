@@ -3,9 +3,11 @@ package objects
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"path"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 	idleConnections = 128
 	// pageTimeout is how long a listing waits for its next thousand objects.
 	pageTimeout = 15 * time.Second
+	// longestUpload is far beyond the hours that the largest merge takes.
+	longestUpload = 48 * time.Hour
 )
 
 type bucket struct {
@@ -39,49 +44,90 @@ func openBucket(address string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	query := u.Query()
-	for option := range query {
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", u.Redacted(), err)
+	}
+	for option, values := range query {
+		if len(values) > 1 {
+			return nil, fmt.Errorf("%s gives its %s twice", u.Redacted(), option)
+		}
 		if option != "endpoint" && option != "region" {
 			return nil, fmt.Errorf("%s: the options are endpoint and region, not %s", u.Redacted(), option)
 		}
 	}
 	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
-	if err != nil || u.Host == "" || u.User != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+	hasOptionInPath := strings.Contains(u.Path, "endpoint=") || strings.Contains(u.Path, "region=")
+	isEndpoint := err == nil && (endpoint.Scheme == "http" || endpoint.Scheme == "https") && endpoint.Host != "" && strings.Trim(endpoint.Path, "/") == ""
+	if !isEndpoint || hasOptionInPath || s3utils.CheckValidBucketName(u.Host) != nil || u.User != nil || strings.Contains(u.Host, ":") {
 		return nil, fmt.Errorf("%s is not s3://BUCKET[/PREFIX][?endpoint=http(s)://HOST[:PORT]][&region=REGION]", u.Redacted())
 	}
-	secure := endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(secure)
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
-	keys := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if !query.Has("endpoint") { // only Amazon's machines have roles
-		keys = append(keys, &credentials.IAM{})
-	}
 	b := &bucket{name: u.Host, prefix: strings.Trim(u.Path, "/"), region: query.Get("region")}
+	return b, b.connect(endpoint, transport)
+}
+
+func (b *bucket) connect(endpoint *url.URL, transport http.RoundTripper) (err error) {
+	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}})
 	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(keys), Secure: secure, Region: b.region, Transport: transport, MaxRetries: tries,
+		Creds: keys, Secure: endpoint.Scheme == "https", Region: b.region, Transport: noPages{transport}, MaxRetries: tries,
 	})
-	return b, err
+	return err
+}
+
+// noPages refuses the web page with which a proxy may answer for a store that is away.
+// The client would take it for an object's bytes, for an empty listing, or for a write that has succeeded.
+type noPages struct{ http.RoundTripper }
+
+func (t noPages) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := t.RoundTripper.RoundTrip(request)
+	isPage := err == nil && reply.StatusCode == http.StatusOK && reply.ContentLength != 0 && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html")
+	if isPage {
+		return nil, errors.Join(errors.New("the answer is a web page, so it is not the store's"), reply.Body.Close())
+	}
+	return reply, err
 }
 
 func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
+// Create looks under the prefix, since the keys may allow nothing else.
 func (b *bucket) Create(ctx context.Context) error {
-	if exists, err := b.client.BucketExists(ctx, b.name); exists || err != nil {
+	if _, err := b.List(ctx, Labels, ""); minio.ToErrorResponse(err).Code != minio.NoSuchBucket {
 		return err
 	}
 	return b.client.MakeBucket(ctx, b.name, minio.MakeBucketOptions{Region: b.region})
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data io.Reader, size int64) error {
+	isLarge := size < 0 || size > partBytes
 	// With the MD5 the server refuses what was damaged on the way, so the body needs no signature too.
 	options := minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true}
+	if isLarge && s3utils.IsGoogleEndpoint(*b.client.EndpointURL()) {
+		// There the client sends one piece, and would need all of it in memory for the MD5. The object's own checksums remain.
+		options.SendContentMd5 = false
+	} else if isLarge {
+		b.abortAbandoned(ctx, path.Dir(name))
+	}
 	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), data, size, options)
 	return err
+}
+
+// abortAbandoned drops the uploads in parts that a crash has left in a directory. No listing of objects shows them, and they are paid for.
+// It may fail, as with keys that don't allow it: the next large upload tries again.
+func (b *bucket) abortAbandoned(ctx context.Context, directory string) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	for upload := range b.client.ListIncompleteUploads(ctx, b.name, b.key(directory)+"/", true) {
+		if upload.Err == nil && time.Since(upload.Initiated) > longestUpload {
+			_ = b.client.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID)
+		}
+	}
 }
 
 func (b *bucket) Read(ctx context.Context, name string, offset int64, bytes int) ([]byte, error) {
@@ -90,15 +136,34 @@ func (b *bucket) Read(ctx context.Context, name string, offset int64, bytes int)
 		return nil, err
 	}
 	body, _, _, err := b.client.GetObject(ctx, b.name, b.key(name), options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
-	} else if err != nil {
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusNotFound, http.StatusForbidden, http.StatusRequestedRangeNotSatisfiable:
+		return nil, b.explain(ctx, name, offset+int64(bytes), err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
 	data := make([]byte, bytes)
-	_, err = io.ReadFull(body, data)
-	return data, err
+	if _, err = io.ReadFull(body, data); err != nil {
+		return nil, b.explain(ctx, name, offset+int64(bytes), err)
+	}
+	return data, nil
+}
+
+// explain lets a listing say why an object could not be read up to an offset. The failure itself can't: a proxy may answer 404 for
+// a store that is away, and keys that are limited to a prefix may get 403 for an object that is missing.
+func (b *bucket) explain(ctx context.Context, name string, end int64, failure error) error {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(name), Recursive: true}) {
+		switch {
+		case object.Err == nil && object.Key != b.key(name):
+		case object.Err == nil && object.Size < end:
+			return fmt.Errorf("%s: %w", name, ErrShort)
+		default:
+			return fmt.Errorf("the store does not give %s: %w", name, errors.Join(failure, object.Err))
+		}
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", name, fs.ErrNotExist)) // the listing just ends when the context does
 }
 
 func (b *bucket) List(ctx context.Context, directory, after string) (listed []Object, err error) {

@@ -41,9 +41,9 @@ func (f *folder) String() string { return f.root }
 
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.root, name) }
 
-// explain tells a store, or a part of it, that is away from a file that is missing.
+// explain tells a store, or a part of it, that is away from a file that is missing or has a bad sector.
 func (f *folder) explain(name string, err error) error {
-	if err = snapshot.ExplainAbsence(f.path(name), err); errors.Is(err, fs.ErrNotExist) {
+	if err = snapshot.ExplainAbsence(f.path(name), err); errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) {
 		if _, away := f.fs.Stat(f.path(unfinished)); away != nil && !f.isLabelled() {
 			return fmt.Errorf("the folder is away: %v", away)
 		}
@@ -124,7 +124,10 @@ func (f *folder) Read(_ context.Context, name string, offset int64, bytes int) (
 	defer file.Close()
 	data := make([]byte, bytes)
 	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(bytes)), data)
-	return data, err
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, fmt.Errorf("%s: %w", name, ErrShort)
+	}
+	return data, f.explain(name, err)
 }
 
 func (f *folder) List(_ context.Context, directory, after string) ([]Object, error) {

@@ -1,20 +1,35 @@
 // Package objects is object storage: a folder, or a bucket of any S3-compatible server.
 //
 // An object appears whole and durable, or not at all, and never changes. Its name is
-// "directory/file". A missing object is fs.ErrNotExist; a store that is away is another error.
+// "directory/file".
+//
+// Only fs.ErrNotExist and the errors of IsUnreadable say anything about an object, and a store gives those only while it answers.
+// Every other error means that the store is away or refuses, and the object may well be whole.
 package objects
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Labels is the directory in which a store that is in use has at least one object.
 const Labels = "network"
+
+// ErrShort means that an object ends before the bytes that were asked for.
+var ErrShort = errors.New("the object is too short")
+
+// IsUnreadable reports whether a read failed because the object is there, but not whole.
+func IsUnreadable(err error) bool {
+	const needsCleaning = syscall.Errno(117) // Linux's EUCLEAN. It and EBADMSG come from a damaged file system, and EIO from a bad sector
+	return slices.ContainsFunc([]error{ErrShort, syscall.EIO, syscall.EBADMSG, needsCleaning}, func(kind error) bool { return errors.Is(err, kind) })
+}
 
 // A Store is safe for concurrent use.
 type Store interface {

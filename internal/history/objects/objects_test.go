@@ -62,8 +62,10 @@ func TestEveryStoreKeepsTheContract(t *testing.T) {
 					t.Errorf("%s reads wrong: %v", name, err)
 				}
 			}
-			if _, err := store.Read(ctx, "a/2", 3<<20-1, 2); err == nil {
-				t.Error("a read past the end succeeded")
+			for _, offset := range []int64{3<<20 - 1, 4 << 20} {
+				if _, err := store.Read(ctx, "a/2", offset, 2); !errors.Is(err, objects.ErrShort) {
+					t.Errorf("a read past the end gave %v", err)
+				}
 			}
 			must(t, errors.Join(store.Delete(ctx, "a/3"), store.Delete(ctx, "a/3")))
 			list("a/2")
@@ -99,7 +101,11 @@ func TestAFolderLeavesRoomOnItsDisk(t *testing.T) {
 }
 
 func TestBadAddressesAreRefused(t *testing.T) {
-	for _, address := range []string{"gs://bucket", "s3://", "s3://b?endpoint=host:9000", "s3://b?endpont=http://host", "s3://key:secret@b"} {
+	for _, address := range []string{
+		"gs://bucket", "s3://", "s3://key:secret@bucket", "s3://bucket?endpont=http://host", "s3://bucket?region=a&region=b",
+		"s3://bucket?endpoint=host:9000", "s3://bucket?endpoint=http:/host", "s3://bucket?endpoint=http://host/bucket",
+		"s3://host:9000/bucket", "s3://bucket/prefix&endpoint=http://host", "s3://bucket?region=a;endpoint=http://host",
+	} {
 		if _, err := objects.Open(address); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s gave %v", address, err)
 		}

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
@@ -170,7 +169,7 @@ func verify(ctx context.Context, store objects.Store, ref segment.Ref) error {
 
 // isDamage tells an object that is bad from a store that is away.
 func isDamage(err error) bool {
-	return slices.ContainsFunc([]error{segment.ErrDamaged, fs.ErrNotExist, syscall.EIO}, func(kind error) bool { return errors.Is(err, kind) })
+	return errors.Is(err, segment.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || objects.IsUnreadable(err)
 }
 
 // uncached is an object as a segment.Source.

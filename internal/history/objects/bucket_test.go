@@ -1,0 +1,179 @@
+package objects
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/minio/minio-go/v7"
+)
+
+// A front stands before an imitation of S3, and reports whether it has answered a request itself.
+type front func(http.ResponseWriter, *http.Request) bool
+
+// A frontedBucket has the prefix "ours", and the object "a/1" in it.
+type frontedBucket struct {
+	*bucket
+	front atomic.Pointer[front]
+	clock gofakes3.TimeSourceAdvancer
+}
+
+func noError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func inventKeys(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "invented")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "invented")
+}
+
+func newFrontedBucket(t *testing.T) *frontedBucket {
+	inventKeys(t)
+	b := &frontedBucket{clock: gofakes3.FixedTimeSource(time.Now().Add(-longestUpload - time.Hour))}
+	imitation := gofakes3.New(s3mem.New(), gofakes3.WithTimeSource(b.clock), gofakes3.WithTimeSkewLimit(0)).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if f := b.front.Load(); f == nil || !(*f)(w, r) {
+			imitation.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	store, err := Open("s3://shared/ours?endpoint=" + server.URL)
+	noError(t, err)
+	b.bucket = store.(*bucket)
+	noError(t, errors.Join(b.Create(t.Context()), b.Put(t.Context(), "a/1", strings.NewReader("whole"), 5)))
+	return b
+}
+
+func (b *frontedBucket) put(f front) { b.front.Store(&f) }
+
+func refuse(w http.ResponseWriter, status int, code string) bool {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+	return true
+}
+
+func isListing(r *http.Request) bool { return r.URL.Query().Has("prefix") }
+
+func TestABucketThatIsAwaySaysNothingAboutItsObjects(t *testing.T) {
+	plain404 := func(w http.ResponseWriter, r *http.Request) bool { http.NotFound(w, r); return true }
+	for name, away := range map[string]front{
+		"a proxy's 404":          plain404,
+		"a proxy's 404 of reads": func(w http.ResponseWriter, r *http.Request) bool { return !isListing(r) && plain404(w, r) },
+		"revoked keys":           func(w http.ResponseWriter, _ *http.Request) bool { return refuse(w, 403, "AccessDenied") },
+		"throttled reads":        func(w http.ResponseWriter, r *http.Request) bool { return !isListing(r) && refuse(w, 503, "SlowDown") },
+		"a maintenance page": func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			fmt.Fprint(w, "<html><body>Back soon</body></html>")
+			return true
+		},
+		"a reply that is cut off": func(w http.ResponseWriter, r *http.Request) bool {
+			if !isListing(r) {
+				w.Header().Set("Content-Length", "5")
+				w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+				fmt.Fprint(w, "wh")
+			}
+			return !isListing(r)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newFrontedBucket(t)
+			b.put(away)
+			if data, err := b.Read(t.Context(), "a/1", 0, 5); err == nil || errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) {
+				t.Errorf("a read gives %q, %v", data, err)
+			}
+			if listed, err := b.List(t.Context(), "a", ""); err == nil && len(listed) != 1 {
+				t.Errorf("a listing gives %v", listed)
+			}
+		})
+	}
+}
+
+func TestKeysThatAreLimitedToThePrefixWork(t *testing.T) {
+	b := newFrontedBucket(t)
+	b.put(func(w http.ResponseWriter, r *http.Request) bool {
+		within := strings.HasPrefix(r.URL.Path, "/shared/ours/") || strings.HasPrefix(r.URL.Query().Get("prefix"), "ours/")
+		isMissing := r.URL.Path == "/shared/ours/a/0"
+		return (!within || isMissing) && refuse(w, 403, "AccessDenied")
+	})
+	noError(t, errors.Join(b.Create(t.Context()), b.Put(t.Context(), "a/2", io.MultiReader(strings.NewReader("x")), -1)))
+	if listed, err := b.List(t.Context(), "a", ""); len(listed) != 2 {
+		t.Errorf("a listing gives %v, %v", listed, err)
+	}
+	if _, err := b.Read(t.Context(), "a/0", 0, 1); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a missing object gives %v", err)
+	}
+}
+
+func TestAnAbandonedUploadIsDroppedAndOthersStay(t *testing.T) {
+	b := newFrontedBucket(t)
+	begin := func(key string) {
+		_, err := b.client.NewMultipartUpload(t.Context(), b.name, key, minio.PutObjectOptions{})
+		noError(t, err)
+	}
+	begin("ours/a/abandoned")
+	begin("theirs/a/old")
+	b.clock.Advance(longestUpload)
+	begin("ours/a/under-way")
+	noError(t, b.Put(t.Context(), "a/2", io.MultiReader(strings.NewReader("x")), -1))
+	var left []string
+	for upload := range b.client.ListIncompleteUploads(t.Context(), b.name, "", true) {
+		left = append(left, upload.Key)
+	}
+	if got := strings.Join(left, " "); got != "ours/a/under-way theirs/a/old" {
+		t.Errorf("the uploads left are: %s", got)
+	}
+}
+
+// A recorder answers every request in memory, and keeps the last body.
+type recorder struct{ body []byte }
+
+func (r *recorder) RoundTrip(request *http.Request) (_ *http.Response, err error) {
+	r.body, err = io.ReadAll(request.Body)
+	return httptest.NewRecorder().Result(), err
+}
+
+func TestAnObjectOfUnknownSizeGoesToGooglesEndpoint(t *testing.T) {
+	inventKeys(t)
+	b, server := &bucket{name: "weft", region: "auto"}, new(recorder)
+	noError(t, b.connect(&url.URL{Scheme: "https", Host: "storage.googleapis.com"}, server))
+	noError(t, b.Put(t.Context(), "a/1", io.MultiReader(strings.NewReader("whole")), -1))
+	if !bytes.Equal(server.body, []byte("whole")) {
+		t.Errorf("it sent %q", server.body)
+	}
+}
+
+func TestTheMachinesRoleWorksAtAnyEndpoint(t *testing.T) {
+	var signed atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/role" {
+			fmt.Fprint(w, `{"AccessKeyId": "of-the-role", "SecretAccessKey": "invented", "Expiration": "2999-01-01T00:00:00Z"}`)
+		}
+		signed.Store(strings.Contains(r.Header.Get("Authorization"), "of-the-role"))
+	}))
+	defer server.Close()
+	for _, name := range []string{"ACCESS_KEY_ID", "ACCESS_KEY", "SECRET_ACCESS_KEY", "SECRET_KEY", "WEB_IDENTITY_TOKEN_FILE", "CONTAINER_CREDENTIALS_RELATIVE_URI"} {
+		t.Setenv("AWS_"+name, "")
+	}
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", "")
+	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", server.URL+"/role")
+	store, err := Open("s3://weft?region=eu-west-1&endpoint=" + server.URL)
+	noError(t, err)
+	if err := store.Put(t.Context(), "a/1", strings.NewReader("x"), 1); err != nil || !signed.Load() {
+		t.Errorf("the request was not signed with the role's key: %v", err)
+	}
+}
