@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds a release into dist/: static binaries for Linux on amd64 and arm64, the source, and their checksums.
 #
-#   scripts/release.sh v0.1.0
+#   git tag v0.2.0 && scripts/release.sh v0.2.0
 #
 # It needs Go and a C compiler for each architecture. On Debian or Ubuntu on amd64:
 #   apt-get install gcc libc6-dev gcc-aarch64-linux-gnu libc6-dev-arm64-cross
@@ -13,7 +13,9 @@ fail() { echo "release: $*" >&2; exit 1; }
 
 version=${1:-}
 [[ $version =~ ^v[0-9]+\.[0-9]+\.[0-9]+(-[0-9A-Za-z.]+)?$ ]] || fail "usage: scripts/release.sh vMAJOR.MINOR.PATCH[-SUFFIX]"
-grep -q "^## ${version%%-*}\b" CHANGELOG.md || fail "CHANGELOG.md has no section \"## ${version%%-*}\""
+read -r _ newest _ < <(grep -m1 '^## ' CHANGELOG.md)
+[ "$newest" = "${version%%-*}" ] || fail "the first section of CHANGELOG.md is \"$newest\", so this commit is not $version"
+[ "$(git rev-parse -q --verify "refs/tags/$version^{commit}")" = "$(git rev-parse HEAD)" ] || fail "the tag $version must name this commit: git tag $version"
 [ -z "$(git status --porcelain)" ] || fail "commit your changes first: a release must be made from its source"
 
 # C checks a signature several times faster than Go, and a gateway checks one for each transaction.
