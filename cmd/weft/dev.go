@@ -85,6 +85,9 @@ func shapeFlags(cmd *cobra.Command, shape *cluster.Shape) {
 
 func historyStoreFlag(cmd *cobra.Command, store *string, fallback string) {
 	cmd.Flags().Func("history-store", "a folder, or s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION], for all history nodes (default "+fallback+")", func(given string) (err error) {
+		if err := cluster.CheckStore(given); err != nil {
+			return err
+		}
 		if *store = given; !strings.Contains(given, "://") {
 			*store, err = filepath.Abs(given)
 			return err

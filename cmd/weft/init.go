@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/platform/text"
 )
 
 const initHelp = `Turn a list of machines into a cluster file, certificates and systemd units.
@@ -41,7 +43,7 @@ func initCommand() *cobra.Command {
 		retention   time.Duration
 		out         string
 		devAccounts bool
-		funds       map[string]int64
+		funds       []string
 		proxies     []string
 		pem         cluster.TLS
 	)
@@ -58,7 +60,7 @@ func initCommand() *cobra.Command {
 	flags.Uint64Var(&file.ChainID, "chain-id", 0, "the chain ID (default: a random one or, with --dev-accounts, that of weft dev)")
 	// cluster.Limits says why this, --require-key and --trusted-proxy are off, and cluster.File why TLS is.
 	flags.BoolVar(&file.Limits.AllowUnprotectedTxs, "allow-unprotected-txs", false, "take transactions that were signed without a chain ID, and so can be replayed from any chain")
-	flags.StringToInt64Var(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
+	flags.StringSliceVar(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
 	// With --dev-accounts, tools and benchmarks work with no setup; there is no gain to measure. It is off because anybody can then spend
 	// those funds, and fill the disks. Use it only for a test network. The journal has no entry on it.
 	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and set no quota, and no rate limit unless told to")
@@ -100,11 +102,8 @@ func initCommand() *cobra.Command {
 				file.Limits.CallsPerSecond = 0
 			}
 		}
-		for address, ether := range funds {
-			if !common.IsHexAddress(address) || ether < 0 {
-				return fmt.Errorf("--fund %s=%d: want an address and a number of ether", address, ether)
-			}
-			file.Genesis[common.HexToAddress(address)] = cluster.Account{Balance: cluster.Ether(ether)}
+		if err := fund(file.Genesis, funds); err != nil {
+			return err
 		}
 		if err := deploy.Write(out, &file); err != nil {
 			return err
@@ -113,6 +112,26 @@ func initCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// fund sets the balance of each ADDRESS=ETHER. A contract of the genesis keeps its code.
+func fund(genesis map[common.Address]cluster.Account, funds []string) error {
+	funded := map[common.Address]bool{}
+	for _, given := range funds {
+		digits, amount, _ := strings.Cut(given, "=")
+		ether, err := strconv.ParseInt(amount, 10, 64)
+		if err != nil || ether < 0 || !common.IsHexAddress(digits) {
+			return fmt.Errorf("--fund %s: want an address and a whole number of ether", given)
+		}
+		address := common.HexToAddress(digits)
+		if funded[address] {
+			return fmt.Errorf("--fund: %s is listed twice", digits)
+		}
+		account := genesis[address]
+		account.Balance = cluster.Ether(ether)
+		genesis[address], funded[address] = account, true
+	}
+	return nil
 }
 
 // defaultChainID keeps what developers sign for their own machines from being valid on a real network.
@@ -130,12 +149,12 @@ func portFlags(cmd *cobra.Command, ports *deploy.Ports) {
 }
 
 // parseNetworks takes a lone address as a network of one.
-func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
-	for _, text := range texts {
-		if address, err := netip.ParseAddr(text); err == nil {
-			text = fmt.Sprint(address, "/", address.BitLen())
+func parseNetworks(all []string) (networks []netip.Prefix, err error) {
+	for _, given := range all {
+		if address, err := netip.ParseAddr(given); err == nil {
+			given = fmt.Sprint(address, "/", address.BitLen())
 		}
-		network, err := netip.ParsePrefix(text)
+		network, err := netip.ParsePrefix(given)
 		if err != nil {
 			return nil, err
 		}
@@ -149,11 +168,15 @@ func readMachines(path string) ([]deploy.Machine, error) {
 	if path == "-" {
 		read = func(string) ([]byte, error) { return io.ReadAll(os.Stdin) }
 	}
-	text, err := read(path)
+	saved, err := read(path)
 	if err != nil {
 		return nil, err
 	}
-	return deploy.ParseMachines(string(text))
+	list, err := text.Decode(saved)
+	if err != nil {
+		return nil, err
+	}
+	return deploy.ParseMachines(string(list))
 }
 
 func printLayout(machines []deploy.Machine, file *cluster.File, out string) {

@@ -39,13 +39,15 @@ func editing(cmd *cobra.Command, run func(*membership.Editor, []string) error) *
 	return cmd
 }
 
-func placeFlags(cmd *cobra.Command, n *cluster.Node) (machine *string) {
+func placeFlags(cmd *cobra.Command, n *cluster.Node) (machine *string, share *bool) {
 	flags := cmd.Flags()
-	flags.StringVar(&n.Zone, "zone", "", "the machine's zone")
+	flags.StringVar(&n.Zone, "zone", "", "the machine's zone (default: that of its other nodes)")
 	flags.StringVar(&n.Addr, "addr", "", "host:port for other nodes (default: the machine's next port)")
 	flags.StringVar(&n.Ops, "ops", "", "host:port for metrics and health (default: likewise)")
 	flags.StringVar(&n.RPC, "rpc", "", "a gateway's host:port for clients (default: likewise)")
-	return flags.String("machine", "", "the name or address of the machine that it will run on")
+	machine = flags.String("machine", "", "the name or address of the machine that it will run on")
+	// membership.Editor says why this is off.
+	return machine, flags.Bool("share-machine", false, "let a replica run on a machine that has another of the same data")
 }
 
 // forceFlag lets a node be dropped although no other is known to have its data; there is no gain to measure. It is off because that
@@ -82,7 +84,7 @@ func nodeAddCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	var like cluster.Node
-	machine := placeFlags(cmd, &like)
+	machine, share := placeFlags(cmd, &like)
 	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway, lane or history")
 	cmd.Flags().Uint16Var((*uint16)(&like.Group), "group", 0, "a host's group")
 	// cluster.Node says what --archive gains, and why it is off.
@@ -96,6 +98,7 @@ func nodeAddCommand() *cobra.Command {
 		for _, like.Name = range names {
 			nodes = append(nodes, like)
 		}
+		e.ShareMachines = *share
 		return e.Add(cmd.Context(), nodes, *machine, *wait)
 	})
 }
@@ -143,9 +146,10 @@ func nodeReplaceCommand() *cobra.Command {
 		Args: cobra.ExactArgs(2),
 	}
 	var heir cluster.Node
-	machine, force := placeFlags(cmd, &heir), forceFlag(cmd)
+	machine, share := placeFlags(cmd, &heir)
+	force := forceFlag(cmd)
 	return editing(cmd, func(e *membership.Editor, args []string) error {
-		heir.Name = args[1]
+		heir.Name, e.ShareMachines = args[1], *share
 		return e.Replace(cmd.Context(), args[0], heir, *machine, *force)
 	})
 }

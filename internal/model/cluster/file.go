@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -28,10 +27,8 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	f := new(File)
-	if err = decoder.Decode(f); err == nil {
+	f, err := parse(data)
+	if err == nil {
 		err = cmp.Or(f.checkSeal(), f.Validate())
 	}
 	if err != nil {
@@ -92,6 +89,9 @@ func (f *File) Validate() error {
 	case len(f.WithRole(Sequencer)) == 0:
 		return errors.New("there is no sequencer")
 	}
+	if err := CheckStore(f.History.Store); err != nil {
+		return fmt.Errorf("history's store: %w", err)
+	}
 	names, listeners := map[string]bool{}, map[string]string{}
 	hosted, groups := map[entry.Group]bool{}, f.Groups
 	for _, n := range f.Nodes {
@@ -118,11 +118,6 @@ func (f *File) Validate() error {
 		}
 	}
 	return nil
-}
-
-// OnOneMachine reports whether every node's address names the same machine.
-func (f *File) OnOneMachine() bool {
-	return !slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Machine() != f.Nodes[0].Machine() })
 }
 
 // maxSimulatedRTT stays well below the time after which nodes suspect each other.
@@ -160,12 +155,6 @@ func (n Node) Addrs() []string {
 		return []string{n.Addr, n.Ops}
 	}
 	return []string{n.Addr, n.Ops, n.RPC}
-}
-
-// Machine is the name or address of the machine that the node runs on.
-func (n Node) Machine() string {
-	host, _, _ := net.SplitHostPort(n.Addr)
-	return host
 }
 
 // URLs returns each gateway's JSON-RPC endpoint.

@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -23,6 +25,17 @@ func (h HistorySettings) BacklogBytes() uint64 { return cmp.Or(h.BacklogMiB, 32<
 
 // SealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
 func (f *File) SealInterval() time.Duration { return min(f.Retention()/4, time.Minute) }
+
+// meantAsAddress matches what nobody means as a folder: a scheme, "s3//", a home folder that no shell has expanded, or stray space.
+var meantAsAddress = regexp.MustCompile(`(?i)^[a-z][a-z0-9+.-]*:|://|^s3//|^~|^\s|\s$`)
+
+// CheckStore refuses a mistyped address, which would otherwise make a folder of that name on each machine.
+func CheckStore(store string) error {
+	if !strings.HasPrefix(store, "s3://") && meantAsAddress.MatchString(store) {
+		return errors.New("it is neither s3://BUCKET[/PREFIX] nor a plain path of a folder: look at its scheme, and for a ~ or a space at either end")
+	}
+	return nil
+}
 
 // HistoryStore returns the address of the shared store, or nothing if there is none.
 func (f *File) HistoryStore() string {

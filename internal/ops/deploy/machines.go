@@ -3,7 +3,9 @@
 package deploy
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"regexp"
 	"slices"
@@ -21,7 +23,11 @@ type Machine struct {
 	Weights map[cluster.Role]float64
 }
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+var (
+	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	// What has only digits and dots is meant as an IP address.
+	dottedNumbers = regexp.MustCompile(`^[0-9.]+$`)
+)
 
 // ParseMachines reads one machine from each line:
 //
@@ -37,8 +43,8 @@ func ParseMachines(text string) ([]Machine, error) {
 			continue
 		}
 		m, err := parseMachine(words)
-		if err == nil && slices.ContainsFunc(machines, func(other Machine) bool { return other.Address == m.Address }) {
-			err = fmt.Errorf("%s is listed twice", m.Address)
+		for _, earlier := range machines {
+			err = cmp.Or(err, m.checkAgainst(earlier))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("machines, line %d: %w", i+1, err)
@@ -48,14 +54,29 @@ func ParseMachines(text string) ([]Machine, error) {
 	return machines, nil
 }
 
+// checkAgainst refuses two spellings of one machine or zone. Replicas would seem to be apart, and would not be.
+func (m Machine) checkAgainst(earlier Machine) error {
+	switch {
+	case cluster.CanonicalMachine(m.Address) == cluster.CanonicalMachine(earlier.Address):
+		return fmt.Errorf("%s is listed twice", m.Address)
+	case m.Zone != earlier.Zone && strings.EqualFold(m.Zone, earlier.Zone):
+		return fmt.Errorf("the zone %s is spelled %s on an earlier line", m.Zone, earlier.Zone)
+	}
+	return nil
+}
+
 func parseMachine(words []string) (Machine, error) {
 	m := Machine{Address: words[0], Weights: map[cluster.Role]float64{}}
-	if !hostName.MatchString(m.Address) && net.ParseIP(m.Address) == nil {
+	if isName := hostName.MatchString(m.Address) && !dottedNumbers.MatchString(m.Address); !isName && net.ParseIP(m.Address) == nil {
 		return m, fmt.Errorf("%q is neither a host name nor an IP address", m.Address)
 	}
 	for _, word := range words[1:] {
 		name, value, hasValue := strings.Cut(word, "=")
 		switch role := cluster.Role(name); {
+		case name == "zone" && m.Zone != "", m.Weights[role] != 0:
+			return m, fmt.Errorf("%s is given twice", name)
+		case name == "zone" && strings.ContainsAny(value, `,;"'`):
+			return m, fmt.Errorf("%q: separate a line's words with spaces, and use no quotes", word)
 		case name == "zone" && value != "":
 			m.Zone = value
 		case !slices.Contains(cluster.NodeRoles, role):
@@ -64,7 +85,7 @@ func parseMachine(words []string) (Machine, error) {
 			m.Weights[role] = 1
 		default:
 			weight, err := strconv.ParseFloat(value, 64)
-			if err != nil || !(weight > 0) {
+			if err != nil || !(weight > 0) || math.IsInf(weight, 0) {
 				return m, fmt.Errorf("%q: a weight is a number above 0", word)
 			}
 			m.Weights[role] = weight

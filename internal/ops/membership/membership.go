@@ -40,6 +40,9 @@ const (
 type Editor struct {
 	// File is the cluster file, with the log's list of nodes.
 	File *cluster.File
+	// ShareMachines lets a replica be added beside another of the same data; there is no gain to measure. It is off because one machine's
+	// failure then takes both. Turn it on while no other machine is at hand. See journal/bug-333-zones-and-shared-machines.md.
+	ShareMachines bool
 
 	path     string
 	out      io.Writer
@@ -78,7 +81,7 @@ func (e *Editor) Close() {
 // Add puts nodes on the list. Addresses that they lack are chosen on the machine,
 // which on a dev network may be empty. It returns once all are ready, if asked to wait.
 func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, wait bool) error {
-	return e.add(ctx, &protocol.ChangeRequest{Add: nodes}, machine, wait)
+	return e.add(ctx, &protocol.ChangeRequest{Add: nodes}, "", machine, wait)
 }
 
 // Remove takes a node off the list, unless the network needs it.
@@ -115,25 +118,25 @@ func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, ma
 		return err
 	}
 	heir.Role, heir.Group, heir.Archive = old.Role, old.Group, old.Archive
-	if heir.Zone == "" {
-		heir.Zone = old.Zone
-	}
 	request := &protocol.ChangeRequest{Add: []cluster.Node{heir}}
 	if heir.Name == name {
 		request.Remove, request.Force = name, force
-		return e.add(ctx, request, machine, true)
+		return e.add(ctx, request, name, machine, true)
 	}
-	if err := e.add(ctx, request, machine, true); err != nil {
+	if err := e.add(ctx, request, name, machine, true); err != nil {
 		return err
 	}
 	return e.Remove(ctx, name, force)
 }
 
-func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, machine string, wait bool) error {
+func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leaving, machine string, wait bool) error {
 	for i := range request.Add {
 		if err := e.locate(&request.Add[i], machine, request); err != nil {
 			return err
 		}
+	}
+	if err := e.place(request.Add, leaving); err != nil {
+		return err
 	}
 	// A node that is on the list but can't be given a certificate would be of no use.
 	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil {

@@ -71,6 +71,7 @@ func (s *survey) report() *Report {
 	r.Versions = s.versions()
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)
+	s.judgePlacement(r)
 	slices.SortStableFunc(r.Problems, WorstFirst)
 	for _, member := range s.members {
 		if err := s.failures[member.Name]; rpc.CodeOf(err) == rpc.Denied { // the other problems would only follow from that

@@ -1,0 +1,64 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// place gives located nodes their machines' zones, and refuses to put a replica on a machine that has another.
+// leaving names the node that they replace, if any.
+func (e *Editor) place(added []cluster.Node, leaving string) error {
+	isAdded := func(n cluster.Node) bool {
+		return slices.ContainsFunc(added, func(a cluster.Node) bool { return a.Name == n.Name })
+	}
+	staying := slices.DeleteFunc(slices.Clone(e.File.Nodes), func(n cluster.Node) bool { return n.Name == leaving || isAdded(n) })
+	for _, crowd := range cluster.Crowds(slices.Concat(staying, added)) {
+		if slices.ContainsFunc(crowd, e.isNewOnItsMachine) && !e.ShareMachines {
+			return fmt.Errorf("refused: %v. Add each replica on a machine of its own, or use --share-machine", crowd)
+		}
+	}
+	for i := range added {
+		if err := e.findZone(&added[i], leaving); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Editor) isNewOnItsMachine(n cluster.Node) bool {
+	listed, err := e.File.Node(n.Name)
+	return err != nil || !listed.IsBeside(n)
+}
+
+// findZone makes a node's zone that of its machine. To list a node again on its machine with another zone corrects that node's.
+func (e *Editor) findZone(n *cluster.Node, leaving string) error {
+	if listed, _ := e.File.Node(n.Name); !e.isNewOnItsMachine(*n) {
+		n.Zone = cmp.Or(n.Zone, listed.Zone)
+		return nil
+	}
+	if old, _ := e.File.Node(leaving); e.File.OnOneMachine() && n.IsBeside(e.File.Nodes[0]) { // its zones are only labels
+		n.Zone = cmp.Or(n.Zone, old.Zone)
+		return nil
+	}
+	var zones []string
+	for _, other := range e.File.Nodes {
+		if other.IsBeside(*n) && other.Zone != "" && !slices.Contains(zones, other.Zone) {
+			zones = append(zones, other.Zone)
+		}
+	}
+	switch {
+	case n.Zone != "" && len(zones) > 0 && !slices.Contains(zones, n.Zone):
+		return fmt.Errorf("refused: the list has %s in zone %s, and not in %s", n.Machine(), zones[0], n.Zone)
+	case n.Zone != "":
+	case len(zones) > 1:
+		return fmt.Errorf("refused: the list has %s in the zones %v. Say which is right, with --zone", n.Machine(), zones)
+	case len(zones) == 1:
+		n.Zone = zones[0]
+	case slices.ContainsFunc(e.File.Nodes, func(other cluster.Node) bool { return other.Zone != "" }):
+		fmt.Fprintf(e.out, "%s is a new machine, and no --zone is given, so %s is listed in no zone.\n", n.Machine(), n.Name)
+	}
+	return nil
+}
