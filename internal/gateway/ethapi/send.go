@@ -161,7 +161,7 @@ func patience(params []gjson.Result) (time.Duration, error) {
 // unknown is the answer to a send that has neither a receipt nor a refusal.
 func unknown(result txpool.Result, cause error) *jsonrpc.Error {
 	why := "timed out"
-	if !errors.Is(cause, context.DeadlineExceeded) {
+	if !isWaitOver(cause) {
 		why = "outcome unknown (" + cause.Error() + ")"
 	}
 	state := "may or may not execute: send the same bytes again"
@@ -172,12 +172,17 @@ func unknown(result txpool.Result, cause error) *jsonrpc.Error {
 	return &jsonrpc.Error{Code: codeUnknown, Message: why + ": transaction " + hash + " " + state, Data: hash}
 }
 
+// isWaitOver reports whether only the call has ended, at its time-out or early, while the pool goes on with the transaction.
+func isWaitOver(cause error) bool {
+	return errors.Is(cause, context.DeadlineExceeded) || errors.Is(cause, context.Canceled)
+}
+
 // unknownAfter is unknown for a send that the pool has given up, and that its client will repeat.
 func unknownAfter(patience time.Duration, result txpool.Result, cause error) error {
 	failure := unknown(result, cause)
 	if !result.Saved {
 		failure.Hash, failure.Patience = result.Tx.Hash, patience
-		failure.Shed = !errors.Is(cause, context.DeadlineExceeded)
+		failure.Shed = !isWaitOver(cause)
 	}
 	return failure
 }

@@ -79,7 +79,7 @@ func (e *exchange) awaitTurn(ctx context.Context) error {
 	return turns.Take(ctx, e.name)
 }
 
-func (e *exchange) parse() gjson.Result {
+func (e *exchange) parse() parsedRequest {
 	request := e.request
 	e.request = nil
 	parsed := parse(request)
@@ -97,32 +97,40 @@ type call struct {
 
 var replies = sync.Pool{New: func() any { return new([]byte) }}
 
-// parse returns nothing unless the request is JSON.
-func parse(request []byte) gjson.Result {
-	if tooDeep(request) || !gjson.ValidBytes(request) {
-		return gjson.Result{}
+// A parsedRequest that has an error is good only for finding the ids of its calls.
+type parsedRequest struct {
+	gjson.Result
+	err error
+}
+
+func parse(request []byte) parsedRequest {
+	switch {
+	case tooDeep(request):
+		return parsedRequest{gjson.ParseBytes(request), Errorf(ParseError, "parse error: nested more than %d deep", maxDepth)}
+	case !gjson.ValidBytes(request):
+		return parsedRequest{err: Errorf(ParseError, "parse error")}
 	}
-	return gjson.ParseBytes(request)
+	return parsedRequest{Result: gjson.ParseBytes(request)}
 }
 
 // answer runs a request and calls deliver once, with a reply that it must not keep.
-func (e *exchange) answer(ctx context.Context, parsed gjson.Result, deliver func(reply []byte)) {
-	if !parsed.Exists() {
-		deliver(appendFailure(nil, nullID, Errorf(ParseError, "parse error")))
+func (e *exchange) answer(ctx context.Context, parsed parsedRequest, deliver func(reply []byte)) {
+	defer e.budget.Close()
+	if parsed.err != nil {
+		deliver(e.refuse(parsed.Result, parsed.err))
 		return
 	}
 	if e.socket != nil {
 		e.answered = make(chan struct{})
 		defer close(e.answered)
 	}
-	defer e.budget.Close()
 	if parsed.IsArray() {
-		deliver(e.batch(ctx, parsed))
+		deliver(e.batch(ctx, parsed.Result))
 		return
 	}
 	withBuffer(func(b []byte) []byte {
 		index := parsed.Index
-		answer := e.run(ctx, parsed, b)
+		answer := e.run(ctx, parsed.Result, b)
 		if failure, ok := e.pledges.drop()[index]; ok {
 			return failure
 		}
@@ -142,13 +150,14 @@ func withBuffer(fill func([]byte) []byte, deliver func([]byte)) {
 
 func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	elements := first(batch, e.limits.BatchCalls+1)
+	if len(elements) > e.limits.BatchCalls {
+		e.limited.WithLabelValues("batch size").Inc()
+		defer e.endTurn()
+		return e.refuse(batch, Errorf(InvalidRequest, "batch too large: at most %d calls; none ran", e.limits.BatchCalls))
+	}
 	e.endTurn()
 	if len(elements) == 0 {
 		return appendFailure(nil, nullID, Errorf(InvalidRequest, "empty batch"))
-	}
-	if len(elements) > e.limits.BatchCalls {
-		e.limited.WithLabelValues("batch size").Inc()
-		return appendFailure(nil, nullID, Errorf(InvalidRequest, "batch too large: at most %d calls; none ran", e.limits.BatchCalls))
 	}
 	readCtx, together := newBatchReads(ctx)
 	defer together.cancel(nil)
@@ -160,16 +169,22 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	starting, started := context.WithCancel(ctx)
 	defer started()
 	if e.batches.Take(starting, e.name) != nil {
-		return nil // the client has left
+		return e.refuse(batch, passing(context.Cause(ctx))) // the client has left, the gateway is stopping, or the batch has made way
 	}
+	var wait *waiting // nil unless it has a send. All that the batch keeps until its last send has ended adds to its weight
 	reads, indexes, begun := []int(nil), make([]int, len(elements)), e.held.use(batchBytes)
 	for i, element := range elements {
 		indexes[i] = element.Index
 		c, err := parseCall(element)
 		if send := e.api.Sends[c.method]; err == nil && send != nil {
+			if wait == nil {
+				wait = e.waitingSends.begin(ctx, e.name, batchBytes/waitBytes+len(elements))
+				defer e.waitingSends.end(wait)
+			}
 			running.Add(1)
-			e.send(ctx, &c, send, func(answer []byte) {
+			e.send(wait.ctx, &c, send, func(answer []byte) {
 				answers[i] = bytes.Clone(answer)
+				e.waitingSends.add(wait, len(answer)/waitBytes)
 				running.Done()
 			})
 		} else {
@@ -195,6 +210,9 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 	begun()
 	reading.Wait()
 	close(together.ended)
+	if wait != nil {
+		e.waitingSends.add(wait, int(together.answerBytes.Load())/waitBytes)
+	}
 	running.Wait()
 	size, failures := 1, e.pledges.drop()
 	for i := range answers {
@@ -225,8 +243,9 @@ func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []by
 	}
 	var reply []byte
 	if send := e.api.Sends[c.method]; send != nil {
-		done := make(chan struct{})
-		e.send(ctx, &c, send, func(answer []byte) {
+		done, wait := make(chan struct{}), e.waitingSends.begin(ctx, e.name, 1+len(c.id)/waitBytes)
+		defer e.waitingSends.end(wait)
+		e.send(wait.ctx, &c, send, func(answer []byte) {
 			reply = append(b, answer...)
 			close(done)
 		})
@@ -313,7 +332,7 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	}
 	cancellable := ctx
 	defer func() {
-		if e.reads.end(running) || context.Cause(cancellable) == errMadeWay && (!isSubscription || err != nil) {
+		if e.reads.end(running) || hasMadeWay(cancellable) && (!isSubscription || err != nil) {
 			e.limited.WithLabelValues("reads in flight").Inc()
 			reply, err = nil, errMadeWay
 		}
@@ -384,7 +403,10 @@ func (e *exchange) keep(room *share.Reply, bytes int) error {
 
 // appendSent appends the reply to a send that has run. A receipt may have megabytes of logs.
 func (e *exchange) appendSent(ctx context.Context, b []byte, c *call, result Result) ([]byte, error) {
-	err := ctx.Err() // the client has left
+	var err error
+	if !hasMadeWay(ctx) {
+		err = ctx.Err() // the client has left
+	}
 	if e.overflowed.Load() {
 		err = share.LimitError{Bytes: e.limits.ReplyBytes}
 	}

@@ -5,14 +5,12 @@ import (
 	"sync"
 
 	"weft.dev/weft/internal/gateway/identity"
-	"weft.dev/weft/internal/gateway/share"
 )
 
 // A sharedListener closes the connections of an address that has its share already.
 type sharedListener struct {
 	net.Listener
-	server      *Server
-	connections *share.Pool
+	server *Server
 }
 
 func (l sharedListener) Accept() (net.Conn, error) {
@@ -22,8 +20,8 @@ func (l sharedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		client := identity.Peer(conn.RemoteAddr(), l.server.limits.TrustedProxies)
-		if l.connections.Take(client, 1) {
-			return &sharedConn{conn, sync.OnceFunc(func() { l.connections.Return(client, 1) })}, nil
+		if l.server.connections.Take(client, 1) {
+			return &sharedConn{conn, sync.OnceFunc(func() { l.server.connections.Return(client, 1) })}, nil
 		}
 		l.server.limited.WithLabelValues("connections").Inc()
 		conn.Close()

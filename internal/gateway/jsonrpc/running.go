@@ -13,7 +13,7 @@ import (
 // A read that has run for lingerAge is taken to be waiting, as for a group that is down.
 const lingerAge = 250 * time.Millisecond
 
-var errMadeWay = Errorf(TimedOut, "request timed out early, since too many of this client's reads are waiting")
+var errMadeWay = Errorf(TimedOut, "request timed out early, since too many of this client's calls are waiting")
 
 // runningReads keeps the limit on reads in flight.
 //

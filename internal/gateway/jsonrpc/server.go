@@ -74,7 +74,9 @@ type Server struct {
 	medium, large                 *share.Turns // and for requests, by their size. See awaitTurn
 	stall                         time.Duration
 	sends, sockets, subscriptions *share.Pool
+	connections                   *share.Pool
 	reads                         *runningReads
+	waitingSends, waitingPosts    *waitList
 	resends                       *resends
 	pauses                        pauses
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
@@ -115,6 +117,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		large:          share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),
+		connections:    share.NewPool(limits.Connections),
 		sends:          share.NewPool(limits.Sends),
 		reads:          newRunningReads(limits.Reads),
 		resends:        newResends(limits.Sends),
@@ -134,6 +137,8 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 			Name: "weft_rpc_ended_subscriptions_total", Help: "Subscriptions that could not go on, so that their connections were closed.",
 		}),
 	}
+	s.waitingSends = newWaitList(s.roomForSends, func() { s.limited.WithLabelValues("waiting sends").Inc() })
+	s.waitingPosts = newWaitList(s.roomForPosts, func() { s.limited.WithLabelValues("waiting connections").Inc() })
 	s.closing, s.closeSockets = context.WithCancel(context.Background())
 	running, abort := context.WithCancelCause(context.Background())
 	s.running, s.abortCalls = running, func() { abort(errStopping) }
@@ -155,7 +160,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.abortCalls()
 	defer s.hangUpAll()
 	defer context.AfterFunc(ctx, func() { s.http.Close() })()
-	listener = sharedListener{listener, s, share.NewPool(s.limits.Connections)}
+	listener = sharedListener{listener, s}
 	if err := s.http.Serve(netutil.LimitListener(listener, s.limits.Connections)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
@@ -239,8 +244,13 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 		respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))
 		return
 	}
-	e.answer(r.Context(), e.parse(), func(reply []byte) {
+	post := s.waitingPosts.begin(r.Context(), name, 1)
+	defer s.waitingPosts.end(post)
+	e.answer(post.ctx, e.parse(), func(reply []byte) {
 		e.endTurn()
+		if s.waitingPosts.end(post); hasMadeWay(post.ctx) {
+			w.Header().Set("Connection", "close")
+		}
 		setDeadline(w, time.Now().Add(s.stall))
 		if !e.pledges.any() {
 			respond(w, http.StatusOK, reply)

@@ -114,6 +114,7 @@ var cases = []struct{ request, path, want string }{
 	{`[]`, "error.code", "-32600"},
 	{`[1,` + request(2, "send", `5`) + `,` + request(3, "test_echo", `"b"`) + `]`, "[0.error.code,1.result,2.result]", `[-32600,5,"b"]`},
 	{`[1,2,3,4]`, "error.code", "-32600"},
+	{`[1,2,` + request(7, "send", `1`) + `,` + request(8, "send", `1`) + `]`, "#.[id,error.code]", "[[7,-32600],[8,-32600]]"},
 	{request(1, "send", `"`+strings.Repeat("x", 4096)+`"`), "error.code", "-32005"},
 	{request(1, "test_pad", `2000`), "error.code", "-32005"},
 }

@@ -32,6 +32,8 @@ type socket struct {
 	pinger  *time.Timer
 	calls   tally // the requests that have yet to be answered
 	events  *dispatcher
+	// latestWait is that of its latest lone send. See waitList.join.
+	latestWait *waiting
 
 	queue   sync.Mutex // of those who wait for room
 	writing sync.Mutex
@@ -111,13 +113,16 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 // start answers a socket's request. A lone send, which is most of the traffic, waits without a goroutine.
 func (e *exchange) start() {
 	k, parsed := e.socket, e.parse()
-	if c, err := parseCall(parsed); err == nil && e.api.Sends[c.method] != nil {
+	if c, err := parseCall(parsed.Result); parsed.err == nil && err == nil && e.api.Sends[c.method] != nil {
 		send := e.api.Sends[c.method]
 		if e.text.key != 0 && e.text.id == c.id {
 			send = e.resends.watched(send, e.name, e.text.key)
 		}
-		e.send(k.running, &c, send, func(reply []byte) {
+		weight := 1 + len(c.id)/waitBytes
+		wait := e.waitingSends.join(k.running, e.name, weight, &k.latestWait)
+		e.send(wait.ctx, &c, send, func(reply []byte) {
 			k.push(reply)
+			e.waitingSends.add(wait, -weight)
 			e.held.release()
 			k.calls.end()
 		})
