@@ -1,7 +1,6 @@
 package ethapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
@@ -142,9 +142,7 @@ func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 		return message, fmt.Errorf("%w: type %d", types.ErrTxTypeNotSupported, types.SetCodeTxType)
 	case len(args.BlobHashes) > 0 || len(args.Blobs) > 0:
 		return message, fmt.Errorf("%w: type %d", types.ErrTxTypeNotSupported, types.BlobTxType)
-	case args.Input != nil && args.Data != nil && !bytes.Equal(*args.Input, *args.Data):
-		return message, jsonrpc.Errorf(jsonrpc.InvalidParams, `both "data" and "input" are set and not equal`)
-	case args.Input != nil:
+	case args.Input != nil: // as in go-ethereum, whatever Data says
 		message.Data = *args.Input
 	case args.Data != nil:
 		message.Data = *args.Data
@@ -252,7 +250,7 @@ func (b *backend) worded(ctx context.Context, err error) error {
 }
 
 func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
-	if args.Gas != nil && *args.Gas == 0 { // as in go-ethereum, that is no bound
+	if args.Gas != nil && uint64(*args.Gas) < params.TxGas { // as in go-ethereum, that is no bound
 		args.Gas = nil
 	}
 	s, err := e.simulate(ctx, args, r, overrides, block)

@@ -1,11 +1,14 @@
 package ethapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math/big"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
@@ -15,11 +18,26 @@ import (
 // txArgs is a call with the fields that only a transaction needs. Any of them may be missing.
 type txArgs struct {
 	callArgs
-	Type     *hexutil.Uint64 `json:"type"`
+	Type     txType          `json:"type"`
 	Nonce    *hexutil.Uint64 `json:"nonce"`
 	GasPrice *hexutil.Big    `json:"gasPrice"`
 	FeeCap   *hexutil.Big    `json:"maxFeePerGas"`
 	TipCap   *hexutil.Big    `json:"maxPriorityFeePerGas"`
+}
+
+// A txType is a transaction's type, if one is named. go-ethereum ignores the field, so clients write it in many ways, and none is an error.
+type txType struct {
+	number  uint64
+	isNamed bool
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It takes 2, "2", "0x2" and "0x02".
+func (t *txType) UnmarshalJSON(data []byte) error {
+	text := strings.Trim(string(data), `"`)
+	if number, ok := math.ParseUint64(text); ok && text != "" {
+		*t = txType{number, true}
+	}
+	return nil
 }
 
 type filledTransaction struct {
@@ -30,6 +48,9 @@ type filledTransaction struct {
 // FillTransaction gives a transaction its nonce, gas and prices in one call. A client
 // that uses it need not ask for the latest block, which would wait for that block's end.
 func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransaction, error) {
+	if args.Input != nil && args.Data != nil && !bytes.Equal(*args.Input, *args.Data) { // a call takes Input, but this is going to be signed
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, `both "data" and "input" are set and not equal`)
+	}
 	if _, err := args.unsigned(e.chainID, 0, 0); err != nil {
 		return nil, err
 	}
@@ -92,8 +113,8 @@ func (args *txArgs) unsigned(chainID, nonce, gas uint64) (*types.Transaction, er
 
 func (args *txArgs) kind() uint64 {
 	switch {
-	case args.Type != nil:
-		return uint64(*args.Type)
+	case args.Type.isNamed:
+		return args.Type.number
 	case args.GasPrice == nil:
 		return types.DynamicFeeTxType
 	case args.AccessList != nil:

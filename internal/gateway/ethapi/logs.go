@@ -1,12 +1,14 @@
 package ethapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	gethfilters "github.com/ethereum/go-ethereum/eth/filters"
 
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/jsonrpc"
@@ -16,10 +18,13 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// go-ethereum's bounds on a filter.
-const (
-	maxTopics  = 4
-	maxChoices = 1000
+// maxAddresses is go-ethereum's default bound on a filter.
+const maxAddresses = 1000
+
+// These have go-ethereum's words.
+var (
+	errReversedRange = jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid block range params")
+	errBeyondHead    = jsonrpc.Errorf(jsonrpc.InvalidParams, "block range extends beyond current head block")
 )
 
 // criteria select logs. Either end of the range may be a position.
@@ -28,27 +33,25 @@ type criteria struct {
 	from, to blockRef
 }
 
-// UnmarshalJSON implements json.Unmarshaler.
+// UnmarshalJSON implements json.Unmarshaler. go-ethereum reads the addresses and the topics, but knows no positions.
 func (c *criteria) UnmarshalJSON(data []byte) error {
 	var given struct {
 		BlockHash          *common.Hash
 		FromBlock, ToBlock *blockRef
-		Address            choices[common.Address]
-		Topics             []choices[common.Hash]
+		selection
 	}
 	if err := json.Unmarshal(data, &given); err != nil {
 		return err
 	}
-	if len(given.Topics) > maxTopics {
-		return errors.New("exceed max topics")
+	var selected gethfilters.FilterCriteria
+	text, err := json.Marshal(given.selection)
+	if err = cmp.Or(err, selected.UnmarshalJSON(text)); err != nil {
+		return err
 	}
-	if given.Address.listsNull {
-		return errors.New("non-string address in the list")
+	if len(selected.Addresses) > maxAddresses {
+		return errors.New("exceed max addresses or topics per search position")
 	}
-	c.filter.Addresses, c.from, c.to = given.Address.values, orLatest(given.FromBlock), orLatest(given.ToBlock)
-	for _, topic := range given.Topics {
-		c.filter.Topics = append(c.filter.Topics, topic.values)
-	}
+	c.filter, c.from, c.to = protocol.Filter{Addresses: selected.Addresses, Topics: selected.Topics}, orLatest(given.FromBlock), orLatest(given.ToBlock)
 	if given.BlockHash != nil {
 		if given.FromBlock != nil || given.ToBlock != nil {
 			return errors.New("cannot specify both BlockHash and FromBlock/ToBlock, choose one or the other")
@@ -64,34 +67,8 @@ func (c *criteria) covers(record *protocol.Record) bool {
 	return c.from.compare(record) <= 0 && c.to.compare(record) >= 0
 }
 
-// choices is one value or a list of them. An empty list matches anything, and so does a null in a list of topics.
-type choices[T any] struct {
-	values    []T
-	listsNull bool
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (c *choices[T]) UnmarshalJSON(data []byte) error {
-	isList := data[0] == '['
-	if !isList {
-		data = append(append([]byte{'['}, data...), ']')
-	}
-	var listed []*T
-	if err := json.Unmarshal(data, &listed); err != nil {
-		return err
-	}
-	if len(listed) > maxChoices {
-		return errors.New("exceed max addresses or topics per search position")
-	}
-	for _, choice := range listed {
-		if choice == nil {
-			c.values, c.listsNull = nil, isList
-			break
-		}
-		c.values = append(c.values, *choice)
-	}
-	return nil
-}
+// A selection is the part of criteria that is not their range.
+type selection struct{ Address, Topics json.RawMessage }
 
 // GetLogs takes whole blocks only, so that a poller that goes on from the next block misses nothing.
 func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
@@ -102,19 +79,13 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	if err != nil {
 		return nil, err
 	}
-	lastBegins, last, err := e.bounds(ctx, head, c.to)
+	from, to, err := e.searchedRange(ctx, head, &c)
 	if err != nil {
 		return nil, err
 	}
-	if c.to.kind != byNumber && c.from.kind == byNumber && c.from.value > head.Number() {
-		return nil, nil // a poller that is up to date
-	}
-	first, _, err := e.bounds(ctx, head, c.from)
-	if err != nil {
-		return nil, err
-	}
+	first, last := from.First, to.Last
 	gather := e.chain.Events
-	if first == lastBegins {
+	if first == to.First {
 		gather = e.chain.BlockEvents
 	}
 	found, err := gather(ctx, c.filter, first, last)
@@ -134,24 +105,51 @@ func (b *backend) resolveRange(ctx context.Context, head chain.Head, c *criteria
 		return err
 	}
 	if c.to, err = b.resolveKnown(ctx, head, c.to); err == nil && c.from.kind == c.to.kind && c.from.value > c.to.value {
-		return jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid block range params")
+		return errReversedRange
 	}
 	return err
 }
 
-// bounds returns the first and last positions of what r names.
-func (b *backend) bounds(ctx context.Context, head chain.Head, r blockRef) (first, last entry.Position, err error) {
-	number := head.Number()
+// searchedRange returns the two ends of a search, or an error if they are impossible. An empty list would say that the range has no logs.
+//
+// The head covers all that was saved before the call, so no block that any gateway has named lies beyond it.
+func (b *backend) searchedRange(ctx context.Context, head chain.Head, c *criteria) (from, to *chain.Span, err error) {
+	for _, end := range []blockRef{c.from, c.to} {
+		if end.kind == byNumber && end.value > head.Block {
+			return nil, nil, errBeyondHead
+		}
+		if err := head.Has(entry.Position(end.value)); end.kind == byPosition && err != nil {
+			return nil, nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", err)
+		}
+	}
+	// A poller that is up to date asks from the open block on. The search waits for that block's end, and then it is the latest.
+	latest := head.Number()
+	if c.from.kind == byNumber {
+		latest = max(latest, c.from.value)
+	}
+	if to, err = b.endOfRange(ctx, head, c.to, latest); err != nil || c.from == c.to {
+		return to, to, err
+	}
+	if from, err = b.endOfRange(ctx, head, c.from, latest); err != nil {
+		return nil, nil, err
+	}
+	isReversed := from.Number > to.Number
+	if c.from.kind == byPosition || c.to.kind == byPosition { // no block of a position is looked up, since that may need history
+		isReversed = from.First > to.Last && from.First > 1
+	}
+	if isReversed {
+		return nil, nil, errReversedRange
+	}
+	return from, to, nil
+}
+
+// endOfRange returns the block that r names or, for a position, only First and Last.
+func (b *backend) endOfRange(ctx context.Context, head chain.Head, r blockRef, latest uint64) (*chain.Span, error) {
 	switch r.kind {
 	case byPosition:
-		p := entry.Position(r.value)
-		return max(p, 1), p, head.Has(p)
+		return &chain.Span{First: max(entry.Position(r.value), 1), Last: entry.Position(r.value)}, nil
 	case byNumber:
-		number = r.value
+		return b.span(ctx, head, r.value)
 	}
-	span, err := b.span(ctx, head, number)
-	if err != nil {
-		return 0, 0, err
-	}
-	return span.First, span.Last, nil
+	return b.span(ctx, head, latest)
 }

@@ -27,10 +27,10 @@ func (e eth) GetBalance(ctx context.Context, address common.Address, r *blockRef
 	return (*hexutil.Big)(balance.Big()), err
 }
 
-// GetStorageAt takes a slot with or without its leading zeros.
+// GetStorageAt takes a slot with or without its leading zeros and its 0x, in either case.
 func (e eth) GetStorageAt(ctx context.Context, address common.Address, slot string, r *blockRef) (common.Hash, error) {
-	digits := strings.TrimPrefix(slot, "0x")
-	if len(digits) > 2*common.HashLength || strings.Trim(digits, "0123456789abcdefABCDEF") != "" {
+	digits := strings.TrimPrefix(strings.ToLower(slot), "0x")
+	if len(digits) > 2*common.HashLength || strings.Trim(digits, "0123456789abcdef") != "" {
 		return common.Hash{}, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid storage key: want at most 32 bytes in hex")
 	}
 	return e.get(ctx, entry.Key{Address: address, Slot: common.HexToHash(digits)}, r)
