@@ -6,13 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	gethfilters "github.com/ethereum/go-ethereum/eth/filters"
 
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -64,8 +67,13 @@ func (c *criteria) UnmarshalJSON(data []byte) error {
 
 // covers reports whether a transaction is within the range.
 func (c *criteria) covers(record *protocol.Record) bool {
-	return c.from.compare(record) <= 0 && c.to.compare(record) >= 0
+	isOpening := record.Index == 0
+	return c.from.compare(record) <= 0 && c.to.compare(record) >= 0 && (!isOpening || c.hasOpenings())
 }
+
+// hasOpenings reports whether the range has the blocks' opening transactions. Those have no position of their own,
+// so a reader that pages by position could not get each exactly once.
+func (c *criteria) hasOpenings() bool { return c.from.kind != byPosition && c.to.kind != byPosition }
 
 // A selection is the part of criteria that is not their range.
 type selection struct{ Address, Topics json.RawMessage }
@@ -83,12 +91,7 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 	if err != nil {
 		return nil, err
 	}
-	first, last := from.First, to.Last
-	gather := e.chain.Events
-	if first == to.First {
-		gather = e.chain.BlockEvents
-	}
-	found, err := gather(ctx, c.filter, first, last)
+	found, err := e.search(ctx, head, &c, from, to)
 	if errors.Is(err, chain.ErrTooMany) {
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v: ask for a shorter range", err)
 	}
@@ -96,6 +99,46 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 		return nil, fmt.Errorf("%w; a later fromBlock may work", err)
 	}
 	return found, err
+}
+
+// search returns the logs from one end of a range to the other, in the chain's order.
+func (b *backend) search(ctx context.Context, head chain.Head, c *criteria, from, to *chain.Span) (events, error) {
+	var openings []protocol.Event
+	var err error
+	if c.hasOpenings() {
+		if openings, err = b.openings(ctx, head, c.filter, from.Number, to.Number); err != nil {
+			return nil, err
+		}
+	}
+	gather := b.chain.Events
+	if from.First == to.First { // only the last block has entries
+		gather = b.chain.BlockEvents
+	}
+	found, err := gather(ctx, c.filter, from.First, to.Last)
+	if err != nil {
+		return nil, err
+	}
+	if len(openings) > 1 && len(openings)+len(found) > limits.Events {
+		return nil, chain.ErrTooMany
+	}
+	return withOpenings(found, openings), nil
+}
+
+// openings is chain.Openings, with room for those logs in the reply.
+func (b *backend) openings(ctx context.Context, head chain.Head, filter protocol.Filter, first, last uint64) ([]protocol.Event, error) {
+	found, err := b.chain.Openings(ctx, head, filter, first, last)
+	if err != nil || len(found) == 0 {
+		return nil, err
+	}
+	return found, share.Reserve(ctx, 2*len(found)*found[0].Log.Size())
+}
+
+func withOpenings(found, openings []protocol.Event) events {
+	if len(openings) > 0 {
+		found = append(found, openings...)
+		slices.SortFunc(found, protocol.CompareEvents)
+	}
+	return found
 }
 
 func (b *backend) resolveRange(ctx context.Context, head chain.Head, c *criteria) (err error) {

@@ -110,6 +110,7 @@ func TestCallsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
 				continue
 			}
 			t.Run(name+" over "+transport, func(t *testing.T) {
+				t.Parallel()
 				s, stall := newServer(t, c.limits, map[string]Send{
 					"send": simpleSends["send"],
 					"stuck": func(ctx context.Context, _ []gjson.Result, done func(Result, error)) {
