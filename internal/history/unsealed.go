@@ -15,6 +15,8 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
+	"weft.dev/weft/internal/model/version1"
 )
 
 // UnsealedDirectory has the batches that a writer had not sealed when the log fell silent or its node stopped. If every relay
@@ -55,7 +57,7 @@ func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) er
 		return nil
 	}
 	last := batches[len(batches)-1].Seq
-	data, err := (&protocol.TailReply{Batches: batches, End: last}).MarshalMsg([]byte{byte(compat.Unsealed.Oldest)})
+	data, err := (&protocol.TailReply{Batches: batches, End: last}).MarshalMsg([]byte{byte(compat.Written)})
 	if err != nil {
 		return err
 	}
@@ -107,6 +109,15 @@ func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) ([]*entr
 		return nil, fmt.Errorf("%s: %w", newest.Name, err)
 	}
 	var content protocol.TailReply
-	_, err = content.UnmarshalMsg(data[1:])
-	return content.Batches, err
+	if compat.Version(data[0]) == compat.Version1 {
+		err = stored.From1(data[1:], &content, func(old *version1.Unsealed) protocol.TailReply {
+			return protocol.TailReply{Batches: stored.EachPointer(old.Batches, stored.BatchFrom1)}
+		})
+	} else {
+		err = stored.Whole(content.UnmarshalMsg(data[1:]))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", newest.Name, err)
+	}
+	return content.Batches, nil
 }

@@ -13,9 +13,9 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/consensus"
-	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -67,26 +67,35 @@ type snapshot struct {
 // A snapshot is the table's files, the machine, the roster, where that begins, and the version of all this.
 func (s *snapshot) encode(files table.Files) []byte {
 	machine := append(files.Append(nil), s.machine()...)
-	data, _ := s.roster.MarshalMsg(machine) // it was decoded from the same form
-	return append(binary.BigEndian.AppendUint64(data, uint64(len(machine))), byte(compat.SequencerSnapshot.Oldest))
+	data, _ := s.roster.MarshalMsg(stored.Begin(machine)) // it was decoded from the same form
+	return append(binary.BigEndian.AppendUint64(data, uint64(len(machine))), byte(compat.Written))
 }
 
-// splitSnapshot takes apart what encode made.
-func splitSnapshot(data []byte) (files table.Files, machine, roster []byte, err error) {
-	if err := compat.SequencerSnapshot.Check(compat.Version(data[len(data)-1])); err != nil {
-		return nil, nil, nil, err
+// snapshotParts are what encode joins. They have been joined in the same way in every version.
+type snapshotParts struct {
+	version         compat.Version
+	files           table.Files
+	machine, roster []byte
+}
+
+func splitSnapshot(data []byte) (parts snapshotParts, err error) {
+	parts.version = compat.Version(data[len(data)-1])
+	if err := compat.SequencerSnapshot.Check(parts.version); err != nil {
+		return parts, err
 	}
 	end := len(data) - 9
 	if end < 0 || binary.BigEndian.Uint64(data[end:]) > uint64(end) {
-		return nil, nil, nil, errors.New("the snapshot has no roster")
+		return parts, compat.UnknownShape(errors.New("the snapshot has no roster"))
 	}
 	split := binary.BigEndian.Uint64(data[end:])
-	files, machine, err = table.CutFiles(data[:split])
-	return files, machine, data[split:end], err
+	parts.roster = data[split:end]
+	parts.files, parts.machine, err = table.CutFiles(data[:split])
+	return parts, err
 }
 
 type applier struct {
 	compaction
+	deriver
 	s         *sequencer
 	relay     *relay.Relay
 	tasks     chan task
@@ -99,15 +108,13 @@ type applier struct {
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
 	index      uint64 // of the last record. The next must follow it, or be a snapshot
-	machine    *order.Machine
-	chain      chain
 	roster     protocol.Roster
 	snapshotAt time.Time
 	bytes      int // applied since then
 }
 
 func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
-	return &applier{compaction: c, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
+	return &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
 }
 
 func (a *applier) run() (err error) {
@@ -136,7 +143,7 @@ func (a *applier) do(t task) error {
 	switch {
 	case t.reads != nil:
 		for _, read := range t.reads {
-			read(a.machine, nil)
+			read(a.live(), nil)
 		}
 	case t.record.Kind == consensus.Restored:
 		defer a.restoring.Add(-1)
@@ -157,41 +164,27 @@ func (a *applier) notRestored() string {
 	return ""
 }
 
-func (a *applier) restore(data []byte) (err error) {
+func (a *applier) restore(data []byte) error {
 	a.snapshotAt, a.bytes, a.roster = time.Now(), 0, protocol.Roster{}
 	a.overfull.Store(false)
-	if len(data) == 0 {
-		a.machine = order.New(a.s.env.Cluster)
-		a.advance()
-		return a.useTable(nil)
-	}
-	files, machine, roster, err := splitSnapshot(data)
+	roster, err := a.load(data)
 	if err != nil {
 		return err
 	}
-	if a.machine, err = order.Restore(a.s.env.Cluster, machine); err != nil {
-		return err
-	}
-	if err := compat.Rules.Check(a.machine.Head().Rules); err != nil {
-		return err
-	}
 	a.advance()
-	a.relay.Need(a.machine.Head().Seq) // no record of this node's gives those batches again
-	return cmp.Or(a.useTable(files), a.applyRoster(roster))
-}
-
-// useTable gives a machine that has just been made its table on disk.
-func (a *applier) useTable(files table.Files) error {
-	err := a.s.table.Restore(files)
-	a.machine.MoveTable(a.s.table)
-	return err
+	if len(data) == 0 {
+		return nil
+	}
+	a.relay.Need(a.head().Seq) // no record of this node's gives those batches again
+	return a.applyRoster(roster)
 }
 
 // advance notes the machine's new head, before anything is answered from it.
 func (a *applier) advance() {
-	head := a.machine.Head()
-	a.chain.add(head)
-	a.s.env.FollowRules(head.Rules)
+	a.s.env.FollowRules(a.head().Rules)
+	if a.frozen != nil {
+		return
+	}
 	most := cmp.Or(a.unfinishedBytes, mostUnfinishedBytes)
 	all, void := a.machine.UnfinishedBytes()
 	a.crowded.Store(all > most)
@@ -200,7 +193,7 @@ func (a *applier) advance() {
 
 func (a *applier) applyRoster(data []byte) error {
 	var roster protocol.Roster
-	if _, err := roster.UnmarshalMsg(data); err != nil {
+	if err := stored.Roster(data, &roster); err != nil {
 		return err
 	}
 	if a.roster.Log != 0 && roster.Log != a.roster.Log {
@@ -210,29 +203,26 @@ func (a *applier) applyRoster(data []byte) error {
 	if err := a.s.env.Learn(&roster); err != nil || roster.Log == 0 {
 		return err
 	}
-	a.s.proofs.named.Store(&namedRoster{roster, a.machine.Head().Time})
+	a.s.proofs.named.Store(&namedRoster{roster, a.head().Time})
 	a.s.notes.change(func(n *notes) { n.MayFound = false })
 	return nil
 }
 
 func (a *applier) apply(record consensus.Record, r *round) error {
-	proposal, err := proposalOf(record, r)
-	if err == nil {
-		err = a.chain.check(proposal.Derived)
-	}
+	proposal, batch, replies, err := a.derive(record, r)
 	if err != nil {
 		return err
 	}
-	a.s.table.Prefetch(order.TableKeys(proposal))
-	before := a.machine.Head().Position
-	batch, replies := a.machine.Apply(proposal)
 	a.advance()
-	if batch.Last > before {
+	if len(batch.Entries) > 0 {
 		proof := protocol.ProofOf(batch)
 		proof.Log, proof.Roster = a.roster.Log, a.roster.Revision()
 		a.s.witness.note(proof)
 	}
 	a.relay.Append(batch)
+	if a.frozen != nil { // nobody waits for a record of version 1
+		return nil
+	}
 	a.moving.Store(a.machine.Moving())
 	// Before anybody hears of the batch, and on followers too: the next leader will be asked for its outputs.
 	a.s.feed.Add(proposal, batch, a.machine.IsHot)
@@ -248,19 +238,6 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 	a.bytes += len(record.Data)
 	a.maybeSnapshot(record)
 	return nil
-}
-
-func proposalOf(record consensus.Record, r *round) (*protocol.Proposal, error) {
-	if r != nil {
-		return r.proposal, nil
-	}
-	rules, err := protocol.RulesOf(record.Data)
-	if err := cmp.Or(err, compat.Rules.Check(rules)); err != nil {
-		return nil, err
-	}
-	proposal := new(protocol.Proposal)
-	_, err = proposal.UnmarshalMsg(record.Data)
-	return proposal, err
 }
 
 // takesRecords reports whether the Raft log in memory may grow.

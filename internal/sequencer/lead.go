@@ -287,7 +287,7 @@ func (s *sequencer) prepare() {
 	l.checking = true
 	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
 		named, seq, stamp := s.applier.roster.Log != 0, m.Head().Seq, lastStamp(m)
-		rules := cmp.Or(m.Head().Rules, compat.Rules.Newest) // a new log has none
+		rules := max(cmp.Or(m.Head().Rules, compat.Rules.Newest), compat.Written) // a new log has none
 		s.post(func() {
 			switch l.checking = false; {
 			case s.lead != l || s.notes.read().Loss != nil:

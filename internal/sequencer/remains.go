@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/consensus"
-	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -41,40 +40,24 @@ func ReadRemains(ctx context.Context, env *node.Env) (r *Remains, err error) {
 	if stored.Snapshot == nil {
 		return &Remains{}, nil
 	}
-	machine := order.New(env.Cluster)
-	if data := stored.Snapshot.Data; len(data) > 0 {
-		files, image, _, err := splitSnapshot(data)
-		if err == nil {
-			machine, err = order.Restore(env.Cluster, image)
-		}
-		if err == nil {
-			err = nonces.Restore(files)
-		}
-		if err != nil {
-			return nil, err
-		}
+	d, meta := &deriver{file: env.Cluster, table: nonces}, stored.Snapshot.Metadata
+	if _, err := d.load(stored.Snapshot.Data); err != nil {
+		return nil, err
 	}
-	machine.MoveTable(nonces)
-	meta, derived := stored.Snapshot.Metadata, new(chain)
-	r = &Remains{Committed: machine.Head().Seq, End: protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}}
+	r = &Remains{Committed: d.head().Seq, End: protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}}
 	for _, e := range stored.Entries {
 		r.End = protocol.LogEnd{Term: e.GetTerm(), Index: e.GetIndex()}
 		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
 			continue
 		}
-		derived.add(machine.Head())
-		proposal, err := proposalOf(consensus.Record{Data: e.Data}, nil)
-		if err == nil {
-			err = derived.check(proposal.Derived)
-		}
+		_, batch, _, err := d.derive(consensus.Record{Data: e.Data}, nil)
 		if err != nil {
 			return nil, fmt.Errorf("record %d of the Raft log: %w", e.GetIndex(), err)
 		}
-		batch, _ := machine.Apply(proposal)
 		if r.Batches = append(r.Batches, batch); e.GetIndex() <= stored.State.GetCommit() {
 			r.Committed = batch.Seq
 		}
 	}
-	r.Teams, r.Head = machine.ExportTeams()(), machine.Head()
+	r.Teams, r.Head = d.live().ExportTeams()(), d.head()
 	return r, nil
 }

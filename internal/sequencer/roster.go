@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
@@ -31,7 +32,7 @@ const (
 // Every change of the roster is a change of Raft's configuration, if only an
 // empty one, and its record holds the whole new roster.
 func (s *sequencer) proposeRoster(kind pb.ConfChangeType, id uint64, r *protocol.Roster) error {
-	data, err := r.MarshalMsg(nil)
+	data, err := r.MarshalMsg(stored.Begin(nil))
 	if err == nil {
 		_, err = s.raft.ProposeChange(kind, id, data)
 	}

@@ -46,11 +46,11 @@ func fetchTable(ctx context.Context, t *table.Table, s *pb.Snapshot, source tabl
 	if len(s.Data) == 0 { // the genesis
 		return nil
 	}
-	files, _, _, err := splitSnapshot(s.Data)
+	parts, err := splitSnapshot(s.Data)
 	if err != nil {
 		return err
 	}
-	return t.Fetch(ctx, s.Metadata.GetIndex(), files, source)
+	return t.Fetch(ctx, s.Metadata.GetIndex(), parts.files, source)
 }
 
 func (s *sequencer) reportTable() {

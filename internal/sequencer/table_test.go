@@ -85,6 +85,6 @@ func (g *group) runs(name string) int {
 	if len(stored.Snapshot.GetData()) == 0 {
 		return 0
 	}
-	files, _, _, _ := splitSnapshot(stored.Snapshot.Data)
-	return len(files)
+	parts, _ := splitSnapshot(stored.Snapshot.Data)
+	return len(parts.files)
 }

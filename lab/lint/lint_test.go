@@ -126,10 +126,21 @@ func TestOracleSharesNoExecutionCode(t *testing.T) {
 	}
 }
 
+// What the first release stored must be read, and replayed, in the same way however the live code changes.
+func TestTheFrozenVersionImportsNothingLive(t *testing.T) {
+	for _, s := range sources(t) {
+		for _, i := range s.imports {
+			if s.in("model/version1") && strings.HasPrefix(i, internal) && !strings.HasPrefix(i, internal+"model/version1") {
+				t.Errorf("%s imports %s", s.path, i)
+			}
+		}
+	}
+}
+
 // cores are the folders of step functions, and of what those are built from.
 var cores = []string{
 	"sequencer/order", "sequencer/consensus", "sequencer/clock", "host/schedule", "host/compare", "gateway/txpool", "lane/serial",
-	"attempt/cache", "attempt/fetch", "attempt/finish", "attempt/predict", "platform/fair", "platform/step", "evm",
+	"attempt/cache", "attempt/fetch", "attempt/finish", "attempt/predict", "platform/fair", "platform/step", "evm", "model/version1",
 }
 
 func TestCoresHaveNoIOAndNoClock(t *testing.T) {

@@ -10,7 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/stored"
 )
 
 // A Library returns the code with a hash that the log holds. It may block; if it
@@ -82,14 +84,18 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	if s.gaveUp {
 		return nil, false
 	}
-	o.Digest = x.digest(*o)
+	o.Digest = x.digest(*o, e.Rules)
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o, false
 }
 
-func (x *Executor) digest(o entry.Outcome) uint64 {
+func (x *Executor) digest(o entry.Outcome, rules compat.Version) uint64 {
 	o.Digest = 0
-	x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
+	if rules == compat.Version1 {
+		x.encoded, _ = stored.OutcomeTo1(&o).MarshalMsg(x.encoded[:0])
+	} else {
+		x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
+	}
 	return xxhash.Sum64(x.encoded)
 }
 

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -43,45 +42,47 @@ type Source interface {
 
 // A File is an open segment or merged index. It is safe for concurrent use.
 type File struct {
-	source Source
-	footer footer
+	source  Source
+	footer  footer
+	version compat.Version
 }
 
 // Open reads the footer of an object that has the given size.
 func Open(ctx context.Context, source Source, size int64) (*File, error) {
-	found, err := readFooter(ctx, source, size)
+	found, version, err := readFooter(ctx, source, size)
 	if err != nil {
 		return nil, err
 	}
-	return &File{source, *found}, nil
+	return &File{source, *found, version}, nil
 }
 
-func readFooter(ctx context.Context, source Reader, size int64) (*footer, error) {
+func readFooter(ctx context.Context, source Reader, size int64) (*footer, compat.Version, error) {
 	if size < trailerBytes {
-		return nil, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, size)
+		return nil, 0, fmt.Errorf("%w: it has only %d bytes", ErrDamaged, size)
 	}
 	f, n := new(footer), min(size, tailBytes)
 	tail, err := source.Read(ctx, size-n, int(n))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	tail, trailer := tail[:len(tail)-trailerBytes], tail[len(tail)-trailerBytes:]
-	length, unknown := int(binary.BigEndian.Uint32(trailer)), compat.Segment.Check(compat.Version(binary.BigEndian.Uint32(trailer[4:])))
+	length, version := int(binary.BigEndian.Uint32(trailer)), compat.Version(binary.BigEndian.Uint32(trailer[4:]))
+	unknown := compat.Segment.Check(version)
 	switch offset := size - int64(trailerBytes+length); {
 	case binary.BigEndian.Uint32(trailer[8:]) != crc32.ChecksumIEEE(trailer[:8]) || offset < 0:
-		return nil, fmt.Errorf("%w: it has no trailer", ErrDamaged)
+		return nil, 0, fmt.Errorf("%w: it has no trailer", ErrDamaged)
 	case unknown != nil:
-		return nil, unknown
+		return nil, 0, unknown
 	case length > len(tail):
 		if tail, err = source.Read(ctx, offset, length); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	plain, err := decompress(tail[len(tail)-length:])
 	if err == nil {
-		err = decode(plain, f)
+		err = f.decode(plain, version)
 	}
-	return f, err
+	return f, version, err
 }
 
 func decompress(compressed []byte) ([]byte, error) {
@@ -90,13 +91,6 @@ func decompress(compressed []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %v", ErrDamaged, err)
 	}
 	return plain, nil
-}
-
-func decode(plain []byte, into msgp.Unmarshaler) error {
-	if _, err := into.UnmarshalMsg(plain); err != nil {
-		return fmt.Errorf("%w: %v", ErrDamaged, err)
-	}
-	return nil
 }
 
 func (f *File) page(ctx context.Context, p page) ([]byte, error) {
@@ -119,7 +113,7 @@ func (f *File) pageWith(ctx context.Context, table []page, number uint64) (plain
 }
 
 // item decodes the one with a number, which the table must hold.
-func (f *File) item(ctx context.Context, table []page, number uint64, into msgp.Unmarshaler) error {
+func (f *File) item(ctx context.Context, table []page, number uint64, into item) error {
 	plain, first, err := f.pageWith(ctx, table, number)
 	if err != nil {
 		return err
@@ -130,7 +124,7 @@ func (f *File) item(ctx context.Context, table []page, number uint64, into msgp.
 			break
 		}
 		if plain = plain[size:]; n == number {
-			return decode(plain[:length], into)
+			return into.decode(plain[:length], f.version)
 		}
 		plain = plain[length:]
 	}
@@ -278,7 +272,7 @@ func (s *scanner) nextPage(ctx context.Context) (err error) {
 // VerifyIndex reads an object's footer and its whole index, past any cache, and so checks their checksums.
 // Unless rest is nil it calls that after each megabyte, and ends early if that returns false.
 func VerifyIndex(ctx context.Context, source Reader, size int64, rest func() bool) error {
-	f, err := readFooter(ctx, source, size)
+	f, _, err := readFooter(ctx, source, size)
 	if err != nil {
 		return err
 	}

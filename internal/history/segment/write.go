@@ -26,10 +26,6 @@ const (
 	leastPagePostings = 512
 
 	trailerBytes = 3 * 4
-
-	// version is that of the layout which this file writes. A release with a newer one must go on writing
-	// this one until the log has switched to its rules, since the release before reads the same store.
-	version compat.Version = 1
 )
 
 var encoder = sync.OnceValue(func() *zstd.Encoder {
@@ -95,7 +91,7 @@ func (w *fileWriter) endWith(last *Block) {
 func (w *fileWriter) close() error {
 	plain, _ := w.footer.MarshalMsg(nil) // it holds only numbers
 	p := w.page(0, 0, plain)
-	trailer := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(p.Bytes)), uint32(version))
+	trailer := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(p.Bytes)), uint32(compat.Written))
 	w.write(binary.BigEndian.AppendUint32(trailer, crc32.ChecksumIEEE(trailer)))
 	return w.err
 }

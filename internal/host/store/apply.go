@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 )
 
 const (
@@ -205,7 +206,7 @@ func (s *Store) addToPack(h *head, r *protocol.Result) {
 	if len(p.plain) == 0 {
 		p.plain = appendTally(p.plain, before)
 	}
-	w.value, _ = r.MarshalMsg(w.value[:0]) // a result always encodes
+	w.value, _ = r.MarshalMsg(stored.Begin(w.value[:0])) // a result always encodes
 	p.plain, p.last = appendItem(p.plain, r.Record.Position, w.value), r.Record.Position
 	for i := range r.Outcome.Logs {
 		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(p.loggers, log.Address) {

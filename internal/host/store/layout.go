@@ -23,6 +23,9 @@ import (
 //	s                         the head
 //	t                         the proof of a batch that covers the head
 //
+// Results and the proof begin with their version: see package stored. The other records have had
+// one layout in every version, so another layout needs another letter.
+//
 // So the present costs one point lookup, a changed key two records for each spill,
 // and everything that expires lies in two spans that a range deletion removes.
 const (

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/database"
 )
 
@@ -52,13 +53,8 @@ func OriginOf(fs vfs.FS, dir string) (Origin, error) {
 }
 
 func (s *Store) encodeProof() []byte {
-	b, _ := s.reached.Load().MarshalMsg(nil) // numbers always encode
+	b, _ := s.reached.Load().MarshalMsg(stored.Begin(nil)) // numbers always encode
 	return b
 }
 
-func (s *Store) decodeProof(b []byte) error {
-	if _, err := s.reached.Load().UnmarshalMsg(b); err != nil {
-		return errMalformed
-	}
-	return nil
-}
+func (s *Store) decodeProof(b []byte) error { return stored.Proof(b, s.reached.Load()) }

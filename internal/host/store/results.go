@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 )
 
 // Result returns the result at a stored position, or nil if the group has no entry there.
@@ -261,8 +262,8 @@ func unpack(pack []byte, first, last entry.Position, visit func(r protocol.Resul
 			continue
 		}
 		var r protocol.Result
-		if _, err := r.UnmarshalMsg(body); err != nil {
-			return fmt.Errorf("%w: %w", errMalformed, err)
+		if err := stored.Result(body, &r); err != nil {
+			return err
 		}
 		if err := visit(r, len(body)); err != nil {
 			return err

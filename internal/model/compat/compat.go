@@ -1,9 +1,9 @@
 // Package compat lists the versions that this binary knows of everything that outlasts it or
 // leaves it: the log's rules, the wire protocol and the formats on disk.
 //
-// A release knows its own versions and those of the release before. It writes and sends
-// nothing new until the log has switched to its rules, so that until then any node can go
-// back. docs/upgrades.md says how to make a change of each kind.
+// A release knows its own versions and those of the release before. From version 2 on, it writes and sends
+// nothing new until the log has switched to its rules, so that until then any node can go back. The step from
+// version 1 needs all nodes stopped, and has no way back. docs/upgrades.md says how to make a change of each kind.
 package compat
 
 import (
@@ -23,6 +23,10 @@ const (
 	Version1 Version = 1 // of the first release, 470fde3b; frozen in model/version1
 	Version2 Version = 2
 )
+
+// Written is the version in which this binary writes every format, and the oldest rules under which it makes records.
+// A log that still follows older rules is switched by its first leader that runs this binary.
+const Written = Version2
 
 // A Span is the versions from Oldest to Newest, both included.
 type Span struct {
@@ -55,14 +59,14 @@ var (
 	// Wire is the encoding of every call between nodes.
 	Wire = Format{"the wire protocol", Span{2, 2}}
 
-	Label             = Format{"a node's label", Span{1, 1}}
-	RaftLog           = Format{"the Raft log's format", Span{1, 1}}
-	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 1}}
-	Archive           = Format{"the archive's format", Span{1, 1}}
-	Store             = Format{"the store's format", Span{1, 1}}
-	Segment           = Format{"the format of history's segments", Span{1, 1}}
-	Unsealed          = Format{"the format of history's unsealed batches", Span{1, 1}}
-	Backup            = Format{"the backup's format", Span{1, 1}}
+	Label             = Format{"a node's label", Span{1, 2}}
+	RaftLog           = Format{"the Raft log's format", Span{1, 2}}
+	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 2}}
+	Archive           = Format{"the archive's format", Span{1, 2}}
+	Store             = Format{"the store's format", Span{1, 2}}
+	Segment           = Format{"the format of history's segments", Span{1, 2}}
+	Unsealed          = Format{"the format of history's unsealed batches", Span{1, 2}}
+	Backup            = Format{"the backup's format", Span{1, 2}}
 )
 
 // PastRules are those under which this binary can run an entry again. History is never rewritten, so they
@@ -71,6 +75,15 @@ func PastRules() Format { return Format{Rules.Name, Span{1, Rules.Newest}} }
 
 // ErrUnknown means that something is intact, but made for another release. It must be left as it is.
 var ErrUnknown = errors.New("unknown version")
+
+// UnknownShape takes the error, if any, of decoding bytes that have passed their checksum. Those are not damaged, so it returns ErrUnknown.
+func UnknownShape(err error) error {
+	if err == nil || errors.Is(err, ErrUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w: a record is intact, but has a shape that this binary does not know (%v). "+
+		"Another release wrote it, or a commit that was never released: run that binary", ErrUnknown, err)
+}
 
 // Check returns ErrUnknown unless this binary knows the version.
 func (f Format) Check(v Version) error {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"compress/gzip"
-	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,7 +48,7 @@ func (f folder) readJSON(value any) error {
 func (f folder) writeChecked(value any) error {
 	return f.write(func(w io.Writer) error {
 		plain, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
-		return errors.Join(gob.NewEncoder(plain).Encode(value), plain.Close())
+		return errors.Join(encodeVersioned(plain, value), plain.Close())
 	})
 }
 
@@ -59,10 +58,10 @@ func (f folder) readChecked(value any) error {
 		if err != nil {
 			return err
 		}
-		if err := gob.NewDecoder(plain).Decode(value); err != nil {
+		content, err := io.ReadAll(plain) // the checksum is at the end
+		if err != nil {
 			return err
 		}
-		_, err = io.Copy(io.Discard, plain) // the checksum is at the end
-		return err
+		return decodeVersioned(content, value)
 	})
 }

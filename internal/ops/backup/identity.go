@@ -146,14 +146,14 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 		return id, err
 	}
 	live, err := lineageOf(ctx, net)
+	if err == nil && (isNew || id.Log == live.Log) {
+		err = b.markVersion()
+	}
 	switch {
 	case err != nil:
 		return id, err
 	case isNew:
 		id = identity{Settings: b.settings(), Log: live.Log, Past: live.Past}
-		if err := format.Claim(b.FS, b.Dir, compat.Backup); err != nil {
-			return id, err
-		}
 		if err := b.saveIdentity(id); err != nil {
 			return id, err
 		}

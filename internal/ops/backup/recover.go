@@ -335,6 +335,9 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	for _, unfinished := range p.ledger.Unfinished {
 		r.Unfinished += len(unfinished)
 	}
+	if err := p.markVersion(); err != nil {
+		return nil, err
+	}
 	if r.Known, err = p.setSnapshotsAside(); err != nil {
 		return nil, err
 	}

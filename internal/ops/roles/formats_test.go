@@ -31,7 +31,7 @@ func TestAFolderOfAnotherReleaseIsRefusedAndKept(t *testing.T) {
 	}
 	newer := func(f compat.Format) func(vfs.FS, string) error {
 		return func(disk vfs.FS, dir string) error {
-			if v, err := format.Of(disk, dir); v != f.Oldest {
+			if v, err := format.Of(disk, dir); v != compat.Written {
 				return fmt.Errorf("the folder has version %d: %v", v, err)
 			}
 			return format.Mark(disk, dir, f.Newest+1)

@@ -31,20 +31,20 @@ func Of(fs vfs.FS, dir string) (v compat.Version, _ error) {
 }
 
 // Claim makes the folder if need be, and returns compat.ErrUnknown if it is marked with a version that
-// this binary does not know. One without a mark gets the oldest, which the release before can read too.
+// this binary does not know. Otherwise it marks the folder with the version that this binary writes.
 func Claim(fs vfs.FS, dir string, f compat.Format) error {
 	if err := fs.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	v, err := Of(fs, dir)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case v == 0:
-		return Mark(fs, dir, f.Oldest)
 	}
-	if err := f.Check(v); err != nil {
+	if err := f.Check(v); v != 0 && err != nil {
 		return fmt.Errorf("%s was left as it is: %w", dir, err)
+	}
+	if v < compat.Written {
+		return Mark(fs, dir, compat.Written)
 	}
 	return nil
 }

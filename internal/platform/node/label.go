@@ -41,7 +41,7 @@ type label struct {
 }
 
 func (e *Env) label(r protocol.Roster) label {
-	return label{compat.Label.Oldest, e.Cluster.GenesisHash(), e.Self.Name, e.Self.Role, e.Self.Group, r}
+	return label{compat.Written, e.Cluster.GenesisHash(), e.Self.Name, e.Self.Role, e.Self.Group, r}
 }
 
 func checksum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }

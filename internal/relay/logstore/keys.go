@@ -12,7 +12,8 @@ import (
 // A key is an era's first block, a table, and what that table is sorted by.
 type key []byte
 
-// The tables of an era.
+// The tables of an era. Batches, entries, placements and the head begin with their version: see package stored.
+// The other values have had one layout in every version, so another layout needs another table.
 const (
 	batches        = 'a' // Seq → number of entries, the batch without them
 	blocks         = 'b' // number → time, first and last position, ancestry

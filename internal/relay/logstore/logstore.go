@@ -30,6 +30,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/format"
 )
@@ -144,7 +145,7 @@ func (a *Archive) load() error {
 	return a.Read(func(v *View) error {
 		a.placements = v.Placements()
 		if b, ok := v.get(headKey); ok {
-			if _, err := a.head.UnmarshalMsg(b); err != nil {
+			if err := stored.Head(b, &a.head); err != nil {
 				return err
 			}
 			if err := compat.Rules.Check(a.head.Rules); err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -20,7 +21,7 @@ func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	var b entry.Batch
 	in := v.Eras[v.find(func(e era) bool { return e.Seq > seq })]
 	if value, ok := v.need(in.table(batches).number(seq)); ok {
-		v.decode(unpack(value, &count), &b)
+		v.fail(stored.Batch(unpack(value, &count), &b))
 		v.expect(b.Seq == seq, "batch", seq)
 	}
 	return protocol.ProofOf(&b), v.failure

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -35,7 +36,7 @@ func (v *View) Entry(p entry.Position) (*entry.Entry, error) {
 	if p <= v.Spared {
 		if value, ok := v.get(v.Eras[0].table(spared).position(p)); ok {
 			e := new(entry.Entry)
-			v.decode(value, e)
+			v.fail(stored.Entry(value, e))
 			v.expect(e.Position == p, "entry", uint64(p))
 			return e, v.failure
 		}
@@ -55,7 +56,7 @@ func (v *View) Entry(p entry.Position) (*entry.Entry, error) {
 func (v *View) entry(k key) *entry.Entry {
 	e := new(entry.Entry)
 	if value, ok := v.need(k); ok {
-		v.decode(value, e)
+		v.fail(stored.Entry(value, e))
 		v.expect(e.Position == k.lastPosition(), "entry", k.lastNumber())
 	}
 	return e
@@ -78,7 +79,7 @@ func (v *View) Batches(after uint64) ([]*entry.Batch, error) {
 		}
 		var count uint64
 		b := new(entry.Batch)
-		v.decode(unpack(value, &count), b)
+		v.fail(stored.Batch(unpack(value, &count), b))
 		if v.expect(b.Seq == after+1, "batch", after+1); v.failure != nil {
 			break
 		}
@@ -373,7 +374,7 @@ func (v *View) Code(hash common.Hash) ([]byte, bool) {
 func (v *View) Placements() (all []entry.Placement) {
 	for _, value := range v.ascend(lasting.table(placements), prefixBytes) {
 		var p entry.Placement
-		v.decode(value, &p)
+		v.fail(stored.Placement(value, &p))
 		all = append(all, p)
 	}
 	return all

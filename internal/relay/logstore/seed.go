@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 )
 
 // Seed gives an empty archive all that would be left of a log if it had been pruned up to the end of a ledger.
@@ -29,13 +30,13 @@ func (a *Archive) Seed(l *ledger.Ledger) error {
 		w.set(w.table(code).bytes(hash[:]), c)
 	}
 	for _, p := range l.Placements {
-		w.value, _ = p.MarshalMsg(w.value[:0])
+		w.value, _ = p.MarshalMsg(stored.Begin(w.value[:0]))
 		w.set(w.table(placements).position(p.Since), w.value)
 	}
 	for _, t := range l.Tenures {
 		w.set(w.table(tenures).number(t.Seq), pack(nil, t.ID))
 	}
-	w.value, _ = l.Head.MarshalMsg(w.value[:0])
+	w.value, _ = l.Head.MarshalMsg(stored.Begin(w.value[:0]))
 	w.set(headKey, w.value)
 	next := era{Block: l.Head.Block + 1, Seq: l.Head.Seq + 1, First: l.Head.Position + 1}
 	w.setLayout(layout{Eras: []era{next}, Dropped: l.LastEntries})

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -128,7 +129,7 @@ func (v *View) copyEntry(w *writer, e *entry.Entry) error {
 	if value, ok := v.settled(e.Position); ok && e.Position < w.era.First {
 		w.set(w.table(sparedVerdicts).position(e.Position), value)
 	}
-	w.value, _ = e.MarshalMsg(w.value[:0])
+	w.value, _ = e.MarshalMsg(stored.Begin(w.value[:0]))
 	w.set(w.table(spared).position(e.Position), w.value)
 	if v.failure != nil || w.batch.Len() <= commitBytes {
 		return v.failure

@@ -7,7 +7,6 @@ import (
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -72,11 +71,6 @@ func (v *View) need(k key) ([]byte, bool) {
 		v.archive.options.Damaged(v.failure)
 	}
 	return value, ok
-}
-
-func (v *View) decode(value []byte, into msgp.Unmarshaler) {
-	_, err := into.UnmarshalMsg(value)
-	v.fail(err)
 }
 
 // expect fails the view unless a value has proved to be that of its key.

@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 )
 
 // Advance returns the head of a log that has grown by a batch.
@@ -84,10 +85,10 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 	}
 	w.set(w.table(blocks).number(head.Block), append(pack(nil, head.Time, uint64(head.Sealed+1), uint64(head.Position)), head.Ancestry...))
 	for _, e := range all {
-		w.value, _ = e.MarshalMsg(w.value[:0])
+		w.value, _ = e.MarshalMsg(stored.Begin(w.value[:0]))
 		w.set(w.table(entries).position(e.Position), w.value)
 		if p, ok := e.Placement(); ok {
-			w.value, _ = p.MarshalMsg(w.value[:0])
+			w.value, _ = p.MarshalMsg(stored.Begin(w.value[:0]))
 			w.set(lasting.table(placements).position(e.Position), w.value)
 		}
 	}
@@ -100,7 +101,7 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 			w.set(lasting.table(code).bytes(crypto.Keccak256(c)), c)
 		}
 	}
-	w.value, _ = head.MarshalMsg(w.value[:0])
+	w.value, _ = head.MarshalMsg(stored.Begin(w.value[:0]))
 	w.set(headKey, w.value)
 
 	a.mu.Lock()
@@ -147,7 +148,7 @@ func (w *writer) setLayout(l layout) {
 func (w *writer) header(b *entry.Batch) {
 	header := *b
 	header.Entries = nil
-	w.value, _ = header.MarshalMsg(pack(w.value[:0], uint64(len(b.Entries))))
+	w.value, _ = header.MarshalMsg(stored.Begin(pack(w.value[:0], uint64(len(b.Entries)))))
 	w.set(w.table(batches).number(b.Seq), w.value)
 }
 

@@ -39,7 +39,7 @@ func goldenPath(rules compat.Version, kind string) string {
 }
 
 // TestGoldenLogs holds each version of the rules that this binary knows to the batches and replies that it first gave.
-// -rewrite records the newest anew, and no other.
+// Version 1's are with its frozen machine. -rewrite records the newest anew, and no other.
 func TestGoldenLogs(t *testing.T) {
 	if rules := compat.Rules.Newest; rewriting() {
 		log := recordLog(rules)
@@ -50,7 +50,7 @@ func TestGoldenLogs(t *testing.T) {
 		must(t, os.WriteFile(goldenPath(rules, "log.gz"), file.Bytes(), 0o644))
 		must(t, os.WriteFile(goldenPath(rules, "txt"), []byte(replay(t, log, keepMachine)), 0o644))
 	}
-	for rules := compat.Rules.Oldest; rules <= compat.Rules.Newest; rules++ {
+	for rules := compat.Written; rules <= compat.Rules.Newest; rules++ {
 		file, err := os.Open(goldenPath(rules, "log.gz"))
 		must(t, err)
 		defer file.Close()

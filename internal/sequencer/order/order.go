@@ -6,6 +6,7 @@
 //
 // So any change here that can alter a batch, even of a tuning constant, is a new version of the rules. It applies
 // only where the head's Rules say so, and the golden logs hold the older versions to their results. See docs/upgrades.md.
+// Records of version 1 never reach a Machine: model/version1/order replays them, and From1 takes over its state.
 package order
 
 import (
@@ -39,6 +40,8 @@ type Machine struct {
 	crowded bool   // likewise
 	clockMs int64  // never jumps and never goes back
 	encoded []byte // a buffer for seal
+	// switched makes the first proposal under new rules begin a block, so that no block has two versions. It is false between proposals.
+	switched bool
 
 	placement *placement.Map
 	moves     []protocol.MoveState // under way
@@ -80,8 +83,8 @@ func (m *Machine) WallMs() int64 { return m.wallMs }
 // Apply takes over the proposal, and returns the next batch and a reply to each request.
 // The caller has made sure that this binary knows the proposal's rules.
 func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitReply) {
-	if rules := max(p.Rules, compat.Rules.Oldest); rules > m.head.Rules {
-		m.head.Rules, m.head.RulesFrom = rules, m.head.Position+1
+	if rules := max(p.Rules, compat.Written); rules > m.head.Rules {
+		m.head.Rules, m.head.RulesFrom, m.switched = rules, m.head.Position+1, true
 	}
 	m.tick(p.WallMs)
 	m.full, m.crowded, m.head.Tenure = p.Full, p.Crowded, p.Tenure
@@ -105,8 +108,9 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 func (m *Machine) tick(wallMs int64) {
 	m.head.Seq++
 	m.clockMs += min(max(wallMs-m.wallMs, 0), maxStepMs)
-	if blockMs := entry.BlockInterval.Milliseconds(); m.head.Block == 0 || wallMs/blockMs != m.wallMs/blockMs {
+	if blockMs := entry.BlockInterval.Milliseconds(); m.switched || wallMs/blockMs != m.wallMs/blockMs {
 		m.head.Block++
+		m.switched = false
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
 		m.head.Ancestry = entry.Ancestry(version1.Ancestry(m.head.Ancestry).Next(m.head.Time))
 		m.head.Sealed = m.head.Position

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/sequencer/teams"
 )
 
@@ -27,7 +28,7 @@ func (m *Machine) ExportTeams() (encode func() *protocol.TeamsExport) {
 
 func exportOf(state teams.State, clockMs int64, position entry.Position, unsettled []entry.Position) *protocol.TeamsExport {
 	data, _ := state.MarshalMsg(nil) // nothing in it can fail to encode
-	return &protocol.TeamsExport{Format: compat.SequencerSnapshot.Oldest, ClockMs: clockMs, State: data, Position: position, Unsettled: unsettled}
+	return &protocol.TeamsExport{Format: compat.Written, ClockMs: clockMs, State: data, Position: position, Unsettled: unsettled}
 }
 
 func importTeams(exported *protocol.TeamsExport) (*teams.Registry, error) {
@@ -35,8 +36,14 @@ func importTeams(exported *protocol.TeamsExport) (*teams.Registry, error) {
 		return nil, err
 	}
 	var state teams.State
-	if _, err := state.UnmarshalMsg(exported.State); err != nil {
-		return nil, fmt.Errorf("order: malformed teams: %w", err)
+	var err error
+	if exported.Format == compat.Version1 {
+		err = stored.From1(exported.State, &state, teams.StateFrom1)
+	} else {
+		err = stored.Whole(state.UnmarshalMsg(exported.State))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the teams: %w", err)
 	}
 	return teams.Restore(state), nil
 }

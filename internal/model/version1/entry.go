@@ -1,0 +1,245 @@
+package version1
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+)
+
+//go:generate go tool msgp -io=false -tests=false -file . -o version1_gen.go
+//msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome Growth ContractBytes Range Move Placement Tenure
+//msgp:ignore Claim Claims SystemTransaction Ledger TeamsExport SavedTeams
+//msgp:replace common.Address with:[20]byte
+//msgp:replace common.Hash with:[32]byte
+
+// A Position is an entry's place in the log. The first is 1; 0 is genesis.
+type Position uint64
+
+// A Group is a set of hosts that hold the same contracts.
+type Group uint16
+
+// A Kind says which part of an account a Key names.
+type Kind uint8
+
+const (
+	Storage Kind = iota
+	Balance
+	// Nonce is a contract's nonce. For a sender it is only "has sent", 0 or 1:
+	// the sequencer counts the rest, so that sending stays out of the home group.
+	Nonce
+	// Code is the hash of the account's code, or zero. Once set it never changes.
+	Code
+	// Logs holds no value. Claiming it makes the account's group a participant,
+	// so that each group has all the events of its own contracts.
+	Logs
+)
+
+// A Key is the unit of state, of claims and of dependencies.
+type Key struct {
+	Address common.Address
+	Kind    Kind
+	Slot    common.Hash // zero unless Kind is Storage
+}
+
+// A Witness is a published version of a key: its value after every entry up to AsOf.
+type Witness struct {
+	Value common.Hash
+	AsOf  Position
+}
+
+// Forever is the AsOf of a value that no later entry can change.
+const Forever Position = 1<<63 - 1
+
+// A Claim allows an entry to read a key and, with Write, to change it.
+type Claim struct {
+	Key
+	Write bool
+	Witness
+
+	// The sequencer stamps the rest.
+	Group  Group    // the key's host
+	Writer Position // the last entry that claimed to write the key; 0 if the witness is exact
+	Lead   Group    // with a Writer: its participant that is likeliest to finish first
+}
+
+// MayCreate reports whether the claim allows a contract to be created at its address, unless that has sent. One without code gets only a nonce.
+func (c *Claim) MayCreate() bool { return c.Write && (c.Kind == Code || c.Kind == Nonce) }
+
+// Claims lists each key at most once.
+type Claims []Claim
+
+// An Attempt is a transaction with a prediction of what it will touch.
+type Attempt struct {
+	Hash   common.Hash
+	Sender common.Address
+	Nonce  uint64
+	Raw    []byte // as signed
+	Claims Claims
+	// GasClaim bounds the gas that it may use, before refunds, or is 0 if only the transaction's own limit does.
+	// Contracts can't see it. It keeps a call that is cheap as predicted from being dear for its hosts.
+	GasClaim uint64
+}
+
+// A Place says where the sequencer put an attempt.
+type Place struct {
+	Position Position
+	Block    uint64
+	Time     uint64   // the block's, in Unix seconds
+	Ancestry Ancestry // the block's
+	Index    uint32   // in the block, from 1: the Opening transaction has 0
+	Rules    uint8    // under which it runs
+	Groups   []Group  // the participants, likeliest to finish first; never empty
+}
+
+// An Entry is an ordered attempt. With the entries before it, it alone decides its outcome.
+type Entry struct {
+	Place
+	Attempt
+	// Previous is the attempt at the sender's previous nonce, if its verdict was
+	// not yet in the log. If that one is void, so is this.
+	Previous      Position
+	PreviousGroup Group // a participant of Previous
+
+	Moves []Move // almost always none
+
+	// Payer is the sequencers' number for the team that pays for the transaction, or 0 if none does.
+	// No outcome depends on it. It is here so that a recovery can bring the teams' accounts up to history's end.
+	Payer uint16
+}
+
+// Involves reports whether g is a participant.
+func (p *Place) Involves(g Group) bool { return slices.Contains(p.Groups, g) }
+
+// A Verdict is an entry's fate.
+type Verdict uint8
+
+const (
+	Committed Verdict = iota + 1
+	Reverted
+	// Void means that the attempt stepped outside its claims, of keys or of gas. It had
+	// no effect and is not the transaction's position.
+	Void
+)
+
+// A Settlement notes an entry's verdict in the log. It decides nothing: it lets
+// the sequencer forget the attempt and lets relays list a block's transactions.
+// It also carries call results: the entry's inputs to the participants that were in no
+// hurry for them, and its outputs to the leads of later entries.
+type Settlement struct {
+	Position Position
+	Sender   common.Address
+	Nonce    uint64
+	Verdict  Verdict
+	GasUsed  uint64
+	// Receipt is the outcome's ReceiptChecksum, so that hosts and history can tell whether theirs is the receipt that was given.
+	Receipt uint64
+	// These are the outcome's, if the gateway was told them.
+	Inputs, Outputs []byte
+
+	// Writes is a checksum of Outputs and, if Source had it, of the new code. Hosts get only this, and compare it with their own.
+	Writes   uint64
+	Source   NodeID // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
+	Answerer NodeID // the host that told Source the outcome; 0 if Source ran the entry itself
+}
+
+// A Batch is one step of the log. All its entries belong to one block.
+type Batch struct {
+	Seq      uint64   // counts batches from 1, without gaps
+	Block    uint64   // the previous batch's, or one more; block 0 is genesis
+	Time     uint64   // the block's, in Unix seconds; never goes back
+	Ancestry Ancestry // the block's
+	Last     Position // the highest position so far
+	Entries  []*Entry
+	Settled  []Settlement // each position once; it may be one of Entries
+	Code     [][]byte     // code that the log had not seen before
+
+	Rules uint8 // under which it was made; they never go back
+	// Tenure is a random number that a leader draws when it takes over, and gives to all its batches. So two batches with the same
+	// Seq and Tenure stem from the same records, whatever became of any disk or clock.
+	Tenure uint64
+	// Checked is the Seq of the last batch whose hash the record has pinned: a sequencer that has derived another does not apply the record.
+	// So only later batches can be of a side that the log will leave.
+	Checked uint64
+	// Hash covers the rest of the batch, and so, through Parent, all the batches before it.
+	Parent, Hash uint64
+}
+
+// A Change is a key's value around an entry. Before and After may be equal.
+type Change struct {
+	Key    Key
+	Group  Group
+	Before common.Hash
+	After  common.Hash
+}
+
+// A Log is an EVM event.
+type Log struct {
+	Address common.Address
+	Topics  []common.Hash
+	Data    []byte
+	Group   Group // the address's host at the time
+}
+
+// An Outcome is the call result of one entry: a pure function of the log.
+type Outcome struct {
+	Position Position
+	Verdict  Verdict
+	GasUsed  uint64
+	Logs     []Log
+	Output   []byte // what a reverted call returned
+	Growth   Growth
+	// Changes has one element for each key that the entry claimed to write, or,
+	// if it is void, for each key that it claimed. A host's disk keeps only
+	// those of its own group.
+	Changes []Change
+	// Code holds the code behind every Code key in Changes.
+	Code [][]byte
+	// Inputs and Outputs are for the settlement. Neither Digest nor a host's disk has them.
+	Inputs, Outputs []byte
+	// Digest covers the whole outcome as it was first computed, so that
+	// participants can compare even the parts that they do not keep.
+	Digest uint64
+	// Answerer is the host that told the outcome to another node. It is set only in that answer.
+	Answerer NodeID
+}
+
+// A NodeID stands for a node's name where that would take too many bytes. 0 is no node.
+type NodeID uint32
+
+// NodeIDOf returns the ID of the named node.
+func NodeIDOf(name string) NodeID { return max(NodeID(xxhash.Sum64String(name)), 1) }
+
+// A Growth is the state that a transaction added, less what it cleared, in bytes. Quotas are charged by it.
+type Growth struct {
+	// Permanent counts nonces and code, which nothing clears.
+	Permanent int64
+	// Clearable counts storage under its contract, and balances under Pooled.
+	Clearable []ContractBytes
+	// Created lists the contracts that it created.
+	Created []common.Address
+}
+
+// A ContractBytes is a change in the size of one contract's storage.
+type ContractBytes struct {
+	Contract common.Address
+	Bytes    int64
+}
+
+// Pooled stands for state that is not counted under a contract of its own. No contract has this address.
+var Pooled = common.Address{}
+
+// Bytes returns the sum, which is negative if more was cleared than added.
+func (g *Growth) Bytes() int64 {
+	bytes := g.Permanent
+	for _, c := range g.Clearable {
+		bytes += c.Bytes
+	}
+	return bytes
+}
+
+// A Tenure is one leader's run of batches. It lasts until the next begins.
+type Tenure struct {
+	Seq uint64 // of its first batch
+	ID  uint64 // the Tenure in each of them
+}

@@ -1,0 +1,172 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"weft.dev/weft/internal/model/version1"
+)
+
+const (
+	// maxMoves bounds the moves under way, since every written key is compared with each.
+	maxMoves = 16
+	// Cancelled ones don't count, since they may wait for ever for a group that is lost. maxMovesKept bounds all together.
+	maxMovesKept = 256
+)
+
+func (m *Machine) move(request *version1.MoveRequest, batch *version1.Batch) error {
+	if request.Range.First.Cmp(request.Range.Last) > 0 {
+		return fmt.Errorf("the range %v is empty", request.Range)
+	}
+	i := m.moveFor(request)
+	switch {
+	case i < 0 && (request.Cancel || request.Page != nil):
+		return fmt.Errorf("%v is not being moved", request.Range)
+	case i < 0:
+		return m.beginMove(request.Range, request.To, batch)
+	}
+	s := &m.moves[i]
+	switch {
+	case !request.Cancel && request.Page == nil && s.IsCancelled():
+		return fmt.Errorf("the cancelled move of %v to group %d is still being undone", s.Range, s.To)
+	case s.Range != request.Range || s.To != request.To && !request.Cancel:
+		return fmt.Errorf("%v is being moved to group %d: wait for that, or cancel it", s.Range, s.To)
+	case request.Page != nil:
+		return m.takePage(i, request.Page, batch)
+	case request.Cancel && s.Phase == version1.Dropping:
+		return fmt.Errorf("group %d already hosts %v: move it back instead", s.To, s.Range)
+	case request.Cancel && s.Phase == version1.Copying:
+		startPhase(s, version1.Cancelling, []version1.Group{s.To})
+		m.addStep(s, version1.Move{Step: version1.Drop}, nil, s.To, batch) // refuses the pages on their way
+	}
+	return nil // it was asked for before
+}
+
+// moveFor returns the index of the move that a request is about, or that is in its way, or else -1.
+//
+// A cancelled move is in the way only of another to the same group. That group may still have a copy
+// of keys that have been cleared since, which no new copy would overwrite.
+func (m *Machine) moveFor(request *version1.MoveRequest) int {
+	found := -1
+	for i := range m.moves {
+		switch s := &m.moves[i]; {
+		case !s.Range.Overlaps(request.Range):
+		case request.Page != nil:
+			if s.To == request.To {
+				return i
+			}
+		case !s.IsCancelled():
+			return i
+		case request.Cancel && s.Range == request.Range, !request.Cancel && s.To == request.To:
+			found = i
+		}
+	}
+	return found
+}
+
+func (m *Machine) beginMove(r version1.Range, to version1.Group, batch *version1.Batch) error {
+	from := slices.DeleteFunc(m.placement.GroupsOf(r), func(g version1.Group) bool { return g == to })
+	if len(from) == 0 {
+		return nil // it is there
+	}
+	if active := slices.DeleteFunc(slices.Clone(m.moves), func(s version1.MoveState) bool { return s.IsCancelled() }); len(active) >= maxMoves {
+		return fmt.Errorf("%d moves are under way: wait for one to end", maxMoves)
+	}
+	if len(m.moves) >= maxMovesKept {
+		return fmt.Errorf("%d moves are under way or being undone: bring back the groups that they wait for", maxMovesKept)
+	}
+	version1.Supersede(m.moves, r)
+	s := version1.MoveState{Range: r, To: to}
+	startPhase(&s, version1.Copying, from)
+	m.addStep(&s, version1.Move{Step: version1.Begin}, nil, to, batch)
+	m.moves = append(m.moves, s)
+	return nil
+}
+
+func startPhase(s *version1.MoveState, phase version1.MovePhase, groups []version1.Group) {
+	s.Phase, s.Groups, s.Scanned, s.Next, s.Keys = phase, groups, 0, version1.Key{Address: s.Range.First}, 0
+}
+
+// takePage copies or drops a page of keys, and after the last one ends the phase.
+func (m *Machine) takePage(i int, page *version1.MovePage, batch *version1.Batch) error {
+	s := &m.moves[i]
+	if err := m.checkPage(s, page); err != nil {
+		return err
+	}
+	switch {
+	case len(page.Claims) == 0:
+	case s.Phase == version1.Copying:
+		m.addCode(page.Code, batch)
+		if !m.canRun(page.Claims) {
+			return errors.New("the page is too old, or lacks code")
+		}
+		m.addStep(s, version1.Move{Step: version1.Copy}, page.Claims, s.To, batch)
+	default:
+		drop := version1.Move{Step: version1.Drop}
+		for _, c := range page.Claims {
+			drop.Keys = append(drop.Keys, c.Key)
+		}
+		m.addStep(s, drop, nil, s.Groups[s.Scanned], batch)
+	}
+	s.Keys += uint64(len(page.Claims))
+	if page.Next != nil {
+		s.Next = *page.Next
+		return nil
+	}
+	s.Scanned, s.Next = s.Scanned+1, version1.Key{Address: s.Range.First}
+	switch {
+	case s.Scanned < len(s.Groups):
+	case s.Phase == version1.Copying:
+		placed, _ := m.addStep(s, version1.Move{Step: version1.Switch}, nil, s.To, batch).Placement()
+		m.placement = m.placement.With(placed)
+		m.head.Placements++
+		startPhase(s, version1.Dropping, s.Groups)
+	default:
+		m.addStep(s, version1.Move{Step: version1.End}, nil, s.To, batch)
+		m.moves = slices.Delete(m.moves, i, i+1)
+	}
+	return nil
+}
+
+// checkPage makes sure that the page is from the move's cursor, that it copies
+// only from a key's host, and that it drops only from another group.
+func (m *Machine) checkPage(s *version1.MoveState, page *version1.MovePage) error {
+	if page.After != s.Last || page.Scanned != s.Scanned || page.Start != s.Next {
+		return errors.New("the move has gone on")
+	}
+	for _, c := range page.Claims {
+		hosted := m.placement.GroupOf(c.Address) == s.Groups[s.Scanned]
+		if !s.Range.Contains(c.Address) || c.Write || c.AsOf < s.Last || hosted != (s.Phase == version1.Copying) {
+			return fmt.Errorf("the page may not hold a key of %v", c.Address)
+		}
+	}
+	return nil
+}
+
+// addStep gives a step its position. It is settled at once, since it is void whatever it finds.
+func (m *Machine) addStep(s *version1.MoveState, step version1.Move, claims version1.Claims, participant version1.Group, batch *version1.Batch) *version1.Entry {
+	e := m.place(&version1.Attempt{Claims: claims})
+	m.findWriters(claims)
+	m.stamp(e)
+	step.Range, step.To = s.Range, s.To
+	e.Groups, e.Moves, s.Last = []version1.Group{participant}, []version1.Move{step}, e.Position
+	batch.Entries = append(batch.Entries, e)
+	batch.Settled = append(batch.Settled, version1.Settlement{Position: e.Position, Verdict: version1.Void})
+	return e
+}
+
+// mirror has each group that is copying a range take part in the entry, if that may write there.
+func (m *Machine) mirror(e *version1.Entry) {
+	for i := range m.moves {
+		s := &m.moves[i]
+		writes := func(c version1.Claim) bool { return c.Write && c.Group != s.To && s.Range.Contains(c.Address) }
+		if s.Phase != version1.Copying || !slices.ContainsFunc(e.Claims, writes) {
+			continue
+		}
+		e.Moves = append(e.Moves, version1.Move{Range: s.Range, To: s.To, Step: version1.Mirror})
+		if !e.Involves(s.To) {
+			e.Groups = append(e.Groups, s.To)
+		}
+	}
+}
