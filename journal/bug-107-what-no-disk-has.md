@@ -1,6 +1,6 @@
 # Bug 107: a recovery loses what no surviving disk has
 
-**Open,** and outside the fault model. It is from the inventory of documented limits, and is what [bug 16](bug-16-recovery-ignores-survivors.md) leaves.
+**A limit,** outside the fault model. It is from the inventory of documented limits, and is what [bug 16](bug-16-recovery-ignores-survivors.md) leaves.
 
 ## How it shows
 Every sequencer and relay loses its disk, which is more than the promises cover. `weft recover` keeps what history and the backup have, and says where that ends. Later transactions are gone, though they had receipts.
@@ -33,3 +33,7 @@ A second developer looked for a fix, and found none.
 - *It could refuse the lost transactions, so that none runs again.* Their hashes and nonces are lost with them.
 
 The same review closed one more way in which a recovery passed over a disk that was there: [bug 226](bug-226-an-empty-mount-point.md).
+
+## A limit, and no longer a listed bug
+The argument was checked once more, and holds: the signed transactions are on no disk. What could be mended was the position that a recovery names, which is [bug 313](bug-313-a-recovery-vouched-for-replaced-records.md#the-second-fix-no-majority-is-trusted).
+The marked test became `TestARecoveryWithoutAnySurvivorNamesWhatItKeeps`, which asserts what is kept: the recovery claims none of the lost positions, and the restored network has exactly the effects of the receipts up to the one that it names.

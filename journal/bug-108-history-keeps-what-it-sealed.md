@@ -1,6 +1,6 @@
 # Bug 108: history keeps what it sealed before a node was seen to compute wrongly
 
-**Partly fixed.** The rest is outside the fault model: nodes crash, pause and lose disks, but here one computes wrongly. It is from the inventory of documented limits.
+**Fixed** by [the second fix](#the-second-fix-no-block-is-sealed-without-its-settlements). It is outside the fault model: nodes crash, pause and lose disks, but here one computes wrongly. It is from the inventory of documented limits.
 
 ## How it showed
 - An entry is sealed before its settlement comes, and the two differ. History stopped and said so, but went on giving its own receipt, which is not the one that the client had.
@@ -33,3 +33,29 @@ Two testers read that a note named no log, and was not copied.
 A second developer looked for wrong answers that had a fix left, and found bugs 224 and 225. What stays is a stop, and the time until a late settlement comes.
 - *To give no receipt that is sealed but unsettled* would close that time, but history would then answer nothing for the entries of a group that is down, though no node is at fault.
 - *To set the wrong segment aside by itself, once the leader has ruled it a fork,* would end the stop. But the ruling says only that two binaries differ, and not which is right. If the leader's is wrong, the segment is the last copy of the true blocks, and a majority that has just been upgraded is the likely case.
+
+## The second fix: no block is sealed without its settlements
+**The objection above was wrong.** A settlement does not wait for any one group. A finisher runs the entry itself, or asks its participants, or has any other group compute it again (`platform/peers/outcome.go`).
+So one gateway and one host of any group settle every entry, and without those the network takes no transactions anyway. And relays already prune no era that has an unsettled attempt, so the wait holds back no pruning that was possible before.
+
+Now the writer takes a block only with the settlement of each entry, and seals it only if every record matches (`history/follow.go`, `compare.go`). The notes of disputes are deleted, with their copying by nodes, backups, recoveries and `weft dev`.
+
+The blocks behind an unsettled one need a bound, since an orphan waits for seconds before it is adopted.
+
+| Option | |
+|---|---|
+| Keep them all | Unbounded while no gateway runs, or one entry is stuck |
+| Let history settle an overdue entry itself | A second kind of finisher. Its settlement would also displace the late one that describes the client's receipt, and hide the very difference |
+| Ask a relay for the missing settlements | It does not serve a recovery, which has only batches |
+| Hold 128 MiB or a minute of blocks, then read on and keep only settlements | **Chosen** (`searchAhead`). The writer and a recovery share it. The batches that were searched are fetched a second time |
+
+A recovery still seals entries whose settlements no survivor has. It has nothing to compare them with.
+
+Version 1 sealed early, so its stores may have a note of a dispute. Such a store is refused until the operator has removed that segment (`catalog/version1.go`). A record that version 1 sealed early is not compared if its settlement comes only after the upgrade. Hosts still compare that settlement.
+
+**A fork's wrong segment stays until an operator deletes it,** for the reasons above, and that is now a rule and no bug: a node with proof that something is wrong stops, and says why. Meanwhile it [gives no answers](bug-266-a-recovery-spliced-two-sides.md#the-fifth-fix-readers-follow-the-hashes).
+`TestASegmentOfAForksWrongSideIsReplaced` is deleted; `TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted` has what is promised.
+
+`TestHistoryGivesNoOtherReceiptThanALateSettlements` now demands that the block is not sealed, and `TestAReceiptThatDiffersFromTheOneGivenIsNotSealed` no longer excuses a late settlement. `TestABlockIsGivenOnlyWithItsSettlementsHoweverLate` and `TestARecoveryComparesWithASettlementHoweverLate` pass the bound.
+
+**Cost.** Sealing pauses while an entry is unsettled: for some seconds after a gateway's death, and for as long as no gateway or no host runs. Meanwhile the writer saves the waiting batches in `unsealed` every two seconds.

@@ -1,6 +1,6 @@
 # Bug 266: a recovery spliced the two sides of a log that had gone back
 
-**Open in part:** see [what is not compared](#what-is-not-compared).
+**Fixed** by [the fifth fix](#the-fifth-fix-readers-follow-the-hashes), which replaces the seams of the third and most of [what was not compared](#what-is-not-compared).
 
 ## How it showed
 A tester of the fix of [bug 251](bug-251-a-store-in-a-machines-folder.md) let a log [go back unheard](bug-96-a-log-goes-on-unheard.md), on separate processes. One history node kept the first side, and all others had the second.
@@ -124,3 +124,31 @@ A developer wrote the fourth fix. A reviewer tried it on real processes, for ref
 - The tests of this fix fail if the tenures are not compared, or if `Checked` is ignored. The two changed tests on real processes demand more than before, but left none that has a recovery ask for `--join-gaps` and take it.
   So `TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord` is back, with the tenures taken out of the older store.
 - A bucket, damage, a release's fork and a very long list of tenures were not tried.
+
+## The fifth fix: readers follow the hashes
+Four fixes had guarded each way *into* a store, and then trusted the store. Each left a way in, and a merge by hand has no guard at all. So the rule now sits where history is read:
+
+**A node answers from an object only if batches' hashes link it to the last segment, and the relays' log goes on from that segment.** The blocks before a gap that has no index are errors until the operator vouches for them (`history/catalog/links.go`).
+
+- An index already has the hash of each block's last batch. So a segment is compared with the index over it, and that with the segment after it. The way to the end has about as many steps as a search has indexes, and needs no new format.
+- A merge compares its parts first, since its index vouches for them.
+- At each whole listing, and so before its first answer, a node asks the relays for the batch after its last. If that has another parent, or the store is seen to have two sides, it gives only errors.
+- The operator's word is `history.vouchedBeforeBlock` in the cluster file, which `weft recover --join-gaps` sets. It never joins objects that are seen to differ.
+- A restore or a recovery needs that word only if it would replay entries from before such a gap. `checkWhole` treats them like missing ones, so a running backup takes a new snapshot by itself.
+
+Deleted: seams and their notes, a store's word for both ends of a gap, and the comparisons of objects by their blocks' hashes, which cover only times. Equal tenures no longer count as a link. Writers and copies still refuse what is seen to differ, but only to keep a store usable.
+
+| Option | |
+|---|---|
+| A chain of manifests | The release's stores have none, so their links would have to be worked out from the hashes anyway. It also needs agreement between writers, who today need none |
+| Compare each segment with its neighbour when it is opened | The first idea, and wrong: ten segments of the other side agree with each other, and only the last fails |
+| Compare all neighbours at the start | Two reads for each segment, of which a year has half a million |
+| Keep the operator's word as a note in the store | It would travel with a merge by hand, and need the copying that seams needed |
+| Let damage cut the chain too | One bad segment would make all earlier history an error, though no node is at fault |
+
+**Cost.** While a segment that no merged index covers is lost, the blocks before it are errors too, until the relays or another store fill the gap or the operator vouches. Before, they were served. After each seal the first read makes a few comparisons again, mostly from cached pages. That was not measured.
+
+**Only the tenures are compared** over a damaged object, between an index and the next object if that has lost its first segment, and for a snapshot or a ledger whose block is in a gap. They tell the sides of a log that has gone back apart, but not those of a release's fork.
+To go wrong there takes a release that computes wrongly, a fork that ends just at that place, and the loss of the segments beside it. An index that version 1 merged from two sides is not noticed either.
+
+The tests are in `catalog/links_test.go`, with `TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord` and `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer`. On real processes, `TestAReceiptBeforeAGapIsGivenOnlyOnTheOperatorsWord` takes the place of the two tests that joined one side across a long gap.

@@ -51,3 +51,8 @@ It came back, and `weft verify` found no mismatch.
 Another reviewer read `replayNext`, and found no hole: a page counts only if it leads further, and a node that fails or hangs is passed over. No new case was run.
 
 A third developer went through the argument above, and agrees. One more way is to let the old disk's host go on from where it stands, and give up what is lost. That would be a wrong answer: other groups have the rest of those transactions, and clients their receipts.
+
+## A limit, and no longer a listed bug
+The argument was checked once more, and holds: the newer state is on no disk, and the log that made it is pruned. Nothing cheap is left, since the host already turns to history where there is any.
+So the promises state it: without history, a group comes back only from a disk that is no older than the retention.
+The marked test became `TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState`, which asserts what is kept: the host says why it is down, and answers no read at a position that it never reached.

@@ -1,6 +1,6 @@
 # Bug 96: a log that has gone back goes on while no node that knows better can be heard
 
-**Fixed where a sequencer's machine has kept running. Open for the rest,** for which no fix is possible. It is what the author of the fix of [bug 6](bug-06-a-log-that-has-gone-back-is-continued.md) had left.
+**Fixed where a sequencer's machine has kept running. The rest is a limit,** for which no fix is possible. It is what the author of the fix of [bug 6](bug-06-a-log-that-has-gone-back-is-continued.md) had left.
 
 ## How it shows
 Most sequencers come back with old disks, which is more than the promises cover, and every node that has seen the lost records is down or cut off. The log goes on, and gives those positions out again.
@@ -41,3 +41,8 @@ A tester looked for false alarms of the fix on real processes, and found two, wh
 There was none after restarts of two or three sequencers, with and without a wipe and load; after 75 s of quiet with a retention of 4 s, and again with history down; with `weft dev` on an older copy; on a new log with the old certificates; or after two recoveries in a row.
 A lone sequencer on an old disk, from before the network grew, was stopped by its own memo, and the true log went on once it was wiped.
 The changes to the tests of bug 266 and to the lab's loss of power were read. They only drop the memos, and every check is as it was.
+
+## A limit, and no longer a listed bug
+The argument was checked once more, and holds. Every node in reach is in the state of a healthy network whose other nodes are down, and P5 demands that such a network goes on.
+One more way was considered: to wait some seconds after most sequencers have restarted, so that nodes which are starting too are heard first. It slows every honest restart, and only moves the case to the node that starts later.
+The marked test became `TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns`, which asserts what is kept: the log stops at the first node that has seen the lost records, and names that node.

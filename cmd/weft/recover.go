@@ -41,7 +41,7 @@ func recoverCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&folders, "history", nil, "a history node's store that has survived, and may be further than the backup; may be repeated")
 	cmd.Flags().StringSliceVar(&logs, "log", nil, "the folder of a relay, a sequencer or a host that has survived, or of its machine; may be repeated")
 	cmd.Flags().BoolVar(&options.UntilGap, "until-gap", false, "if blocks are missing or damaged everywhere, recover up to them and give up all that follows")
-	cmd.Flags().BoolVar(&options.JoinGaps, "join-gaps", false, "if nothing links the blocks before a gap with those after it, keep both: the log has never forked or gone back")
+	cmd.Flags().BoolVar(&options.JoinGaps, "join-gaps", false, "vouch that the blocks before each gap are of the same log as those after it: it has never forked or gone back")
 	portFlags(cmd, &ports)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -85,7 +85,7 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next.Nodes = recovery.Nodes
+		next.Nodes, next.History.VouchedBeforeBlock = recovery.Nodes, b.Cluster.History.VouchedBeforeBlock
 		if err := b.Rehome(context.WithoutCancel(cmd.Context()), &next, out); err != nil {
 			fmt.Printf("History could not be moved into %s: %v\nThe new network keeps it in %s, so don't delete that.\n", out, err, next.History.Store)
 		}

@@ -16,32 +16,35 @@ import (
 )
 
 const (
-	// settleBlocks is how long a block waits for its entries' settlements. With them, its entries can run in parallel.
-	settleBlocks = entry.BlocksPerSecond
+	// The blocks that wait for a settlement take this much memory, or are this many, at most. Beyond that the log is only searched for it.
+	mostWaitingBytes  = segmentBytes
+	mostWaitingBlocks = 60 * int(entry.BlocksPerSecond)
 	// Batches are cheaper together.
 	tailPause   = 50 * time.Millisecond
 	tailTimeout = 3 * time.Second
 	// A fork shows a few records after it began, and then stops the log. So this many of the newest blocks are never sealed.
 	// Nor is one that is not Checked yet, since records may be on their way for longer.
 	forkBlocks = 4
-	// Once the log has been silent for this long, all the other blocks are sealed, settled or not.
+	// Once no block has come for this long, the writer seals its draft, and saves the batches after that.
 	quietTime = 2 * time.Second
 	// A writer that has had no batch for this long gives way to one that may reach the relays.
 	longestSilence = 15 * time.Second
 )
 
-// A block is a whole one, with the settlements that the log had for it in time.
+// A block is a whole one, with its entries' settlements.
 type block struct {
 	segment.Block
 	entries   []*entry.Entry
 	notes     []*entry.Settlement // for each entry, or nil
-	unsettled int
-	late      []*entry.Settlement // those in its batches that came too late for an earlier block
+	unsettled int                 // how many settlements it waits for
 	code      [][]byte
+	bytes     int // of its batches, roughly
 }
 
-// An assembler turns batches into blocks.
+// An assembler turns batches into blocks. It gives a block only with the settlement of each entry, since
+// that describes the receipt which the client got. One gateway and any one host are enough to settle an entry.
 type assembler struct {
+	bytes   int           // the sum of the open blocks'
 	open    []*block      // the last is still growing
 	tenures entry.Tenures // up to the last batch
 }
@@ -57,25 +60,64 @@ func (a *assembler) add(b *entry.Batch) {
 	last.Rules, last.Tenures = b.Rules, a.tenures
 	last.entries, last.code = append(last.entries, b.Entries...), append(last.code, b.Code...)
 	last.notes = append(last.notes, make([]*entry.Settlement, len(b.Entries))...)
+	size := b.Msgsize()
+	last.bytes, a.bytes = last.bytes+size, a.bytes+size
+	a.settle(b)
+}
+
+// settle gives the open blocks those of a batch's settlements that are theirs, and that they lack.
+func (a *assembler) settle(b *entry.Batch) {
 	for k := range b.Settled {
 		note := &b.Settled[k]
 		i := sort.Search(len(a.open), func(i int) bool { return a.open[i].Last >= note.Position })
-		if i < len(a.open) && a.open[i].First <= note.Position {
-			a.open[i].notes[note.Position-a.open[i].First] = note
+		if i == len(a.open) || note.Position < a.open[i].First {
+			continue
+		}
+		if own := &a.open[i].notes[note.Position-a.open[i].First]; *own == nil {
+			*own = note
 			a.open[i].unsettled--
-		} else {
-			last.late = append(last.late, note)
 		}
 	}
 }
 
-// next returns the oldest block if it has ended, and is settled or has waited long enough.
-func (a *assembler) next() (b *block) {
-	if len(a.open) > 1 && (a.open[0].unsettled == 0 || len(a.open) > int(settleBlocks)) {
-		b, a.open[0] = a.open[0], nil
-		a.open = a.open[1:]
+// next returns the oldest block if it has ended, and is settled.
+func (a *assembler) next() *block {
+	if len(a.open) < 2 || a.open[0].unsettled > 0 {
+		return nil
 	}
+	return a.take()
+}
+
+// take returns the oldest block as it is.
+func (a *assembler) take() (b *block) {
+	b, a.open[0] = a.open[0], nil
+	a.open, a.bytes = a.open[1:], a.bytes-b.bytes
 	return b
+}
+
+// isFull reports whether so much waits behind an unsettled block that no more batches may be added.
+func (a *assembler) isFull() bool {
+	isLarge := a.bytes > mostWaitingBytes || len(a.open) > mostWaitingBlocks
+	return isLarge && len(a.open) > 1 && a.open[0].unsettled > 0
+}
+
+// searchAhead reads the log after a head, and keeps only the open blocks' settlements, until the oldest block has all of its own.
+// It ends early if more gives no batch.
+func (a *assembler) searchAhead(head protocol.Head, more func(after protocol.Head) ([]*entry.Batch, error)) error {
+	for a.open[0].unsettled > 0 {
+		batches, err := more(head)
+		if err != nil || len(batches) == 0 {
+			return err
+		}
+		for _, b := range batches {
+			if err := head.CheckNext(b); err != nil {
+				return err
+			}
+			head = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}
+			a.settle(b)
+		}
+	}
+	return nil
 }
 
 // follow yields the blocks after one. If every relay has pruned the next, it goes on from the oldest that one has.
@@ -85,15 +127,29 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 	last := protocol.Head{Seq: after.Seq, Hash: after.Hash} // as far as CheckNext needs it
 	var checked uint64
 	maySeal := func() bool { return len(a.open) > forkBlocks && a.open[0].Seq <= checked }
-	for t := (tailer{network: network}); ; {
-		reply, err := t.fetch(ctx, last.Seq, func() {
-			for ; maySeal() && ctx.Err() == nil; a.open = a.open[1:] {
-				select {
-				case blocks <- a.open[0]:
-				case <-ctx.Done():
-				}
+	t := tailer{network: network}
+	yield := func() error {
+		for maySeal() && a.open[0].unsettled == 0 {
+			select {
+			case blocks <- a.take():
+			case <-ctx.Done():
+				return ctx.Err()
 			}
-		})
+		}
+		return nil
+	}
+	ahead := func(after protocol.Head) ([]*entry.Batch, error) {
+		reply, err := t.fetch(ctx, after.Seq)
+		if err != nil {
+			return nil, err
+		}
+		if first := reply.Batches[0].Seq; first != after.Seq+1 { // another node has sealed those
+			return nil, errOvertaken
+		}
+		return reply.Batches, nil
+	}
+	for {
+		reply, err := t.fetch(ctx, last.Seq)
 		if err != nil {
 			return err
 		}
@@ -109,16 +165,14 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 				watch(b)
 			}
 			a.add(b)
-			for checked = max(checked, b.Checked); maySeal(); {
-				next := a.next()
-				if next == nil {
-					break
+			checked = max(checked, b.Checked)
+			if a.isFull() {
+				if err := a.searchAhead(last, ahead); err != nil {
+					return err
 				}
-				select {
-				case blocks <- next:
-				case <-ctx.Done():
-					return ctx.Err()
-				}
+			}
+			if err := yield(); err != nil {
+				return err
 			}
 		}
 		if last.Seq >= reply.End {
@@ -133,16 +187,13 @@ type tailer struct {
 	source  *peers.Member
 }
 
-// fetch returns at least one batch. It calls quiet whenever it has had none for quietTime.
-func (t *tailer) fetch(ctx context.Context, after uint64, quiet func()) (*protocol.TailReply, error) {
+// fetch returns at least one batch.
+func (t *tailer) fetch(ctx context.Context, after uint64) (*protocol.TailReply, error) {
 	var failure error
 	for began := time.Now(); time.Since(began) < longestSilence && ctx.Err() == nil; wait.For(ctx, tailPause) {
 		var oldest *protocol.TailReply
 		mayHave := false
 		for _, source := range t.sources() {
-			if time.Since(began) > quietTime {
-				quiet()
-			}
 			call, cancel := context.WithTimeout(ctx, tailTimeout)
 			reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
 			switch cancel(); {

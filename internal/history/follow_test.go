@@ -70,3 +70,29 @@ func TestNoBlockIsSealedBeforeALaterRecordHasPinnedIt(t *testing.T) {
 		}
 	}
 }
+
+// The settlement comes after more blocks than may wait in memory.
+func TestABlockIsGivenOnlyWithItsSettlementsHoweverLate(t *testing.T) {
+	const end = uint64(3 * mostWaitingBlocks)
+	c := nodetest.New(t, cluster.Shape{})
+	log := logOf([]*entry.Entry{{}}, []entry.Settlement{{Position: 1, Verdict: entry.Void}}, end-10, end)
+	for _, b := range log {
+		b.Checked = b.Seq - 1
+	}
+	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+		if request.After == end { // which ends the following
+			return &protocol.TailReply{Batches: []*entry.Batch{{Seq: end + 1, Parent: 7}}}, nil
+		}
+		return &protocol.TailReply{Batches: log[request.After:min(request.After+100, end)], End: end}, nil
+	})
+	blocks, mostHeld := make(chan *block, end), 0
+	err := follow(t.Context(), c.Dial(certs.Operator), new(segment.Block), blocks, func(b *entry.Batch) { mostHeld = max(mostHeld, int(b.Block)-len(blocks)) })
+	if len(blocks) != int(end-forkBlocks) || mostHeld > mostWaitingBlocks+1 {
+		t.Fatalf("of %d blocks it gives %d, and holds %d at once: %v", end, len(blocks), mostHeld, err)
+	}
+	<-blocks
+	if b := <-blocks; b.notes[0] == nil {
+		t.Error("the block comes without its settlement")
+	}
+}

@@ -1,7 +1,7 @@
 // Package history is the role that keeps the past: blocks, transactions, receipts, logs and
 // what it takes to trace them, from the genesis on, in immutable segments in object storage.
 //
-// One node at a time follows the log, runs every entry again from its inputs, and seals the results.
+// One node at a time follows the log, runs every entry again from its inputs, and seals the results once they have matched their settlements.
 // The others help it to run them if it falls behind.
 // It holds no contract state, and no transaction waits for it. Relays and hosts prune only what is
 // sealed, and gateways turn to any history node for what those have pruned.
@@ -76,10 +76,8 @@ type historian struct {
 	// wanted is the last block that a backup is waiting for.
 	wanted atomic.Uint64
 
-	comparer *comparer // belongs to the writer
-
 	listed    atomic.Bool           // the catalog knows the store
-	twoSides  atomic.Pointer[error] // set while the store is known to have both sides of the log
+	twoSides  atomic.Pointer[error] // set while the store is known to have a side that the running log lacks
 	standing  standing
 	heard     sync.Map // from each other node's name to its last confirmed claim
 	ableUntil atomic.Pointer[time.Time]
@@ -122,7 +120,6 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
-	h.comparer = newComparer(h)
 	h.serve()
 
 	var upkeep sync.WaitGroup
@@ -313,7 +310,11 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 	if err := h.catalog.ShareDamage(ctx); err != nil {
 		return err
 	}
-	if err := h.catalog.CheckGaps(ctx); err != nil {
+	err := h.catalog.CheckSides(ctx)
+	if err == nil && relist {
+		err = h.checkEnd(ctx)
+	}
+	if err != nil {
 		h.twoSides.Store(&err)
 		return err
 	}

@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"crypto/rand"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,7 +49,13 @@ func TestHistoryGivesNoOtherReceiptThanALateSettlements(t *testing.T) {
 		}
 	}
 	place := submit(protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: attempt}}}).Admissions[0].Place
-	n.until("the entry is sealed", func() bool { return n.sealed().Block >= place.Block })
+	n.until("the log has gone on", func() bool {
+		head, err := n.operator.Latest(t.Context())
+		return err == nil && head.Block > place.Block+4*entry.BlocksPerSecond
+	})
+	if sealed := n.sealed().Block; sealed >= place.Block {
+		t.Errorf("block %d is sealed, though block %d has no settlement yet", sealed, place.Block)
+	}
 	given := entry.Outcome{Position: place.Position, Verdict: entry.Committed, GasUsed: 21_000, Logs: []entry.Log{{Address: to}}}
 	submit(protocol.SubmitRequest{Settled: []entry.Settlement{given.Settlement(sender, 0)}})
 	n.awaitState("history-0", "differs from the one given")
@@ -91,8 +98,24 @@ func (n *network) sealWrongSide() (objects.Store, segment.Ref) {
 	ref, data := builder.Finish()
 	ref.Log = c.End().Log
 	n.must(c.Put(t.Context(), ref, data))
+	n.until("the log has the next batch", func() bool {
+		head, err := n.operator.Latest(t.Context())
+		return err == nil && head.Seq > wrong.Seq+entry.BlocksPerSecond
+	})
 	n.run("history-0")
 	return store, ref
+}
+
+func TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	_, wrong := n.sealWrongSide()
+	n.until("it says that the log has forked", func() bool {
+		block, err := protocol.Block.Call(t.Context(), n.operator.History()[0].Peer, &protocol.BlockRequest{Number: wrong.LastBlock})
+		if err == nil {
+			t.Fatalf("it gives %+v", block)
+		}
+		return strings.Contains(err.Error(), entry.ErrFork.Error())
+	})
 }
 
 func TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted(t *testing.T) {
@@ -104,17 +127,6 @@ func TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted(t *testing.T) {
 	n.run("history-0")
 	n.awaitSealing(n.trade())
 	n.awaitState("history-0", "")
-}
-
-func TestASegmentOfAForksWrongSideIsReplaced(t *testing.T) {
-	known.Bug(t, 108)
-	n := start(t, 1, cluster.HistorySettings{})
-	_, wrong := n.sealWrongSide()
-	for began := time.Now(); n.sealed().Block <= wrong.LastBlock; time.Sleep(100 * time.Millisecond) {
-		if time.Since(began) > 10*time.Second {
-			t.Fatalf("nothing more is sealed: %s", n.envs["history-0"].NotReady())
-		}
-	}
 }
 
 func TestOldStateIsReadWithoutAnArchiveHost(t *testing.T) {

@@ -2,8 +2,11 @@ package history
 
 import (
 	"context"
+	"fmt"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -23,4 +26,29 @@ func (h *historian) prove(ctx context.Context, block uint64) error {
 		h.env.Network.Reach(protocol.Proof{Seq: b.Seq, Hash: b.Hash, Tenure: b.Tenures.At(b.Seq), Position: b.Last, Block: b.Number, Time: b.Time})
 	}
 	return err
+}
+
+// checkEnd returns entry.ErrFork if the relays go on from another batch than the last that is sealed. All that the node
+// serves is linked to that batch. If no relay has the next one yet, the node's proof stops a log that has gone back.
+func (h *historian) checkEnd(ctx context.Context) (fork error) {
+	last := h.catalog.End()
+	if last.LastBlock == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	end, err := h.catalog.EndOf(ctx, last)
+	if err != nil { // the writer will say what is wrong
+		return nil
+	}
+	for name, reply := range health.AskAll(h.env.Network.Relays(), protocol.Tail, &protocol.TailRequest{After: end.Seq}) {
+		switch {
+		case len(reply.Batches) == 0:
+		case reply.Batches[0].Parent == end.Hash:
+			return nil
+		default:
+			fork = fmt.Errorf("%w: %s in %v is of another side than the log of %s", entry.ErrFork, last.Name(), h.store, name)
+		}
+	}
+	return fork
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,15 +13,14 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/node"
 )
 
-// A Salvage seals what is left of a log whose nodes have stopped, as the writer would have. It needs no host and no settlement.
+// A Salvage seals what is left of a log whose nodes have stopped, as the writer would have. It needs no host.
+// It compares each record with its settlement if any survivor has that, and seals the others as it computes them.
 type Salvage struct {
 	Cluster *cluster.File
 	Catalog *catalog.Catalog
 	Code    map[common.Hash][]byte // as for Library.Known
-	Logger  *slog.Logger
 
 	// Next returns some of the batches after one, or none if nobody has the next. It says whether they are known to be committed.
 	Next func(after protocol.Head) (batches []*entry.Batch, committed bool, err error)
@@ -44,6 +42,10 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 	w := s.newSalvager()
 	a := assembler{tenures: end.Tenures}
 	head, committedSeq := protocol.Head{Seq: end.Seq, Hash: end.Hash}, end.Seq
+	ahead := func(after protocol.Head) ([]*entry.Batch, error) {
+		batches, _, err := s.Next(after)
+		return batches, cmp.Or(err, ctx.Err())
+	}
 	for more := true; more; {
 		batches, committed, err := s.Next(head)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -58,6 +60,14 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 				committedSeq = b.Seq
 			}
 			a.add(b)
+			if a.isFull() {
+				if err := a.searchAhead(head, ahead); err != nil {
+					return err
+				}
+				for isAllRead := a.open[0].unsettled > 0; isAllRead && len(a.open) > 1; { // what these lack is lost
+					ready = append(ready, a.take())
+				}
+			}
 			for next := a.next(); next != nil; next = a.next() {
 				ready = append(ready, next)
 			}
@@ -84,19 +94,17 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 // A salvager is a writer without the pipeline.
 type salvager struct {
 	replayer
-	comparer *comparer
-	draft    *segment.Builder
-	log      uint64 // that the draft's blocks are of
+	draft *segment.Builder
+	log   uint64 // that the draft's blocks are of
 }
 
 func (s *Salvage) newSalvager() *salvager {
 	unread := prometheus.NewCounter(prometheus.CounterOpts{Name: "unread"})
-	h := &historian{env: &node.Env{Cluster: s.Cluster, Log: s.Logger}, catalog: s.Catalog, metrics: &metrics{entries: unread, contradictions: unread}}
 	library := NewLibrary(s.Catalog, nil)
 	library.Known = s.Code
 	w := &salvager{
-		replayer: replayer{catalog: s.Catalog, pool: pool{chainID: s.Cluster.ChainID, library: library, metrics: h.metrics}},
-		comparer: newComparer(h), draft: segment.NewBuilder(),
+		replayer: replayer{catalog: s.Catalog, pool: pool{chainID: s.Cluster.ChainID, library: library, metrics: &metrics{entries: unread}}},
+		draft:    segment.NewBuilder(),
 	}
 	w.sealAll = w.seal
 	return w
@@ -108,12 +116,9 @@ func (w *salvager) add(ctx context.Context, b *block, log uint64) error {
 			return err
 		}
 	}
-	if err := w.comparer.compareLate(ctx, b.late); err != nil {
-		return err
-	}
 	records, code, err := w.replay(ctx, b, farBehind) // as many cores as it takes without asking other nodes
 	if err == nil {
-		err = w.comparer.compareBlock(b, records)
+		err = compareBlock(b, records)
 	}
 	if err == nil {
 		w.log = log

@@ -39,14 +39,14 @@ func (h *historian) serve() {
 	})
 	protocol.ReadThrough.Handle(h.env.Server, inTurn(semaphore.NewWeighted(largeAtOnce), h.readThrough))
 	handle(h, protocol.Find, func(ctx context.Context, request *protocol.FindRequest) (*protocol.EntriesReply, error) {
-		attempts, err := h.catalog.Attempts(ctx, request.Hash, request.Through)
+		attempts, err := h.catalog.Linked().Attempts(ctx, request.Hash, request.Through)
 		for _, e := range attempts {
 			h.env.FollowRules(e.Rules)
 		}
 		return &protocol.EntriesReply{Entries: attempts}, err
 	})
 	handle(h, protocol.Locate, func(ctx context.Context, request *protocol.FindRequest) (*protocol.LocateReply, error) {
-		number, err := h.catalog.Locate(ctx, request.Hash, request.Through)
+		number, err := h.catalog.Linked().Locate(ctx, request.Hash, request.Through)
 		return &protocol.LocateReply{Found: number != 0, Block: number}, err
 	})
 	handle(h, protocol.Await, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
@@ -56,9 +56,6 @@ func (h *historian) serve() {
 		}
 		if request.Part == protocol.StatePart { // for a host, whose input the relays have pruned
 			return h.statePart(ctx, r)
-		}
-		if err := h.catalog.Undisputed(request.Position, request.Position); err != nil {
-			return nil, err
 		}
 		h.metrics.receipts.Inc()
 		return r.Receipt(), nil
@@ -77,7 +74,7 @@ func (h *historian) serve() {
 	firstNonces := h.env.Cluster.GenesisNonces()
 	handle(h, protocol.Sender, func(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
 		began := time.Now()
-		sent, err := h.catalog.Sent(ctx, request.Address, request.At)
+		sent, err := h.catalog.Linked().Sent(ctx, request.Address, request.At)
 		sent = max(sent, firstNonces[request.Address]) // no segment has those
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
@@ -89,7 +86,7 @@ func (h *historian) serve() {
 		}
 		return h.block(ctx, request)
 	})
-	handle(h, protocol.Logs, inTurn(large, h.events))
+	handle(h, protocol.Logs, inTurn(large, h.catalog.Linked().Events))
 	handle(h, protocol.RunEntries, helper(h.env.Cluster.ChainID, h.library))
 	protocol.SealThrough.Handle(h.env.Server, func(_ context.Context, request *protocol.BlockRequest) (*protocol.None, error) {
 		h.wanted.Store(request.Number)
@@ -144,23 +141,11 @@ func inReplayTurn(answer handler[protocol.ReplayRequest, protocol.OutcomesReply]
 }
 
 func (h *historian) record(ctx context.Context, p entry.Position) (*segment.Record, error) {
-	r, err := h.catalog.Record(ctx, p)
+	r, err := h.catalog.Linked().Record(ctx, p)
 	if err == nil {
 		h.env.FollowRules(r.Entry.Rules)
 	}
 	return r, err
-}
-
-func (h *historian) events(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
-	page, err := h.catalog.Events(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	last := request.Last
-	if page.Next != 0 {
-		last = page.Next - 1
-	}
-	return page, h.catalog.Undisputed(request.First, last)
 }
 
 // statePart runs an entry again, since a record does not keep what it wrote.
@@ -192,7 +177,7 @@ func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayReq
 	if request.After >= reply.Stored {
 		return reply, nil
 	}
-	records, through, err := h.catalog.Share(ctx, request.Group, request.After)
+	records, through, err := h.catalog.Linked().Share(ctx, request.Group, request.After)
 	if err != nil {
 		return nil, err
 	}
@@ -266,7 +251,7 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 	if number == 0 {
 		return &protocol.BlockReply{First: 1}, nil
 	}
-	b, err := h.catalog.Block(ctx, number)
+	b, err := h.catalog.Linked().Block(ctx, number)
 	if err != nil {
 		return nil, err
 	}
@@ -277,11 +262,8 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 	if !request.List {
 		return reply, nil
 	}
-	if err := h.catalog.Undisputed(b.First, b.Last); err != nil {
-		return nil, err
-	}
 	size := 0
-	err = h.catalog.EachIn(ctx, b.First, b.Last, func(r *segment.Record) bool {
+	err = h.catalog.Linked().EachIn(ctx, b.First, b.Last, func(r *segment.Record) bool {
 		h.env.FollowRules(r.Entry.Rules)
 		s := protocol.Summarize(r.Entry, request.Raw)
 		s.Verdict, s.GasUsed = r.Verdict, r.GasUsed

@@ -33,9 +33,9 @@ var (
 // segment, and one stores the segment before. It keeps nothing, so another can take over at any time.
 type writer struct {
 	replayer
-	comparer *comparer
-	log      *slog.Logger
-	logName  uint64 // of the log that it follows
+	droppedBefore uint64 // the first block that the operator wants kept
+	log           *slog.Logger
+	logName       uint64 // of the log that it follows
 
 	draft  *segment.Builder
 	last   uint64                // the last block in any of its drafts
@@ -64,13 +64,12 @@ func (h *historian) newWriter(after uint64) *writer {
 	env := h.env
 	roster, _ := env.Roster()
 	w := &writer{
-		replayer: replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
-		comparer: h.comparer, log: env.Log, logName: roster.Log,
+		replayer:      replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
+		droppedBefore: env.Cluster.History.DroppedBeforeBlock, log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed, mayGive: h.mayGiveBlock,
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
-	clear(w.comparer.unsettled)
 	return w
 }
 
@@ -104,7 +103,7 @@ func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) err
 func (w *writer) fill(ctx context.Context, r *running, blocks chan *block) error {
 	for {
 		select {
-		case <-time.After(quietTime): // the log may have stopped for good
+		case <-time.After(quietTime): // the log may have stopped for good, or a settlement is late
 			if err := w.seal(ctx); err != nil {
 				return err
 			}
@@ -130,16 +129,18 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 		}
 		return cmp.Or(w.sealAll(ctx), errOvertaken)
 	}
-	if err := w.comparer.compareLate(ctx, b.late); err != nil {
-		return err
-	}
 	records, code, err := w.replay(ctx, b, behind)
-	if err == nil {
-		err = w.comparer.compareBlock(b, records)
-	}
-	if errors.Is(err, errInputLost) || errors.Is(err, errGivenUp) { // the gap grows by this block
+	if errors.Is(err, errInputLost) { // the gap grows by this block
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if err := compareBlock(b, records); err != nil {
+		w.metrics.contradictions.Inc()
+		w.log.Error("history contradicts the log", "error", err)
+		if b.Number < w.droppedBefore { // the operator has given it up, so that sealing can go on
+			return nil
+		}
 		return err
 	}
 	if b.Number != w.last+1 {

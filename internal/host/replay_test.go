@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,7 +14,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/mover"
-	"weft.dev/weft/lab/known"
 )
 
 // A counter leaves its group and comes back, and the other arrives. All that the group then replays, with a loss of power on the way.
@@ -159,9 +159,8 @@ func TestHistoryProvesHowFarItsResultsReach(t *testing.T) {
 	}
 }
 
-// One host has kept its disk, as the promises ask. But relays have forgotten it, and there is no history.
-func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
-	known.Bug(t, 33)
+// The only disk that is left is older than the retention, and there is no history. So no copy of the newer state exists.
+func TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState(t *testing.T) {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Stop(first)
@@ -172,5 +171,11 @@ func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
 	}
 	r.Outlast()
 	r.StartHost(first)
-	expectReturn(t, r, first)
+	r.Until("it says why it is down", func() bool { return strings.Contains(r.Env(first).NotReady(), "the log no longer reaches back there") })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	request := &protocol.ReadRequest{At: r.Last(), Keys: r.Counters[:1]}
+	if reply, err := protocol.Read.Call(ctx, r.Operator.Member(first).Peer, request); err == nil {
+		t.Errorf("it reads %v at position %d, which it never reached", reply.Values, request.At)
+	}
 }

@@ -43,19 +43,26 @@ const (
 
 // A Catalog is safe for concurrent use. It knows nothing until Refresh.
 type Catalog struct {
+	*state
+	linkedOnly bool // see Linked
+}
+
+// state is what a catalog shares with its view.
+type state struct {
 	store   objects.Store
 	from    uint64 // the first block that the operator wants kept; no read may depend on it
 	genesis map[common.Hash][]byte
+
+	vouchedBefore uint64 // gaps before this block cut nothing off, by the operator's word
 
 	listed atomic.Bool // until then, to have no segments says nothing about the store
 
 	adding chan struct{} // a lock, so that a writer and a copy can't each add a side at once
 
-	update   sync.Mutex
-	current  atomic.Pointer[contents]
-	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
-	disputed sync.Map                           // from dispute, likewise
-	wholeAt  *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
+	update  sync.Mutex
+	current atomic.Pointer[contents]
+	damaged sync.Map                           // from segment.Ref to whether the store has a note of it
+	wholeAt *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
 	files   *lru.Cache[segment.Ref, *segment.File]
 	pages   *lru.SizeConstrainedCache[pageKey, []byte]
@@ -65,14 +72,15 @@ type Catalog struct {
 
 // New returns the catalog of a store that lists one log's history and nothing else, as that of Lineage.In does.
 func New(store objects.Store, file *cluster.File) *Catalog {
-	c := &Catalog{
-		store: store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
+	c := &Catalog{state: &state{
+		vouchedBefore: file.History.VouchedBeforeBlock,
+		store:         store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
 		adding:  make(chan struct{}, 1),
 		wholeAt: lru.NewCache[segment.Ref, time.Time](cachedFiles),
 		files:   lru.NewCache[segment.Ref, *segment.File](cachedFiles),
 		pages:   lru.NewSizeConstrainedCache[pageKey, []byte](cachedPageBytes),
 		code:    lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes),
-	}
+	}}
 	for _, account := range file.Genesis {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
 	}
@@ -83,12 +91,15 @@ func New(store objects.Store, file *cluster.File) *Catalog {
 // A Gap is a run of blocks that history lacks.
 type Gap struct{ First, Last uint64 }
 
-// contents is the store at one moment. It never changes.
+// contents is the store at one moment. It never changes, but for what has been learnt of its links.
 type contents struct {
 	segments []segment.Ref // each begins and ends after the one before
 	gaps     []Gap         // before and between those, from block 1 on
 	merged   []segment.Ref
 	indexes  []segment.Ref // the fewest of segments and undamaged merged that cover the most blocks, in order
+	covered  []segment.Ref // the newest segments whose blocks one of segments has too
+
+	linked sync.Map // of the objects that are known to be linked to the last segment
 }
 
 // chain sorts objects, and leaves out those whose blocks an earlier one covers.
@@ -146,13 +157,16 @@ func (s *contents) after(block uint64) []segment.Ref {
 // Its cost does not grow with history as long as the segments follow the old ones. The lock is held.
 func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
 	s := &contents{segments: old.segments, gaps: old.gaps, merged: merged}
+	offered := slices.Concat(old.covered, added)
 	if added = chain(added); len(added) > 0 && added[0].FirstBlock == old.end().LastBlock+1 {
 		s.segments = append(s.segments, added...) // older contents do not see beyond their own length
 		s.gaps = slices.Concat(s.gaps, gapsIn(added, added[0].FirstBlock, s.end().LastBlock))
 	} else if len(added) > 0 {
+		offered = append(offered, s.segments...)
 		s.segments = chain(slices.Concat(s.segments, added))
 		s.gaps = gapsIn(s.segments, 1, s.end().LastBlock)
 	}
+	s.covered = newestCovered(offered, s.segments)
 	var reached uint64
 	for _, m := range chain(slices.DeleteFunc(slices.Clone(merged), c.isDamaged)) {
 		for _, r := range s.after(reached) {
@@ -174,6 +188,9 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	old := c.current.Load()
 	var after string
 	if all {
+		if err := CheckUndisputed(ctx, c.store); err != nil {
+			return c.explain(err)
+		}
 		old = &contents{}
 	} else if end := old.end(); end.LastBlock > 0 {
 		after = end.Name()

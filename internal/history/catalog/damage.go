@@ -37,7 +37,6 @@ func (c *Catalog) ShareDamage(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	c.shareDisputes(ctx, notes)
 	for key, noted := range c.damaged.Range {
 		switch ref := key.(segment.Ref); {
 		case ref.Level > 0: // an index is replaced without anybody's help, and holds no pruning back

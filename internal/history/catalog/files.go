@@ -71,8 +71,18 @@ func (c *Catalog) open(ctx context.Context, ref segment.Ref) (*segment.File, err
 	})
 }
 
-// read opens an object for a function, and notes any damage that it meets.
+// read is readAny, but in the view of Linked only for an object that is linked.
 func read[T any](ctx context.Context, c *Catalog, ref segment.Ref, use func(*segment.File) (T, error)) (value T, err error) {
+	if c.linkedOnly {
+		if err := c.link(ctx, c.current.Load(), ref); err != nil {
+			return value, err
+		}
+	}
+	return readAny(ctx, c, ref, use)
+}
+
+// readAny opens an object for a function, and notes any damage that it meets.
+func readAny[T any](ctx context.Context, c *Catalog, ref segment.Ref, use func(*segment.File) (T, error)) (value T, err error) {
 	f, err := c.open(ctx, ref)
 	if err == nil {
 		value, err = use(f)

@@ -79,6 +79,11 @@ func (c *Catalog) merge(ctx context.Context, parts []segment.Ref) (err error) {
 			return c.blame(part, err)
 		}
 	}
+	for _, part := range parts[:len(parts)-1] { // an index vouches for all its blocks
+		if _, err := c.compareOnward(ctx, c.current.Load(), part); err != nil {
+			return err
+		}
+	}
 	first, last := parts[0], parts[len(parts)-1]
 	ref := segment.Ref{FirstBlock: first.FirstBlock, LastBlock: last.LastBlock, First: first.First, Last: last.Last, Level: first.Level + 1, ID: rand.Uint64(), Log: last.Log}
 	data, pipe := io.Pipe()

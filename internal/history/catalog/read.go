@@ -162,8 +162,8 @@ func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []seg
 // never does, lookUp succeeds only if it has searched every block up to through: "no such thing" must be certain.
 func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, take func(values []uint64) (found bool, err error)) error {
 	_, err := persist(ctx, c, func(s *contents) (found bool, err error) {
-		var unread error // of a damaged index, which matters only if the others don't have the hash
-		for indexes, first, last := s.indexes, uint64(0), uint64(0); last != math.MaxUint64; first = last + 1 {
+		indexes, unread := c.linkedIndexes(ctx, s) // an index that is unlinked or damaged matters only if the others don't have the hash
+		for first, last := uint64(0), uint64(0); last != math.MaxUint64; first = last + 1 {
 			var values []uint64
 			for values, last, err = c.search(ctx, indexes, []segment.Term{t}, first, math.MaxUint64, maxCandidates); err != nil; {
 				if !slices.ContainsFunc(indexes, c.isDamaged) {

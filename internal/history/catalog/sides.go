@@ -21,7 +21,7 @@ import (
 const compareTimeout = time.Second
 
 // Add stores a segment that a node has sealed or copied, unless it is of another side of the log than its neighbours here. That is entry.ErrFork.
-// So a store holds one side between its seams, which readers and recoveries rely on.
+// That keeps a store usable. Readers do not rely on it: see Linked.
 func (c *Catalog) Add(ctx context.Context, ref segment.Ref, data []byte) error {
 	select {
 	case c.adding <- struct{}{}:
@@ -39,74 +39,47 @@ func (c *Catalog) Add(ctx context.Context, ref segment.Ref, data []byte) error {
 	return c.Put(ctx, ref, data)
 }
 
-// admit must succeed before the store takes a segment or an index from elsewhere. If nothing links that with its own, it notes a seam.
+// admit must succeed before the store takes a segment or an index from elsewhere. It compares that with the objects that overlap it, and
+// with the nearest before and after it. It passes over damage, which must not stop history. Any other failure may pass, and is an error.
 func (c *Catalog) admit(ctx context.Context, o segment.Object) error {
-	linked, err := persist(ctx, c, func(s *contents) (bool, error) { return c.compare(ctx, s, o) })
-	if err := cmp.Or(err, ctx.Err()); err != nil || linked { // the context may have cut a comparison short
-		return err
-	}
-	return c.noteSeam(ctx, o.Ref)
-}
-
-// compare compares an object with the others that overlap it, and with the nearest before and after it that say anything.
-// It passes over damage, which must not stop history. Any other failure may pass, and is an error.
-func (c *Catalog) compare(ctx context.Context, s *contents, o segment.Object) (linked bool, _ error) {
-	with := func(own segment.Ref) (goOn bool, _ error) {
-		if own.Name() == o.Name() {
-			return true, nil
-		}
-		side, err := read(ctx, c, own, func(f *segment.File) (segment.Side, error) {
-			return segment.Compare(ctx, segment.Object{Ref: own, File: f}, o)
-		})
-		if err != nil && !c.isDamaged(own) && !errors.Is(err, fs.ErrNotExist) {
-			_ = c.verify(ctx, own, func() bool { return own.Level == 0 }) // it notes damage if the failure lasts; an index may be very large
-		}
-		switch linked = linked || side == segment.SameSide; {
-		case side == segment.OtherSide:
-			return false, fmt.Errorf("%w: %s is of another side than %s in %v", entry.ErrFork, o.Name(), own.Name(), c.store)
-		case err != nil && !c.isDamaged(own):
-			return false, err
-		}
-		return err != nil && side == segment.Unlinked || own.FirstBlock <= o.LastBlock && o.FirstBlock <= own.LastBlock, nil
-	}
-	for _, chained := range [][]segment.Ref{s.segments, s.indexes} {
-		from := sort.Search(len(chained), func(i int) bool { return chained[i].LastBlock >= o.FirstBlock })
-		earlier := chained[:from]
-		if linked && s.before(o.FirstBlock).LastBlock+1 == o.FirstBlock { // no index is nearer than that segment
-			earlier = nil
-		}
-		for _, walk := range []iter.Seq2[int, segment.Ref]{slices.Backward(earlier), slices.All(chained[from:])} {
-			for _, own := range walk {
-				if goOn, err := with(own); err != nil {
-					return false, err
-				} else if !goOn {
-					break
+	_, err := persist(ctx, c, func(s *contents) (bool, error) {
+		for _, chained := range [][]segment.Ref{s.segments, s.indexes} {
+			from := sort.Search(len(chained), func(i int) bool { return chained[i].LastBlock >= o.FirstBlock })
+			for _, walk := range []iter.Seq2[int, segment.Ref]{slices.Backward(chained[:from]), slices.All(chained[from:])} {
+				for _, own := range walk {
+					compared, err := c.compare(ctx, own, o)
+					if err != nil {
+						return false, err
+					}
+					if overlaps := own.FirstBlock <= o.LastBlock && o.FirstBlock <= own.LastBlock; compared && !overlaps {
+						break
+					}
 				}
 			}
 		}
-	}
-	return linked, nil
+		return true, nil
+	})
+	return cmp.Or(err, ctx.Err()) // the context may have cut a comparison short
 }
 
-// CheckGaps returns entry.ErrFork if a merged index, or the segment before a gap, is of another side than the last segment.
-// It takes a merge by hand to get there. What can't be read at once is left to the next call.
-func (c *Catalog) CheckGaps(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
-	defer cancel()
-	s := c.current.Load()
-	refs := slices.DeleteFunc(slices.Clone(s.indexes), func(r segment.Ref) bool { return r.Level == 0 })
-	for _, gap := range s.gaps {
-		refs = append(refs, s.before(gap.First))
+// compare returns entry.ErrFork if one of the store's objects is of another side than another object. It compares nothing if its own is damaged.
+func (c *Catalog) compare(ctx context.Context, own segment.Ref, o segment.Object) (compared bool, _ error) {
+	if own.Name() == o.Name() {
+		return false, nil
 	}
-	refs = slices.DeleteFunc(refs, func(r segment.Ref) bool { return r.LastBlock == 0 || r.LastBlock >= s.end().LastBlock })
-	for _, ref := range refs {
-		earlier, err1 := c.open(ctx, ref)
-		last, err2 := c.open(ctx, s.end())
-		if err1 == nil && err2 == nil && segment.CompareTenures(earlier, last) == segment.OtherSide {
-			return fmt.Errorf("%w: %s is of another side than %s in %v. Move one side's objects out of that store", entry.ErrFork, ref.Name(), s.end().Name(), c.store)
-		}
+	side, err := readAny(ctx, c, own, func(f *segment.File) (segment.Side, error) {
+		return segment.Compare(ctx, o, segment.Object{Ref: own, File: f})
+	})
+	if err != nil && !c.isDamaged(own) && !errors.Is(err, fs.ErrNotExist) {
+		_ = c.verify(ctx, own, func() bool { return own.Level == 0 }) // it notes damage if the failure lasts; an index may be very large
 	}
-	return nil
+	switch {
+	case side == segment.OtherSide:
+		return true, fmt.Errorf("%w: %s is of another side than %s in %v", entry.ErrFork, o.Name(), own.Name(), c.store)
+	case err != nil && c.isDamaged(own):
+		return false, nil
+	}
+	return true, err
 }
 
 // ContradictsBatch reports whether history is known to have gone through another tenure at a Seq than this one. It can tell in a gap too.

@@ -13,7 +13,6 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/lab/known"
 )
 
 // A holding is a store's segments, each as its first and last block. Of those in dropped it has only a merged index.
@@ -97,39 +96,6 @@ func TestASegmentOfAnotherSideIsNotAdded(t *testing.T) {
 	must(t, c.Add(t.Context(), ref, data))
 }
 
-func TestACopyLeavesASeamOnlyWhereNothingLinksIt(t *testing.T) {
-	early, late := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}, [][2]uint64{{401, 410}}
-	seam := []catalog.Gap{{First: 21, Last: 400}}
-	for name, c := range map[string]struct {
-		own, offered holding
-		want         []catalog.Gap
-	}{
-		"a segment after a long gap":  {holding{segments: early}, holding{segments: late}, seam},
-		"an index before a long gap":  {holding{segments: late}, holding{early, late}, seam},
-		"a segment after a short gap": {holding{segments: early}, holding{segments: [][2]uint64{{200, 210}}}, nil},
-		"a long gap with an index":    {holding{segments: early}, holding{[][2]uint64{{1, 100}, {101, 200}, {201, 300}, {301, 400}}, late}, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			for side, want := range map[segmenttest.Side][]catalog.Gap{{NoTenures: true}: c.want, {}: nil} {
-				store := c.own.store(t, side)
-				must(t, copyFrom(t, open(t, store), c.offered.of(t, side)))
-				if seams, err := catalog.Seams(t.Context(), store); err != nil || !slices.Equal(seams, want) {
-					t.Errorf("the seams of %+v are %v: %v", side, seams, err)
-				}
-			}
-		})
-	}
-}
-
-// The side that a release has forked is a few batches long, and has the tenure and the times of the other.
-func TestACopyTakesNoForkedSideAcrossAGapWithoutAnIndex(t *testing.T) {
-	known.Bug(t, 266)
-	own := holding{segments: [][2]uint64{{1, segmenttest.LastShared + 1}}}.of(t, segmenttest.Side{Name: 1})
-	if _ = copyFrom(t, own, holding{segments: [][2]uint64{{30, 30}}}.of(t, segmenttest.Side{})); own.Has(30) {
-		t.Error("the store has both sides")
-	}
-}
-
 // A neighbour that can't be read for the moment may be the only object of the other side.
 func TestNothingIsAddedWhileItsNeighbourCannotBeCompared(t *testing.T) {
 	store := &failingOnce{Store: holding{segments: [][2]uint64{{1, 10}, {11, 20}}}.store(t, segmenttest.Side{})}
@@ -166,19 +132,5 @@ func TestADamagedNeighbourNeitherStopsHistoryNorHidesASide(t *testing.T) {
 		}
 		ref, data = segmenttest.Side{}.Segment(401, 410)
 		must(t, c.Add(t.Context(), ref, data))
-	}
-}
-
-func TestTwoSidesThatWereMergedByHandAcrossAGapAreFound(t *testing.T) {
-	early := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}
-	for _, own := range []holding{{segments: early}, {dropped: early}} {
-		for side, want := range map[segmenttest.Side]error{{}: nil, {Name: 1, LateSeconds: 5}: entry.ErrFork} {
-			c := own.of(t, segmenttest.Side{})
-			ref, data := side.Segment(401, 410)
-			must(t, c.Put(t.Context(), ref, data))
-			if err := c.CheckGaps(t.Context()); !errors.Is(err, want) {
-				t.Errorf("%v and then %+v gives %v", own, side, err)
-			}
-		}
 	}
 }

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -30,39 +29,19 @@ type Object struct {
 	*File
 }
 
-// Compare asks the object that ends later about the other's last block, whose hashes vouch for all blocks before it.
+// Compare asks the object that ends later about the other's last batch, whose hash covers all of the log before it.
 //
-// Objects that overlap, and a segment that meets another object, are compared by a batch's hash, which covers everything.
-// Across a gap of any length they are compared by that batch's tenure, which covers the records that it stems from.
-// The tenures take no read, so their result stands beside an error.
+// Only a batch's hash gives SameSide, so that takes objects that overlap, or a later segment that meets the other object.
+// Another tenure gives OtherSide across a gap of any length. The same tenure shows nothing, since a release's fork keeps it.
 func Compare(ctx context.Context, earlier, later Object) (Side, error) {
 	if earlier.LastBlock > later.LastBlock {
 		earlier, later = later, earlier
 	}
-	// A recovery may have ended its last block early, or with records that were never saved. The lost log's index then has that block otherwise.
-	if earlier.Log != later.Log && earlier.LastBlock >= later.FirstBlock {
-		return compareBlocks(ctx, earlier, later)
-	}
-	tenure := CompareTenures(earlier.File, later.File)
-	if tenure == OtherSide {
+	end := &earlier.footer
+	if seq := min(end.Seq, later.footer.Seq); later.SideOfBatch(seq, end.Tenures.At(seq)) == OtherSide {
 		return OtherSide, nil
 	}
-	side, err := later.SideOfEnd(ctx, earlier.LastBlock, earlier.footer.Hash)
-	if side != OtherSide && err == nil {
-		var blocks Side
-		blocks, err = compareBlocks(ctx, earlier, later)
-		side = cmp.Or(blocks, side)
-	}
-	if err != nil {
-		return tenure, err
-	}
-	return cmp.Or(side, tenure), nil
-}
-
-// CompareTenures compares two objects by the tenure at the last Seq that both have reached.
-func CompareTenures(a, b *File) Side {
-	seq := min(a.footer.Seq, b.footer.Seq)
-	return b.SideOfBatch(seq, a.footer.Tenures.At(seq))
+	return later.SideOfEnd(ctx, earlier.LastBlock, end.Hash)
 }
 
 // SideOfBatch compares the object with a batch that has this Seq and Tenure, unless that is beyond its end.
@@ -92,38 +71,6 @@ func (o Object) SideOfEnd(ctx context.Context, number, hash uint64) (side Side, 
 		return Unlinked, err
 	}
 	return side, nil
-}
-
-// compareBlocks goes by a batch's hash for segments that overlap or meet. For indexes, and across a short gap, it goes by a block's hash, which covers only the blocks' times.
-func compareBlocks(ctx context.Context, earlier, later Object) (Side, error) {
-	number := earlier.LastBlock
-	if earlier.Level > 0 {
-		return compareWithIndex(ctx, later, earlier)
-	} else if later.Level > 0 {
-		return compareWithIndex(ctx, earlier, later)
-	}
-	own, err := earlier.Block(ctx, number)
-	if err != nil {
-		return Unlinked, err
-	}
-	switch nearest, err := later.Block(ctx, max(number, later.FirstBlock)); {
-	case err != nil:
-		return Unlinked, err
-	case nearest.Number == number:
-		return sideIf(nearest.Hash == own.Hash), nil
-	case nearest.Number == number+1:
-		return sideIf(nearest.Parent == own.Hash && nearest.First == own.Last+1), nil
-	}
-	return later.SideOf(ctx, number, own.Ancestry.Hash())
-}
-
-func compareWithIndex(ctx context.Context, o, index Object) (Side, error) {
-	number := min(o.LastBlock, index.LastBlock)
-	hash, known, err := o.hashOf(ctx, number)
-	if !known {
-		return Unlinked, err
-	}
-	return index.SideOf(ctx, number, hash)
 }
 
 // SideOf compares the object with a block that has this number and hash, if that is among its own, or shortly before a segment's.

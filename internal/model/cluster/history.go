@@ -18,6 +18,9 @@ type HistorySettings struct {
 	BacklogMiB uint64 `json:"backlogMiB,omitempty"`
 	// DroppedBeforeBlock says that the operator has given up the blocks before it.
 	DroppedBeforeBlock uint64 `json:"droppedBeforeBlock,omitempty"`
+	// VouchedBeforeBlock is the operator's word that history is of one log on both sides of each gap before this block. Without it, the
+	// blocks before a gap that has no index are errors, since no hashes link them to the running log. It never joins blocks that are seen to differ.
+	VouchedBeforeBlock uint64 `json:"vouchedBeforeBlock,omitempty"`
 }
 
 // BacklogBytes is BacklogMiB, or its default: about half an hour at 25,000 transactions a second.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -188,16 +186,9 @@ func (k *keeper) watch(ctx context.Context) error {
 	return errors.Join(err, k.checkLinks(ctx))
 }
 
-// checkLinks fails if a recovery would refuse the backup's history for its sides, or take it only on the operator's word.
+// checkLinks fails if a recovery would refuse the backup's history for having two sides.
 func (k *keeper) checkLinks(ctx context.Context) error {
-	k.changing.Lock() // so that no index is merged away meanwhile
-	defer k.changing.Unlock()
-	u, store := &union{replicas: map[string][]*replica{}}, &struct{ objects.Store }{k.store} // a union compares its stores, and a lineage has a map
-	err := cmp.Or(k.sealed.CheckGaps(ctx), u.add(ctx, store, k.id.lineage()))
-	if err == nil {
-		err = u.checkOneSide(ctx, func(*replica) bool { return false }, false)
-	}
-	if err != nil {
+	if err := k.sealed.CheckSides(ctx); err != nil {
 		return fmt.Errorf("a recovery from this backup would stop: %w", err)
 	}
 	return nil

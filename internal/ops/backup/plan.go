@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -34,8 +35,6 @@ type plan struct {
 	ledger   *ledger.Ledger   // at the end of sealed
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
-	// disputes are those that the salvage has found.
-	disputes []string
 	// snapshots says of each that has been read whether it is whole.
 	snapshots map[folder]bool
 }
@@ -64,7 +63,7 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 		return nil, err
 	}
 	isWhole := func(o *replica) bool { return o.whole }
-	if err := p.all.checkOneSide(ctx, isWhole, true); err != nil { // before a splice is taken for a gap
+	if err := p.all.checkOneSide(ctx, isWhole); err != nil { // before a splice is taken for a gap
 		return nil, err
 	}
 	for changed := true; changed; {
@@ -76,7 +75,7 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 			return nil, err
 		}
 	}
-	if err := p.all.checkOneSide(ctx, isWhole, r.JoinGaps); err != nil { // now with the drafts, and a bucket's end
+	if err := p.all.checkOneSide(ctx, isWhole); err != nil { // now with the drafts, and a bucket's end
 		return nil, err
 	}
 	if err := p.checkStartsSide(ctx); err != nil {
@@ -142,7 +141,7 @@ func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entr
 // findEnd seals what the remnants have and history lacks. It returns the position after which a restore needs all of history.
 func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 	for {
-		p.sealed = catalog.New(p.all, p.Cluster)
+		p.sealed = catalog.New(p.all, p.vouching(math.MaxUint64))
 		if err := p.sealed.Refresh(ctx, true); err != nil {
 			return 0, err
 		}
@@ -154,7 +153,6 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 		if err := p.salvage(ctx); err != nil {
 			return 0, err
 		}
-		p.disputes = append(p.disputes, p.sealed.Disputes()...)
 		for _, ref := range p.sealed.Segments(0) {
 			if ref.Log != p.newLog {
 				p.certain = ref
@@ -170,6 +168,16 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 		}
 		p.all.dropAfter(gap.after.LastBlock)
 	}
+}
+
+// vouching returns the cluster file, with the operator's word for the gaps before a block if that was given.
+func (r *recovery) vouching(before uint64) *cluster.File {
+	if !r.JoinGaps {
+		return r.Cluster
+	}
+	file := *r.Cluster
+	file.History.VouchedBeforeBlock = before
+	return &file
 }
 
 func (p *plan) maySalvage() bool { return len(p.remnants) > 0 || len(p.unsealed) > 0 }
@@ -196,7 +204,7 @@ func (p *plan) salvage(ctx context.Context) error {
 		return nil
 	}
 	mayEnd := true
-	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.saved.Code, Logger: p.Log, OldLog: p.base.Log, NewLog: p.newLog}
+	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.saved.Code, OldLog: p.base.Log, NewLog: p.newLog}
 	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
 		batches, committed, err := p.remnants.next(head, p.unsealed...)
 		switch {
@@ -287,14 +295,6 @@ func (p *plan) next() catalog.Lineage {
 // what is added is either part of it, or has the new log's name, which is no part of the old one's lineage.
 func (p *plan) fill(ctx context.Context) error {
 	gaps, next := gapsOf(p.sealed), p.next()
-	if err := catalog.AddDisputes(ctx, p.own, p.disputes...); err != nil {
-		return err
-	}
-	for _, store := range p.stores[1:] {
-		if err := catalog.CopyDisputes(ctx, next.In(store), p.own); err != nil {
-			return fmt.Errorf("copying the notes of %v: %w", store, err)
-		}
-	}
 	for _, o := range p.all.inUse() {
 		// The index of dropped blocks is their only record. Other indexes can be merged again.
 		needed := o.ref.Level == 0 || slices.ContainsFunc(gaps, func(gap catalog.Gap) bool { return o.ref.FirstBlock <= gap.Last && gap.First <= o.ref.LastBlock })

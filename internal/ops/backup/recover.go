@@ -68,7 +68,8 @@ type RecoverOptions struct {
 	// stay down; there is no gain to measure. It is off because it loses saved transactions. Turn it on only once every
 	// surviving disk has been offered, and the gap remains. See journal/bug-16-recovery-ignores-survivors.md.
 	UntilGap bool
-	// JoinGaps takes the operator's word that what lies before a gap is of the same side of the log as what follows it, where nothing shows that.
+	// JoinGaps takes the operator's word that what lies before a gap is of the same side of the log as what follows it, where no hashes show that.
+	// The recovered network's cluster file keeps that word.
 	// It never joins what is seen to differ. It is off because the receipts of two sides are wrong together. See journal/bug-266-a-recovery-spliced-two-sides.md.
 	JoinGaps bool
 	// Nodes are the recovered network's, if they differ from the old.
@@ -369,7 +370,8 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		r.Nodes = p.Cluster.Nodes
 	}
 	r.Nodes, r.NewGroups = withHostsFor(p.groups(), r.Nodes)
-	if !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
+	p.Cluster = p.vouching(head.Block)
+	if p.JoinGaps || !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
 		file := *p.Cluster
 		file.Nodes = r.Nodes
 		err = p.saveCluster(&file)

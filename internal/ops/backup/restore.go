@@ -137,7 +137,7 @@ func (b *Backup) history(ctx context.Context, id identity) (*catalog.Catalog, er
 	return sealed, sealed.Refresh(ctx, true)
 }
 
-// A gapError says that history lacks positions.
+// A gapError says that history lacks positions, or lacks the blocks that would link some positions to its end.
 type gapError struct {
 	first  entry.Position
 	after  segment.Ref // the segment before them, or zero
@@ -145,15 +145,21 @@ type gapError struct {
 }
 
 func (e *gapError) Error() string {
+	if e.first >= e.before.First {
+		return fmt.Sprintf("history lacks blocks %d to %d, so nothing shows that the entries before them are of the same log as its end: put their segments back or, if the log has never "+
+			`forked or gone back, vouch for it: add --join-gaps to "weft recover", or set history.vouchedBeforeBlock to %d`, e.after.LastBlock+1, e.before.FirstBlock-1, e.before.FirstBlock)
+	}
 	return fmt.Sprintf("history lacks positions %d to %d, which came before block %d: put their segments back", e.first, e.before.First-1, e.before.FirstBlock)
 }
 
-// checkWhole makes sure that history has every position after one, up to its end.
+// checkWhole makes sure that history has every position after one, up to its end, and that no gap cuts one of them off from that end.
 // It goes by the segments alone, so it makes no difference whether a gap was lost or dropped on purpose.
 func checkWhole(sealed *catalog.Catalog, after entry.Position) error {
 	var previous segment.Ref
+	start, unlinked := after, sealed.Unlinked()
 	for _, ref := range sealed.Segments(0) {
-		if ref.First > after+1 {
+		isCutOff := previous.Last > start && previous.LastBlock < unlinked.First && unlinked.Last < ref.FirstBlock
+		if ref.First > after+1 || isCutOff {
 			return &gapError{after + 1, previous, ref}
 		}
 		after, previous = max(after, ref.Last), ref

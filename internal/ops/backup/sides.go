@@ -16,39 +16,26 @@ import (
 )
 
 // checkOneSide refuses objects from both sides of a fork, or of a log that has gone back. Those have one log's name, and a catalog would splice them.
-//
-// It goes back from the last segment, and compares each object with those that have passed. Across a long gap there may be nothing to compare.
-// An object then passes if its store also has a later one that has passed, and no seam between the two; or else only if
-// unlinkedPass is set. That store's word is all that is asked for an object which is not worth reading.
-func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bool, unlinkedPass bool) error {
+// It goes back from the last segment, and compares each object that is worth reading with those that have passed.
+func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bool) error {
 	end := u.lastBlock()
 	all := slices.DeleteFunc(u.inUse(), func(r *replica) bool { return r.ref.FirstBlock > end })
 	slices.SortStableFunc(all, func(a, b *replica) int {
 		return cmp.Or(cmp.Compare(min(b.ref.LastBlock, end), min(a.ref.LastBlock, end)), cmp.Compare(a.ref.Level, b.ref.Level))
 	})
-	var passed []*opened                     // the segment that begins first, and then the indexes
-	lastPassed := map[objects.Store]uint64{} // the last block of the store's object that has passed most recently
+	var passed []*opened // the segment that begins first, and then the indexes
 	for _, r := range all {
-		next, holders := &opened{replica: r}, u.holders(r.ref)
-		vouched := passed == nil || slices.ContainsFunc(holders, func(s objects.Store) bool { return u.vouches(s, r.ref.LastBlock, lastPassed[s]) })
-		if !vouched || worthReading(r) {
-			for _, later := range passed {
-				side, err := next.compare(ctx, later)
-				if err != nil {
-					return err
-				} else if side == segment.OtherSide {
-					return fmt.Errorf("%w: %v and %v are of different sides. Choose one, and leave out the other's stores and folders, or move its objects out of them",
-						entry.ErrFork, next, later)
-				}
-				vouched = vouched || side == segment.SameSide
+		next := &opened{replica: r}
+		for i := 0; i < len(passed) && worthReading(r); i++ {
+			if u.mayDiffer(r, passed[i].replica) || u.mayDiffer(passed[i].replica, r) {
+				continue
 			}
-		}
-		if !vouched && !unlinkedPass {
-			return fmt.Errorf("nothing shows that %v and %v are of one side of the log: blocks are missing between them, and no store vouches for both. "+
-				"If the log has never forked or gone back, add --join-gaps. Otherwise leave out the stores and survivors of the side that you give up", next, passed[0])
-		}
-		for _, s := range holders {
-			lastPassed[s] = r.ref.LastBlock
+			if side, err := next.compare(ctx, passed[i]); err != nil {
+				return err
+			} else if side == segment.OtherSide {
+				return fmt.Errorf("%w: %v and %v are of different sides. Choose one, and leave out the other's stores and folders, or move its objects out of them",
+					entry.ErrFork, next, passed[i])
+			}
 		}
 		switch {
 		case passed == nil || r.ref.Level > 0:
@@ -60,22 +47,10 @@ func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bo
 	return nil
 }
 
-// vouches reports whether a store's word links one of its blocks with a later one, which is 0 if there is none.
-// The drafts have no word, since they may come from several survivors.
-func (u *union) vouches(store objects.Store, block, later uint64) bool {
-	parts := func(s seam) bool { return s.store == store && block < s.First && s.Last < later }
-	return later > 0 && store != u.Store && !slices.ContainsFunc(u.seams, parts)
-}
-
-// holders returns the stores that have an object, whole or damaged.
-func (u *union) holders(ref segment.Ref) (stores []objects.Store) {
-	name := ref.Name()
-	for _, r := range slices.Concat(u.replicas[name], u.damaged) {
-		if r.ref.ID == ref.ID && r.ref.Name() == name {
-			stores = append(stores, r.store)
-		}
-	}
-	return stores
+// mayDiffer reports whether a draft and an index may differ though they are of one side. A recovery may
+// end its last block early, or with records that were never saved. The lost log's index then has that block otherwise.
+func (u *union) mayDiffer(draft, index *replica) bool {
+	return draft.store == u.Store && index.ref.Level > 0 && draft.ref.Log != index.ref.Log && index.ref.LastBlock >= draft.ref.FirstBlock
 }
 
 // checkStoresOneSide is checkOneSide for a restore, which reads the objects from a position on. No recovery may have come before it.
@@ -86,7 +61,7 @@ func checkStoresOneSide(ctx context.Context, id identity, first entry.Position, 
 			return err
 		}
 	}
-	return u.checkOneSide(ctx, func(r *replica) bool { return r.ref.Last >= first }, true)
+	return u.checkOneSide(ctx, func(r *replica) bool { return r.ref.Last >= first })
 }
 
 // An opened replica has its footer read once, when that is first needed.

@@ -36,13 +36,6 @@ type union struct {
 	mu       sync.Mutex
 	replicas map[string][]*replica // by name; the first is the one in use
 	damaged  []*replica
-	seams    []seam
-}
-
-// A seam is a gap across which a store does not vouch for its objects.
-type seam struct {
-	store objects.Store
-	catalog.Gap
 }
 
 func listRefs(ctx context.Context, store objects.Store, directories ...string) (refs []segment.Ref, _ error) {
@@ -69,11 +62,10 @@ func (u *union) add(ctx context.Context, store objects.Store, lineage catalog.Li
 	if err != nil {
 		return err
 	}
-	gaps, err := catalog.Seams(ctx, lineage.In(store))
-	for _, gap := range gaps {
-		u.seams = append(u.seams, seam{store, gap})
+	if err := catalog.CheckUndisputed(ctx, store); err != nil {
+		return fmt.Errorf("history's store, %v: %w", store, err)
 	}
-	return err
+	return nil
 }
 
 // inUse returns a replica of each object, in the order of their names.

@@ -24,7 +24,6 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/lab/known"
 )
 
 const lostRecords = "lost saved transactions"
@@ -361,9 +360,8 @@ func TestAMachinesMemoryRaisesNoFalseAlarm(t *testing.T) {
 	}
 }
 
-// Here the sequencer's machine restarts too. No rule could pass this and let the log go on without a node that is down: see the journal.
-func TestALogThatHasGoneBackStopsThoughNoWitnessIsHeard(t *testing.T) {
-	known.Bug(t, 96)
+// Here the sequencer's machine restarts too, so the network looks like a healthy one whose host is down, and must go on.
+func TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns(t *testing.T) {
 	l := newLineage(t, cluster.Shape{})
 	l.start(l.sequencers...)
 	l.save()
@@ -372,9 +370,10 @@ func TestALogThatHasGoneBackStopsThoughNoWitnessIsHeard(t *testing.T) {
 	l.show("host-0-0")
 	l.stop("host-0-0")
 	l.putBack(old)
-	if head, err := l.try(10 * time.Second); err == nil {
-		t.Errorf("position %d was given out a second time", head.Position)
-	}
+	l.save()
+	l.start("host-0-0")
+	l.mustBeStopped()
+	l.says("host-0-0", l.sequencers...)
 }
 
 func TestAGatewayAndALaneAreNotReadyWhileTheLogIsStopped(t *testing.T) {

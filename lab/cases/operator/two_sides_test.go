@@ -3,7 +3,6 @@
 package operator_test
 
 import (
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -295,13 +294,13 @@ func TestNoNodeOrRecoveryJoinsTwoSidesAcrossALongGap(t *testing.T) {
 	n.Weft(command...)
 }
 
-func TestARecoveryJoinsOneSideAcrossALongGap(t *testing.T) { recoverAcrossALongGap(t, true) }
-
-func TestARecoveryJoinsWhatNothingLinksOnlyOnTheOperatorsWord(t *testing.T) {
-	recoverAcrossALongGap(t, false)
+// The recovery needs nothing from before the gap, so it passes either way.
+func TestAReceiptBeforeAGapIsGivenOnlyOnTheOperatorsWord(t *testing.T) {
+	t.Run("Vouched", func(t *testing.T) { recoverAcrossAGap(t, true) })
+	t.Run("Unvouched", func(t *testing.T) { recoverAcrossAGap(t, false) })
 }
 
-func recoverAcrossALongGap(t *testing.T, linked bool) {
+func recoverAcrossAGap(t *testing.T, vouches bool) {
 	t.Parallel()
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
 	backup, out, older, counter := filepath.Join(t.TempDir(), "backup"), t.TempDir(), filepath.Join(t.TempDir(), "store"), n.deployCounter()
@@ -312,73 +311,28 @@ func recoverAcrossALongGap(t *testing.T, linked bool) {
 	n.Do(launch.Start, "history-0")
 	sealed := refsIn(older, segment.Segments)
 	end := sealed[len(sealed)-1].LastBlock
-	for range 3 { // each within the time that one wait may take
-		from := n.sealed("history-1")
-		n.Until("more is sealed", func() bool { return n.sealed("history-1") > max(from, end)+entry.AncestryDepth/2 })
-	}
+	n.Until("more is sealed", func() bool { return n.sealed("history-1") > end+3*entry.BlocksPerSecond })
 	n.awaitSealed(n.count(counter))
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
 	n.Stop()
 	n.Must(os.RemoveAll(filepath.Join(backup, "history", segment.Indexes)))
 	n.Must(os.Mkdir(filepath.Join(backup, "history", segment.Indexes), 0o755))
 	for _, ref := range refsIn(filepath.Join(backup, "history"), segment.Segments) {
-		if ref.FirstBlock <= end+entry.AncestryDepth {
+		if ref.FirstBlock <= end+1 {
 			n.Must(os.Remove(filepath.Join(backup, "history", ref.Name())))
 		}
 	}
 	command := []string{"recover", "--from", backup, "--out", out, "--history", older}
-	if !linked {
-		n.removeTenures(older)
-		if said, err := n.TryWeft(command...); err == nil || !strings.Contains(said, "--join-gaps") {
-			t.Fatalf("the recovery says %s", said)
-		}
+	if vouches {
 		command = append(command, "--join-gaps")
 	}
 	n.Weft(command...)
 	n.restoreAndStart(backup, out)
-	n.Until("the early receipt is back", func() bool { return n.differs(early) == "" })
-}
-
-// removeTenures writes a store's segments again without them, and deletes its indexes.
-func (n *network) removeTenures(store string) {
-	for _, ref := range refsIn(store, segment.Indexes) {
-		n.Must(os.Remove(filepath.Join(store, ref.Name())))
-	}
-	ctx := n.T.Context()
-	for _, ref := range refsIn(store, segment.Segments) {
-		data, err := os.ReadFile(filepath.Join(store, ref.Name()))
-		n.Must(err)
-		file, err := segment.Open(ctx, wholeSegment(data), int64(len(data)))
-		n.Must(err)
-		builder := segment.NewBuilder()
-		for number := ref.FirstBlock; number <= ref.LastBlock; number++ {
-			block, err := file.Block(ctx, number)
-			n.Must(err)
-			code, err := file.Code(ctx, number)
-			n.Must(err)
-			var records []*segment.Record
-			for at := block.First; at <= block.Last; at++ {
-				record, err := file.Record(ctx, at)
-				n.Must(err)
-				records = append(records, record)
-			}
-			block.Tenures = nil
-			builder.Add(block, records, code)
+	n.Until("the early receipt is back, or refused", func() bool {
+		now := n.differs(early)
+		if vouches {
+			return now == ""
 		}
-		bare, data := builder.Finish()
-		bare.Log = ref.Log
-		n.Must(os.Remove(filepath.Join(store, ref.Name())))
-		n.Must(os.WriteFile(filepath.Join(store, bare.Name()), data, 0o644))
-	}
-}
-
-// A wholeSegment is a segment.Source in memory.
-type wholeSegment []byte
-
-func (s wholeSegment) Read(_ context.Context, offset int64, bytes int) ([]byte, error) {
-	return s[offset:][:bytes], nil
-}
-
-func (wholeSegment) Cached(ctx context.Context, _ int64, load func(context.Context) ([]byte, error)) ([]byte, error) {
-	return load(ctx)
+		return strings.Contains(now, "history.vouchedBeforeBlock")
+	})
 }

@@ -14,8 +14,6 @@ type Side struct {
 	Name uint64
 	// LateSeconds is added to the times of those blocks. A log that has gone back has later ones, and another tenure. A fork has the same.
 	LateSeconds uint64
-	// NoTenures leaves those out, so that nothing links two segments across a long gap.
-	NoTenures bool
 }
 
 // Segment returns one of some blocks.
@@ -30,9 +28,7 @@ func (s Side) Segment(first, last uint64) (segment.Ref, []byte) {
 		if b.Number > LastShared && s.LateSeconds > 0 {
 			tenure += s.Name
 		}
-		if !s.NoTenures {
-			b.Tenures = b.Tenures.With(&entry.Batch{Seq: b.Seq, Tenure: tenure})
-		}
+		b.Tenures = b.Tenures.With(&entry.Batch{Seq: b.Seq, Tenure: tenure})
 		if b.Ancestry = b.Ancestry.Next(b.Time, entry.MixSeed{}.Mix(b.Number)); b.Number >= first {
 			builder.Add(&b, nil, nil)
 		}

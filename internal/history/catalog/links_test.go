@@ -1,0 +1,120 @@
+package catalog_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/history/segment/segmenttest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// The side that a release has forked has the tenure and the times of the other.
+var forkedSide, goneBackSide = segmenttest.Side{Name: 1}, segmenttest.Side{Name: 1, LateSeconds: 5}
+
+func vouched(t *testing.T, store objects.Store, before uint64) *catalog.Catalog {
+	c := catalog.New(store, &cluster.File{History: cluster.HistorySettings{VouchedBeforeBlock: before}})
+	must(t, c.Refresh(t.Context(), true))
+	return c
+}
+
+func putByHand(t *testing.T, c *catalog.Catalog, side segmenttest.Side, segments ...[2]uint64) {
+	for _, blocks := range segments {
+		ref, data := side.Segment(blocks[0], blocks[1])
+		must(t, c.Put(t.Context(), ref, data))
+	}
+}
+
+func TestBlocksBeforeAGapWithoutAnIndexAreErrorsUntilTheOperatorVouches(t *testing.T) {
+	store := holding{segments: [][2]uint64{{1, 11}}}.store(t, forkedSide)
+	c := open(t, store)
+	must(t, copyFrom(t, c, holding{segments: [][2]uint64{{30, 30}}}.of(t, segmenttest.Side{})))
+	b, err := c.Block(t.Context(), 11)
+	must(t, err)
+	for before, isGiven := range map[uint64]bool{0: false, 29: false, 30: true} {
+		view := vouched(t, store, before).Linked()
+		_, err := view.Block(t.Context(), 11)
+		if (err == nil) != isGiven || err != nil && !strings.Contains(err.Error(), "history.vouchedBeforeBlock to 30") {
+			t.Errorf("with the word for the blocks before %d, block 11 gives %v", before, err)
+		}
+		if _, err := view.Locate(t.Context(), b.Ancestry.Hash(), 11); (err == nil) != isGiven {
+			t.Errorf("with the word for the blocks before %d, its hash gives %v", before, err)
+		}
+		last, err := view.Block(t.Context(), 30)
+		must(t, err)
+		if number, err := view.Locate(t.Context(), last.Ancestry.Hash(), 30); number != 30 {
+			t.Errorf("the block after the gap is found at %d: %v", number, err)
+		}
+	}
+}
+
+// Whatever is merged into a store by hand, each block that is given is of the last segment's side.
+func TestNoBlockOfAnotherSideIsGivenAfterAMergeByHand(t *testing.T) {
+	late := [][2]uint64{{41, 50}, {51, 60}}
+	four := [][2]uint64{{1, 10}, {11, 20}, {21, 30}, {31, 40}}
+	for name, c := range map[string]struct {
+		own    holding
+		merged [][2]uint64
+		found  bool // without a read
+	}{
+		"segments that meet":               {holding{segments: late}, four, true},
+		"segments that overlap":            {holding{segments: late}, [][2]uint64{{1, 20}, {21, 45}}, true},
+		"a stretch in the middle":          {holding{segments: [][2]uint64{{1, 10}, {41, 50}}}, four[1:], true},
+		"a segment that hides others":      {holding{segments: four}, [][2]uint64{{5, 45}}, true},
+		"old segments under a whole index": {holding{four, late}, four[:3], false},
+	} {
+		for _, other := range []segmenttest.Side{{}, forkedSide, goneBackSide} {
+			store := c.own.store(t, segmenttest.Side{})
+			putByHand(t, open(t, store), other, c.merged...)
+			all, isWhole := vouched(t, store, 100), other == segmenttest.Side{}
+			if err := all.CheckSides(t.Context()); errors.Is(err, entry.ErrFork) != (c.found && !isWhole) {
+				t.Errorf("%s of %+v: the check gives %v", name, other, err)
+			}
+			end, err := all.EndOf(t.Context(), all.End())
+			must(t, err)
+			for number := uint64(segmenttest.LastShared + 1); number <= all.End().LastBlock; number++ {
+				b, err := all.Linked().Block(t.Context(), number)
+				if err == nil && b.Hash>>32 != end.Hash>>32 || err != nil && isWhole && all.Has(number) {
+					t.Errorf("%s of %+v: block %d is %+v: %v", name, other, number, b, err)
+				}
+			}
+		}
+	}
+}
+
+func TestTheOperatorsWordJoinsNoSidesThatAreSeenToDiffer(t *testing.T) {
+	early := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}
+	for _, own := range []holding{{segments: early}, {dropped: early}} {
+		for side, want := range map[segmenttest.Side]error{{}: nil, goneBackSide: entry.ErrFork} {
+			c := vouched(t, own.store(t, segmenttest.Side{}), 401)
+			putByHand(t, c, side, [2]uint64{401, 410})
+			if err := c.CheckSides(t.Context()); !errors.Is(err, want) {
+				t.Errorf("%v and then %+v gives %v", own, side, err)
+			}
+			if _, err := c.Linked().Block(t.Context(), 20); c.Has(20) && !errors.Is(err, want) {
+				t.Errorf("before %+v, block 20 gives %v", side, err)
+			}
+		}
+	}
+}
+
+func TestTwoSidesAreNeverMergedIntoOneIndex(t *testing.T) {
+	c := holding{segments: [][2]uint64{{21, 30}, {31, 40}}}.of(t, segmenttest.Side{})
+	putByHand(t, c, forkedSide, [2]uint64{1, 10}, [2]uint64{11, 20})
+	if _, err := c.Merge(t.Context(), catalog.All); !errors.Is(err, entry.ErrFork) || c.Indexes() != 4 {
+		t.Errorf("the merge gives %v, and leaves %d indexes", err, c.Indexes())
+	}
+}
+
+func TestADamagedSegmentCutsNoEarlierBlockOff(t *testing.T) {
+	store := holding{segments: [][2]uint64{{1, 10}, {11, 20}, {21, 30}}}.store(t, segmenttest.Side{})
+	for _, bad := range []segment.Ref{open(t, store).Before(21), open(t, store).End()} {
+		must(t, store.Put(t.Context(), bad.Name(), strings.NewReader(strings.Repeat("x", int(bad.Bytes))), bad.Bytes))
+		_, err := open(t, store).Linked().Block(t.Context(), 5)
+		must(t, err)
+	}
+}
