@@ -9,9 +9,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// keyBytes is what a storage slot, a balance or a nonce counts for: about what it takes on a host's disk.
-const keyBytes = 100
-
 // Growth returns how much state a finished run adds, less what it clears.
 func (r *Result) Growth() (growth entry.Growth) {
 	for i := range r.Accesses {
@@ -20,15 +17,13 @@ func (r *Result) Growth() (growth entry.Growth) {
 		if existed == exists {
 			continue
 		}
-		bytes := int64(keyBytes)
+		bytes := int64(entry.KeyBytes)
 		if existed {
-			bytes = -keyBytes
+			bytes = -entry.KeyBytes
 		}
 		switch access.Key.Kind {
-		case entry.Storage:
-			growth.Clearable = addBytes(growth.Clearable, access.Key.Address, bytes)
-		case entry.Balance:
-			growth.Clearable = addBytes(growth.Clearable, entry.Pooled, bytes)
+		case entry.Storage, entry.Balance:
+			growth.Clearable = addBytes(growth.Clearable, access.Key.Contract(), bytes)
 		case entry.Code:
 			growth.Permanent += bytes
 			growth.Created = append(growth.Created, access.Key.Address)
@@ -45,7 +40,7 @@ func (r *Result) Growth() (growth entry.Growth) {
 func addBytes(list []entry.ContractBytes, contract common.Address, bytes int64) []entry.ContractBytes {
 	// A contract's accesses mostly come together, so its element is near the end.
 	for i := range slices.Backward(list) {
-		if list[i].Contract == contract {
+		if list[i].Contract == contract && (list[i].Bytes > 0) == (bytes > 0) {
 			list[i].Bytes += bytes
 			return list
 		}

@@ -147,7 +147,7 @@ func (in *inbox) fail(r *round, err error) {
 
 func (s *sequencer) serveClients() {
 	protocol.Submit.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
-		if request.Move != nil || request.Team != nil || request.Usage != nil || request.Cursor != nil { // those have methods of their own, which say who may call
+		if request.Move != nil || request.Team != nil || request.Refusals != nil || request.Credits != nil || request.Cursor != nil { // those have methods of their own, which say who may call
 			reply(nil, rpc.Errorf(rpc.Denied, "a submission may not change places, teams, their accounts or filters"))
 			return
 		}

@@ -58,7 +58,8 @@ func TestASubmissionCarriesNoReportOrCursor(t *testing.T) {
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Lanes: 1, Groups: 1, Replicas: 1}, eager)
 	g.submit(1)
 	for what, request := range map[string]*protocol.SubmitRequest{
-		"a report": {Usage: &protocol.UsageReport{Gateway: "gateway-0", Life: 1, Number: 1}},
+		"a report": {Refusals: &protocol.RefusalReport{Gateway: "gateway-0", Life: 1, Number: 1}},
+		"credits":  {Credits: &protocol.CreditReport{Through: 1}},
 		"a cursor": {Cursor: new(protocol.CursorChange)},
 	} {
 		if reply, err := protocol.Submit.Call(t.Context(), g.Dial("lane-0").Leader().Peer, request); rpc.CodeOf(err) != rpc.Denied {

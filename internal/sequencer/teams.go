@@ -29,8 +29,12 @@ func (s *sequencer) serveTeams() {
 	protocol.ChangeSponsorship.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.Sponsorship, reply func(*protocol.TeamChanged, error)) {
 		s.changeTeam(ctx, request.Change(), reply)
 	})
-	protocol.ReportUsage.HandleInline(s.env.Server, func(_ context.Context, report *protocol.UsageReport, reply func(*protocol.None, error)) {
-		s.submit(&protocol.SubmitRequest{Usage: report}, func(_ *protocol.SubmitReply, err error) { reply(&protocol.None{}, err) })
+	protocol.ReportRefusals.HandleInline(s.env.Server, func(_ context.Context, report *protocol.RefusalReport, reply func(*protocol.None, error)) {
+		s.submit(&protocol.SubmitRequest{Refusals: report}, func(_ *protocol.SubmitReply, err error) { reply(&protocol.None{}, err) })
+	})
+	serveRead(s, protocol.Credited, (*order.Machine).Credited)
+	protocol.ReportCredits.HandleInline(s.env.Server, func(_ context.Context, report *protocol.CreditReport, reply func(*protocol.None, error)) {
+		s.submit(&protocol.SubmitRequest{Credits: report}, func(_ *protocol.SubmitReply, err error) { reply(&protocol.None{}, err) })
 	})
 	s.env.OnScrape(s.collectTeams)
 }
@@ -53,9 +57,9 @@ func teamMetric(name, help string) *prometheus.Desc {
 }
 
 var (
-	teamTransactions = teamMetric("weft_team_transactions_total", "Transactions that were charged to the team. It falls by those that were charged twice.")
+	teamTransactions = teamMetric("weft_team_transactions_total", "Transactions that were charged to the team.")
 	teamRefused      = teamMetric("weft_team_refused_total", "Submissions that the team's quota turned away.")
-	// It is no counter: it falls a little when a transaction takes less than was expected.
+	// It is a gauge, as dashboards of the first release expect.
 	teamGas        = teamMetric("weft_team_gas", "Gas charged to the team so far. Take its deriv().")
 	teamState      = teamMetric("weft_team_state_bytes", "State that the team has added, less what has been cleared of it.")
 	teamStateQuota = teamMetric("weft_team_state_quota_bytes", "The team's quota of state; infinite if it has none.")

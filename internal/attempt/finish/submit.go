@@ -68,7 +68,6 @@ func (f *Finisher) IsCongested() bool {
 }
 
 func (f *Finisher) settle(s entry.Settlement, growth entry.Growth) {
-	growth.Created = nil
 	f.next.Settled, f.next.Grown = append(f.next.Settled, s), append(f.next.Grown, growth)
 	f.sendWithin(settleWithin)
 }

@@ -57,6 +57,9 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
 			o.Verdict, o.GasUsed, o.Logs, o.Growth = entry.Committed, r.GasUsed, r.Logs, r.Growth()
+			if e.Rules == compat.Version1 { // the digest covers the growth
+				o.Growth = o.Growth.Netted()
+			}
 			if r.Err != nil {
 				o.Verdict, o.Output = entry.Reverted, r.Output
 			}

@@ -1,133 +1,100 @@
 package quota
 
 import (
+	"maps"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// reportItems bounds the teams, contracts and IP addresses of one report, which keeps it near limits.PieceBytes.
-const reportItems = 16_000
+// A charge is what a gateway adds to its copy of an account for one of its own transactions, until the sequencers' account
+// has that transaction. It is the prediction until the transaction ends, and then what really ran. It never leaves the gateway.
+type charge struct {
+	team         *team
+	ip           string // see payer.sharingIP
+	gasPerSecond int64  // the quota under which it was admitted
 
-// charges are what a team has used at this gateway and has yet to be reported. See protocol.TeamUsage.
-type charges struct {
-	rest      protocol.Usage
-	clearable map[common.Address]int64
-	byIP      map[string]protocol.IPUsage
-	created   []common.Address
-	indirect  []common.Address
+	usage protocol.Usage
+	owed  int64     // how much of that gas the team's bucket has been given
+	at    time.Time // of its admission, or its end
 
-	gasPerSecond int64
+	hasEnded bool
+	position entry.Position // once it has ended; 0 if that is not known
+	index    int            // in Meter.charges
 }
 
-// noteQuota is told the quota of gas under which some is taken.
-func (c *charges) noteQuota(perSecond int64) {
-	if c.gasPerSecond != cluster.Unlimited && (perSecond == cluster.Unlimited || perSecond > c.gasPerSecond) {
-		c.gasPerSecond = perSecond
-	}
+// addCharge begins a charge. Like the functions below, it needs the meter's lock.
+func (m *Meter) addCharge(p payer, usage protocol.Usage, now time.Time) *charge {
+	c := &charge{team: p.team, ip: p.sharingIP(), gasPerSecond: p.Quota.GasPerSecond, at: now, index: len(m.charges)}
+	m.charges = append(m.charges, c)
+	c.set(usage)
+	return c
 }
 
-func (c *charges) add(ip string, u use) {
-	c.rest.StateBytes += u.growth.Permanent
-	for _, change := range u.growth.Clearable {
-		if c.clearable == nil {
-			c.clearable = map[common.Address]int64{}
-		}
-		c.clearable[change.Contract] += change.Bytes
-	}
-	if ip == "" {
-		c.rest.Gas += u.gas
+// set replaces the charge's amounts, in the copy of the account too.
+func (c *charge) set(usage protocol.Usage) {
+	t, owed := c.team, protocol.OwedAt(c.team.Quota.GasPerSecond, usage.Gas, c.gasPerSecond)
+	t.total.Add(protocol.Usage{Transactions: usage.Transactions - c.usage.Transactions, Gas: usage.Gas - c.usage.Gas, StateBytes: usage.StateBytes - c.usage.StateBytes})
+	t.addStateOf(c.ip, usage.StateBytes-c.usage.StateBytes)
+	t.gas.add(c.ip, owed-c.owed)
+	c.usage, c.owed = usage, owed
+}
+
+// endCharge takes the outcome that Admit's caller has given.
+func (m *Meter) endCharge(c *charge, o *entry.Outcome) {
+	if o == nil || o.Verdict == entry.Void {
+		c.set(protocol.Usage{})
+		m.removeCharge(c)
 		return
 	}
-	if c.byIP == nil {
-		c.byIP = map[string]protocol.IPUsage{}
-	}
-	used := c.byIP[ip]
-	used.IP = ip
-	used.Gas += u.gas
-	used.StateBytes += u.growth.Bytes()
-	used.ClearedBytes += u.clearedBytes
-	c.byIP[ip] = used
-}
-
-// take removes charges for a report that has room for so many more items, and returns the room that is left.
-// If there is some, no charge is left.
-func (c *charges) take(room int) (used protocol.TeamUsage, left int) {
-	used.Usage, used.GasPerSecond, c.rest = c.rest, c.gasPerSecond, protocol.Usage{}
-	for ip, usage := range c.byIP {
-		if room == 0 {
-			break
-		}
-		used.ByIP = append(used.ByIP, usage)
-		delete(c.byIP, ip)
-		room--
-	}
-	for contract, bytes := range c.clearable {
-		if room == 0 {
-			break
-		}
-		used.Clearable = append(used.Clearable, entry.ContractBytes{Contract: contract, Bytes: bytes})
-		delete(c.clearable, contract)
-		room--
-	}
-	n := min(room, len(c.created))
-	used.Created, c.created = c.created[:n:n], c.created[n:]
-	k := min(room-n, len(c.indirect))
-	used.Indirect, c.indirect = c.indirect[:k:k], c.indirect[k:]
-	return used, room - n - k
-}
-
-// takeUnsent returns the charges for one report. Any that do not fit wait for the next, behind those of other teams.
-func (m *Meter) takeUnsent() (report []protocol.TeamUsage) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for room := reportItems; room > 0 && len(m.unsent) > 0; {
-		t := m.unsent[0]
-		m.unsent = m.unsent[1:]
-		for _, r := range t.open {
-			if room == 0 {
-				break
-			}
-			var used protocol.TeamUsage
-			used, room = r.unsent.take(room - 1)
-			used.Team, used.Round = t.Name, r.number
-			if report = append(report, used); room > 0 {
-				r.unsent = charges{}
-			}
-		}
-		if room > 0 {
-			t.listed = false
-			t.turn()
-		} else {
-			m.unsent = append(m.unsent, t)
-		}
-	}
-	return report
-}
-
-// adopt replaces the copy of a team's account by the sequencers', and adds the charges that they have yet to get.
-func (t *team) adopt(account *protocol.Account, now time.Time) {
-	t.total, t.stateByIP = account.Total, account.StateByIP
-	t.gas.reset(account.GasDebt, t.Quota, now)
-	for _, r := range t.open {
-		t.addUnsent(&r.unsent)
+	if c.hasEnded, c.position, c.at = true, o.Position, m.now(); o.Verdict != 0 {
+		c.set(protocol.Usage{Transactions: int64(min(o.GasUsed, 1)), Gas: int64(o.GasUsed), StateBytes: o.Growth.Added()})
 	}
 }
 
-func (t *team) addUnsent(unsent *charges) {
-	t.total.Add(unsent.rest)
-	owed := func(gas int64) int64 { return protocol.OwedAt(t.Quota.GasPerSecond, gas, unsent.gasPerSecond) }
-	t.gas.add("", owed(unsent.rest.Gas))
-	for _, bytes := range unsent.clearable {
-		t.total.StateBytes += bytes
+func (m *Meter) removeCharge(c *charge) {
+	last := len(m.charges) - 1
+	m.charges[c.index] = m.charges[last]
+	m.charges[c.index].index = c.index
+	m.charges[last], m.charges = nil, m.charges[:last]
+}
+
+// adoptAccounts takes the sequencers' accounts, forgets the charges that they include, and adds the others to them again.
+func (m *Meter) adoptAccounts(reply *protocol.TeamsReply) {
+	now, changed := m.now(), map[*team]bool{}
+	m.credits.forget(now)
+	for _, account := range reply.Accounts {
+		t := m.teams[account.Team]
+		t.account, t.accountAt, changed[t] = account, now, true
 	}
-	for ip, used := range unsent.byIP {
-		t.total.Gas += used.Gas
-		t.gas.add(ip, owed(used.Gas))
-		t.addStateOf(ip, used.StateBytes)
+	unsettled := make(map[entry.Position]bool, len(reply.Unsettled))
+	for _, position := range reply.Unsettled {
+		unsettled[position] = true
+	}
+	for i := len(m.charges) - 1; i >= 0; i-- {
+		if c := m.charges[i]; c.hasEnded && c.position <= reply.Position && !unsettled[c.position] {
+			changed[c.team] = true // even if another team has paid for it
+			m.removeCharge(c)
+		}
+	}
+	for t := range changed {
+		debt := t.account.GasDebt.Clone()
+		debt.Drain(t.Quota, now.Sub(t.accountAt).Milliseconds())
+		t.gas.reset(debt, t.Quota, now)
+		t.total, t.stateByIP = t.account.Total, maps.Clone(t.account.StateByIP)
+		t.total.Refused += m.refusals[t]
+	}
+	for _, c := range m.charges {
+		if !changed[c.team] {
+			continue
+		}
+		usage := c.usage
+		c.usage, c.owed = protocol.Usage{}, 0
+		// Gas that lingers, as behind a group that is down, would fill the bucket anew at each reading. The stakes bound it, and it is owed when it has run.
+		if c.set(usage); now.Sub(c.at) >= stakeAge {
+			c.team.gas.add(c.ip, -c.owed)
+			c.owed = 0
+		}
 	}
 }

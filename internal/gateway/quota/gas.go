@@ -46,12 +46,6 @@ func (b *bucket) add(ip string, gas int64) {
 	b.level += b.debt.Rest + min(b.debt.ByIP[ip], b.mostOfOne)
 }
 
-// spend adds gas to the gateway's copy of the account.
-func (t *team) spend(ip string, gas int64) {
-	t.total.Gas += gas
-	t.gas.add(ip, gas)
-}
-
 // checkGas lets any transaction go while there is some room, so one larger than the burst is not shut out for ever.
 //
 // An IP address must also owe less than the room that is left. The bucket drains equally for all that

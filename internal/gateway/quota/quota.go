@@ -1,9 +1,8 @@
 // Package quota holds each team to its quota at one gateway, and knows the teams' API keys.
 //
-// The accounts are in the sequencers' replicated state. A Meter has a copy, adds
-// its own charges to it at once, and exchanges those for everybody else's twice
-// a second (see Run). So no transaction waits for the accounts, and a team that
-// spreads over many gateways can get ahead of its quota only for that long. Gas
+// The accounts are in the sequencers' replicated state, which charges each transaction when it is settled. A Meter reads them twice
+// a second (see Run), and adds its own transactions that they do not have yet (see charges.go). So no transaction waits for the
+// accounts, and a team that spreads over many gateways can get ahead of its quota only for that long. Gas
 // that it took too soon is a debt, which it waits off.
 //
 // A client with a key pays from its team's quota. One without pays from that of the
@@ -50,8 +49,9 @@ type Meter struct {
 	teams    map[string]*team
 	keys     map[common.Hash]key
 	sponsors map[common.Address]*team // by contract
-	unsent   []*team                  // those with charges to report
-	admitted map[*team]int            // how many of its admissions have not ended, if any
+	charges  []*charge                // that the accounts do not include
+	refusals map[*team]int64          // that have yet to be reported
+	credits  creditWaits
 	// revokedAt has the keys that the operator says were revoked at a version that the meter has yet to reach. None of them is in keys.
 	revokedAt map[common.Hash]uint64
 	// fellBack has the transactions whose latest admission the anonymous team gave, in place of a tentative sponsor.
@@ -65,15 +65,15 @@ type team struct {
 
 	tentative map[common.Address]bool // indexes Team.Tentative
 
-	// These count the unsent charges too.
+	account   protocol.Account // the sequencers'
+	accountAt time.Time
+
+	// These are that account, and the team's part of Meter.charges and Meter.refusals.
 	total     protocol.Usage
 	stateByIP map[string]int64
 	gas       bucket
 
 	stakes map[string]*stake // by payer.ip
-
-	rounds
-	listed bool // in Meter.unsent
 }
 
 type key struct {
@@ -85,7 +85,6 @@ type key struct {
 type payer struct {
 	*team
 	ip string // of a client without a key; empty if the client showed one
-	in *round // once it has been admitted
 }
 
 // NewMeter returns a meter that knows only the anonymous team until it is Run.
@@ -93,7 +92,8 @@ func NewMeter(anonymous cluster.Quota) *Meter {
 	m := &Meter{
 		now: time.Now, life: rand.Uint64(), loaded: make(chan struct{}), gateways: 1,
 		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
-		revokedAt: map[common.Hash]uint64{}, fellBack: map[*evm.Tx]bool{}, admitted: map[*team]int{},
+		revokedAt: map[common.Hash]uint64{}, fellBack: map[*evm.Tx]bool{}, refusals: map[*team]int64{},
+		credits: creditWaits{map[payer]time.Time{}, map[common.Hash]time.Time{}},
 	}
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})
 	return m
@@ -102,7 +102,7 @@ func NewMeter(anonymous cluster.Quota) *Meter {
 // Admit charges for a transaction that is about to be submitted, or else charges nothing and returns a refusal.
 // The client is named as by package identity; the empty client is never refused or charged.
 // The function that it returns replaces that charge by what really ran, which is nil if nothing did.
-// After an outcome without a verdict, the charge stands.
+// After an outcome without a verdict, the charge stands until the accounts are next read.
 func (m *Meter) Admit(client string, tx *evm.Tx, predicted *evm.Result) (charge func(*entry.Outcome), _ *protocol.Refusal) {
 	return m.admit(client, tx.To, predictedUse(tx, predicted))
 }
@@ -119,13 +119,13 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 	if client == "" {
 		return func(*entry.Outcome) {}, nil
 	}
-	deposit, now := expected.deposit(), m.now()
+	now := m.now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	first := m.payerOf(client, to)
 	p, refusal := m.choose(first, to, func(p payer) *protocol.Refusal {
 		p.gas.drain(p.Quota, now)
-		return p.check(expected)
+		return m.check(p, expected)
 	})
 	if refusal != nil {
 		return nil, refusal
@@ -134,37 +134,21 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 	if !ok {
 		return nil, protocol.Postponed
 	}
-	p.in = m.beginAdmission(p.team, expected.tx)
-	p.add(deposit)
+	c := m.addCharge(p, protocol.Usage{Gas: expected.gas, StateBytes: expected.growth.Added()}, now)
 	if delete(m.fellBack, expected.tx); p.team != first.team {
 		m.fellBack[expected.tx] = true
 	}
 	return func(o *entry.Outcome) {
-		if o != nil && o.Verdict == 0 {
-			m.settle(p, staked, use{tx: expected.tx}, use{})
-		} else {
-			m.settle(p, staked, deposit, actualUse(o))
-		}
-		m.endAdmission(p.team, expected.tx)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		p.release(staked)
+		m.endCharge(c, o)
+		m.credits.expect(p, o, m.now())
+		delete(m.fellBack, expected.tx)
 	}, nil
 }
 
-// beginAdmission returns the round that takes a transaction's charges until endAdmission. The caller holds the lock.
-func (m *Meter) beginAdmission(t *team, tx *evm.Tx) *round {
-	m.admitted[t]++
-	return t.enter(tx)
-}
-
-func (m *Meter) endAdmission(t *team, tx *evm.Tx) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	t.leave(tx)
-	if m.admitted[t]--; m.admitted[t] == 0 {
-		delete(m.admitted, t)
-	}
-}
-
-// Charged follows Admit, and says whom that has charged. The submission must say so too, or the sequencers will take the charge back.
+// Charged follows Admit, and says whom that has charged. The submission must say so too: the sequencers charge by it.
 func (m *Meter) Charged(client string, tx *evm.Tx) protocol.Payer {
 	if client == "" {
 		return protocol.Payer{}
@@ -175,7 +159,10 @@ func (m *Meter) Charged(client string, tx *evm.Tx) protocol.Payer {
 	if m.fellBack[tx] {
 		p.team = m.teams[cluster.Anonymous]
 	}
-	return protocol.Payer{Life: m.life, Round: p.roundOf(tx).number, Team: p.Name, IP: p.sharingIP()}
+	return protocol.Payer{
+		Team: p.Name, IP: p.sharingIP(), GasPerSecond: p.Quota.GasPerSecond,
+		HasKey: p.ip == "", IsDirect: tx.To == nil && !evm.IsUnprotected(tx.Raw),
+	}
 }
 
 // Extend follows Admit, and admits more than that was asked for, until release is called. spare is at least as much as more.
@@ -190,7 +177,7 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 	if m.fellBack[tx] {
 		first.team = m.teams[cluster.Anonymous]
 	}
-	p, refusal := m.choose(first, tx.To, func(p payer) *protocol.Refusal { return p.checkAddition(more.StateBytes, more.Deploys) })
+	p, refusal := m.choose(first, tx.To, func(p payer) *protocol.Refusal { return m.checkAddition(p, tx, more.StateBytes, more.Deploys) })
 	if refusal != nil {
 		return spare, nil, refusal
 	}
@@ -201,37 +188,12 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 	if more.StateBytes == 0 {
 		return spare, func() {}, nil
 	}
-	deposit := use{growth: entry.Growth{Permanent: more.StateBytes}}
-	p.in = m.beginAdmission(p.team, tx)
-	p.add(deposit)
+	c := m.addCharge(p, protocol.Usage{StateBytes: more.StateBytes}, m.now())
 	return spare, func() {
-		m.settle(p, wager{}, deposit, use{})
-		m.endAdmission(p.team, tx)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.endCharge(c, nil)
 	}, nil
-}
-
-// settle replaces a deposit by what ran. The payer stays the same, even if the contract's sponsor has changed.
-func (m *Meter) settle(p payer, staked wager, deposit, actual use) {
-	difference := actual.less(deposit)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	p.release(staked)
-	m.list(p.team)
-	p.add(difference)
-	if actual.gas > 0 {
-		p.count(p.in, protocol.Usage{Transactions: 1})
-	}
-	delete(m.fellBack, deposit.tx)
-	if p.ip != "" {
-		return
-	}
-	for _, contract := range actual.growth.Created {
-		if deposit.isIndirect(contract) {
-			p.in.unsent.indirect = append(p.in.unsent.indirect, contract)
-		} else {
-			p.in.unsent.created = append(p.in.unsent.created, contract)
-		}
-	}
 }
 
 // choose returns the payer that passes a check, or counts a refusal. A wallet that would pass without a sponsor also passes with a tentative one.
@@ -243,8 +205,8 @@ func (m *Meter) choose(p payer, to *common.Address, check func(payer) *protocol.
 			p, refusal = anonymous, second
 		}
 	}
-	if m.list(p.team); refusal != nil {
-		p.count(p.current(), protocol.Usage{Refused: 1})
+	if refusal != nil && refusal != protocol.Postponed {
+		m.countRefusal(p.team)
 	}
 	return p, refusal
 }
@@ -265,20 +227,6 @@ func (m *Meter) payerOf(client string, to *common.Address) payer {
 	return payer{team: m.teams[cluster.Anonymous], ip: client}
 }
 
-// list has the team's charges go into the next report.
-func (m *Meter) list(t *team) {
-	if !t.listed {
-		t.listed = true
-		m.unsent = append(m.unsent, t)
-	}
-}
-
-// count adds what belongs to no contract or IP address.
-func (t *team) count(in *round, used protocol.Usage) {
-	t.total.Add(used)
-	in.unsent.rest.Add(used)
-}
-
 // sharingIP returns the IP address whose share is charged, or "" if there is nothing to share.
 func (p payer) sharingIP() string {
 	if p.Quota.GasPerSecond == cluster.Unlimited && p.Quota.StateBytes == cluster.Unlimited {
@@ -287,31 +235,22 @@ func (p payer) sharingIP() string {
 	return p.ip
 }
 
-func (p payer) add(u use) {
-	bytes := u.growth.Bytes()
-	if u.gas == 0 && bytes == 0 && len(u.growth.Clearable) == 0 {
-		return
-	}
-	ip := p.sharingIP()
-	p.in.unsent.add(ip, u)
-	p.in.unsent.noteQuota(p.Quota.GasPerSecond)
-	p.spend(ip, u.gas)
-	p.total.StateBytes += bytes
-	p.addStateOf(ip, bytes)
-}
-
-func (p payer) check(expected use) *protocol.Refusal {
-	if refusal := p.checkAddition(expected.growth.Bytes(), len(expected.growth.Created) > 0 || expected.mayDeploy); refusal != nil {
+func (m *Meter) check(p payer, expected use) *protocol.Refusal {
+	if refusal := m.checkAddition(p, expected.tx, expected.growth.Bytes(), len(expected.growth.Created) > 0 || expected.mayDeploy); refusal != nil {
 		return refusal
 	}
 	return p.checkGas()
 }
 
-func (p payer) checkAddition(bytes int64, deploys bool) *protocol.Refusal {
+func (m *Meter) checkAddition(p payer, tx *evm.Tx, bytes int64, deploys bool) *protocol.Refusal {
 	if deploys && !p.Quota.Deploy {
 		return p.refusal("may not deploy contracts")
 	}
-	return p.checkState(bytes)
+	refusal := p.checkState(bytes)
+	if refusal != nil && m.credits.shouldWait(p, tx, m.now()) {
+		return protocol.Postponed
+	}
+	return refusal
 }
 
 // refusal words a refusal whose cause is the team's quota. To a client without a key, the reason must not give any figure away.

@@ -23,10 +23,16 @@ type network struct {
 	sent     int
 	registry *teams.Registry
 	meters   []*Meter
+
+	position  entry.Position
+	unsettled []entry.Position
+	// These stand for a host: who paid for each contract's state, of which the newest is cleared first, and the totals of credit.
+	paid    map[common.Address][]protocol.TeamBytes
+	cleared map[uint16]int64
 }
 
 func newNetwork(gateways int, anonymous cluster.Quota) *network {
-	n := &network{registry: teams.New(anonymous)}
+	n := &network{registry: teams.New(anonymous), paid: map[common.Address][]protocol.TeamBytes{}, cleared: map[uint16]int64{}}
 	for range gateways {
 		n.meters = append(n.meters, n.newMeter())
 	}
@@ -42,8 +48,15 @@ func (n *network) newMeter() *Meter {
 
 func (n *network) sync(m *Meter) {
 	n.reports++
-	n.registry.Report(&protocol.UsageReport{Life: 1, Number: n.reports, Teams: m.takeUnsent()}, n.ms)
-	m.update(n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion()}, n.ms))
+	n.registry.CountRefusals(&protocol.RefusalReport{Life: 1, Number: n.reports, Teams: m.takeRefusals()}, n.ms)
+	credits := &protocol.CreditReport{Through: n.position}
+	for team, bytes := range n.cleared {
+		credits.Teams = append(credits.Teams, protocol.TeamBytes{Team: team, Bytes: bytes})
+	}
+	n.registry.Credit(credits)
+	reply := n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion()}, n.ms)
+	reply.Position, reply.Unsettled = n.position, n.unsettled
+	m.update(reply)
 }
 
 // syncAll brings every meter up to date with every other.
@@ -76,12 +89,40 @@ func (n *network) change(t *testing.T, c protocol.TeamChange) {
 // send takes a transaction through the next gateway in turn. It returns the words of its refusal, if any.
 func (n *network) send(client string, to *common.Address, expected, actual use) (refusal string) {
 	n.sent++
-	charge, refused := n.meters[n.sent%len(n.meters)].admit(client, to, expected)
+	m := n.meters[n.sent%len(n.meters)]
+	if expected.tx == nil {
+		expected.tx = &evm.Tx{Message: evm.Message{To: to}}
+	}
+	charge, refused := m.admit(client, to, expected)
 	if refused != nil {
 		return refused.Message
 	}
-	charge(&entry.Outcome{Verdict: entry.Committed, GasUsed: uint64(actual.gas), Growth: actual.growth})
+	n.position++
+	o := &entry.Outcome{Position: n.position, Verdict: entry.Committed, GasUsed: uint64(actual.gas), Growth: actual.growth}
+	n.settle(m.Charged(client, expected.tx), expected.tx, o)
+	charge(o)
 	return ""
+}
+
+// settle does what the sequencers and a host do with an outcome.
+func (n *network) settle(payer protocol.Payer, tx *evm.Tx, o *entry.Outcome) {
+	e := &entry.Entry{Attempt: entry.Attempt{Sender: tx.From, Nonce: tx.Nonce}, Payer: n.registry.NumberOf(payer.Team)}
+	n.registry.Charge(e, &payer, o.GasUsed, &o.Growth, n.ms)
+	for _, c := range o.Growth.Clearable {
+		paid := n.paid[c.Contract]
+		if c.Bytes > 0 {
+			paid = append(paid, protocol.TeamBytes{Team: e.Payer, Bytes: c.Bytes})
+		}
+		for left := -c.Bytes; left > 0 && len(paid) > 0; {
+			newest := &paid[len(paid)-1]
+			part := min(left, newest.Bytes)
+			n.cleared[newest.Team] += part
+			if left, newest.Bytes = left-part, newest.Bytes-part; newest.Bytes == 0 {
+				paid = paid[:len(paid)-1]
+			}
+		}
+		n.paid[c.Contract] = paid
+	}
 }
 
 // runs sends a transaction that was predicted correctly, and reports whether it was admitted.
@@ -234,26 +275,7 @@ func TestAKeylessClientLearnsNothingOfASponsor(t *testing.T) {
 	}
 }
 
-func TestChargesThatDoNotFitInAReportWaitForTheNext(t *testing.T) {
-	n := newNetwork(1, cluster.NoQuota)
-	n.change(t, protocol.TeamChange{Name: "a", Add: true, StateBytes: new(int64(1 << 30)), Sponsor: []common.Address{dapp}})
-	const sent = reportItems // each with an IP address and a contract of its own
-	for i := range sent {
-		contract := common.Address{1, byte(i), byte(i >> 8)}
-		n.runs(wallet(i), &dapp, use{gas: 1, growth: entry.Growth{Clearable: []entry.ContractBytes{{Contract: contract, Bytes: 100}}}})
-	}
-	want := protocol.Usage{Transactions: sent, Gas: sent, StateBytes: 100 * sent}
-	for report := range 3 {
-		n.sync(n.meters[0])
-		own, _ := n.meters[0].Statement("a")
-		inLog := n.registry.Read(&protocol.TeamsRequest{}, n.ms).Accounts[1].Total
-		if own.Total != want || (inLog == want) != (report == 2) {
-			t.Fatalf("after report %d the gateway has %+v and the log %+v, of %+v", report, own.Total, inLog, want)
-		}
-	}
-}
-
-// BenchmarkAdmit is a gateway's work for a transaction that adds a slot, without its share of the reports.
+// BenchmarkAdmit is a gateway's work for a transaction that adds a slot, with a reading of the accounts after every 10,000.
 func BenchmarkAdmit(b *testing.B) {
 	predicted := &evm.Result{GasUsed: 50_000, Accesses: make([]evm.Access, 6)}
 	predicted.Accesses[0] = evm.Access{Key: entry.Key{Address: dapp}, After: common.Hash{1}}
@@ -268,7 +290,9 @@ func BenchmarkAdmit(b *testing.B) {
 			m := NewMeter(cluster.Quota{GasPerSecond: 1 << 40, StateBytes: 1 << 48})
 			for i := 0; b.Loop(); i++ {
 				charge, _ := m.Admit(clients[i%len(clients)], tx, predicted)
-				charge(outcome)
+				if charge(outcome); i%10_000 == 0 {
+					m.adoptAccounts(&protocol.TeamsReply{Accounts: []protocol.Account{{Team: cluster.Anonymous}}})
+				}
 			}
 		})
 	}

@@ -1,8 +1,6 @@
 package txpool
 
 import (
-	"slices"
-
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -11,7 +9,7 @@ import (
 // A bill is a job's dealings with its client's quota.
 //
 // What is admitted is what is submitted: until the job is saved, an admission is good for one run, and the lane is told its bounds.
-// And only the client whose own attempt saved a transaction gains anything by it, since anybody can send another's bytes.
+// The sequencers charge the payer of a transaction's first attempt. The gateway's own charge only stands in for that until it has read the accounts.
 type bill struct {
 	charge   func(*entry.Outcome) // of its last admission, until that is settled
 	payer    protocol.Payer       // likewise
@@ -158,14 +156,10 @@ func (b *bill) owedFor(place *entry.Place, o *entry.Outcome) *entry.Outcome {
 		return nil
 	case o == nil:
 		return new(entry.Outcome)
-	case b.author == thisJob:
-		return o
-	case place.Position <= b.logEnd:
+	case b.author == perhapsThisJob && place.Position <= b.logEnd:
 		return nil
 	}
-	// In doubt the client pays, but neither owns the contracts nor is credited for the state that was cleared.
-	added := slices.DeleteFunc(slices.Clone(o.Growth.Clearable), func(c entry.ContractBytes) bool { return c.Bytes < 0 })
-	return &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed, Growth: entry.Growth{Permanent: o.Growth.Permanent, Clearable: added}}
+	return o
 }
 
 func (b *bill) settle(o *entry.Outcome) {

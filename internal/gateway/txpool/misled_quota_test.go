@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/lab/known"
 )
 
@@ -161,6 +162,15 @@ func TestOnlyItsOwnAttemptMakesAClientADeployer(t *testing.T) {
 			owners, rivals := n.gateways[0], n.gateways[1]
 			tx := n.newAccount().withGas(100_000, nil, program.New().Return(0, 1).Bytes())
 			owners.repeats, rivals.repeats, rivals.holdAnswers[updates] = true, true, true
+			contract := crypto.CreateAddress(tx.From, tx.Nonce)
+			change := func(c *protocol.TeamChange) (refusal string) {
+				_, replies := n.rules.Apply(&protocol.Proposal{WallMs: n.rules.WallMs(), Requests: []*protocol.SubmitRequest{{Team: c}}})
+				return replies[0].Team.Refusal
+			}
+			for team, g := range map[string]*gateway{"owner": owners, "rival": rivals} {
+				change(&protocol.TeamChange{Name: team, Add: true})
+				g.payer = protocol.Payer{Team: team, HasKey: true, IsDirect: true}
+			}
 			var copied *submission
 			if !isOld {
 				rivals.holdQuestions[submissions] = true
@@ -173,13 +183,19 @@ func TestOnlyItsOwnAttemptMakesAClientADeployer(t *testing.T) {
 				copied = rivals.take(tx)
 			}
 			copied.runs(time.Second)
-			if len(owners.charged) != 1 || len(owners.charged[0].Growth.Created) != 1 {
-				t.Errorf("the owner was charged %+v", owners.charged)
+			n.pass(promptly)
+			for _, team := range []string{"rival", "owner"} {
+				if refusal := change((&protocol.Sponsorship{Team: team, Contract: contract}).Change()); (refusal == "") != (team == "owner") {
+					t.Errorf("the %s asks to sponsor the contract, and is told %q", team, refusal)
+				}
+			}
+			if used := n.rules.Teams(&protocol.TeamsRequest{}).Accounts; slices.ContainsFunc(used, func(a protocol.Account) bool { return (a.Total.Transactions == 1) != (a.Team == "owner") }) {
+				t.Errorf("the accounts are %+v", used)
 			}
 			if len(rivals.charged) != 1 {
 				t.Fatalf("the copy was admitted %d times", len(rivals.charged))
 			}
-			if o := rivals.charged[0]; isOld && o != nil || !isOld && (o == nil || len(o.Growth.Created) > 0) {
+			if o := rivals.charged[0]; isOld && o != nil {
 				t.Errorf("the rival was charged %+v", o)
 			}
 		})

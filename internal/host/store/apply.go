@@ -71,6 +71,7 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 	}
 	w := &s.scratch
 	w.reset()
+	s.owners.applying.empty()
 	defer func() { clear(w.results) }()
 	for i := range results {
 		if err := s.add(&results[i]); err != nil {
@@ -84,6 +85,7 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 		s.addToPack(&h, &w.results[i])
 	}
 	s.buffer.absorb(w.writes)
+	s.buffer.bytes += s.owners.absorb()
 	s.head.Store(&h)
 	s.unsaved = true
 	if s.inEpoch += len(results); s.inEpoch >= epochResults {
@@ -130,7 +132,11 @@ func (s *Store) add(r *protocol.Result) error {
 	if err != nil {
 		return err
 	}
-	packed := protocol.Result{Record: r.Record, Outcome: stored, Moved: moved}
+	packed := *r
+	packed.Outcome, packed.Moved = stored, moved
+	if err := s.trackOwners(&packed); err != nil {
+		return err
+	}
 	w.results = append(w.results, packed)
 	changes := effects(&packed)
 	for i := range changes {

@@ -163,6 +163,7 @@ func (s *Store) spill() error {
 	defer batch.Close()
 	putLoggers(batch, &h)
 	putWrites(batch, h.epoch(), b.writes)
+	s.owners.put(batch)
 	for _, p := range h.packs {
 		put(batch, packKey(nil, p.last), p.compressed)
 	}
@@ -175,6 +176,7 @@ func (s *Store) spill() error {
 	s.head.Store(&h)
 	s.unsaved = false
 	b.empty(h.position)
+	s.owners.spilled()
 	return nil
 }
 

@@ -18,10 +18,13 @@ import (
 //	h epoch l address last    the packs in which the address logged, in one spill
 //	h epoch v key last        the key's changes in one spill: position and value before
 //	h epoch z key             the key became zero
+//	k team contract           a total of credit: position and bytes
 //	n key                     the newest version: position and value
+//	o key                     the key's owner, unless that is the usual one
 //	r last                    a pack: the tally so far, then a few results
 //	s                         the head
 //	t                         the proof of a batch that covers the head
+//	u contract                its usual owner, and whether a key has had another
 //
 // Results and the proof begin with their version: see package stored. The other records have had
 // one layout in every version, so another layout needs another letter.
@@ -31,8 +34,11 @@ import (
 const (
 	codeSpace    = 'c'
 	historySpace = 'h'
+	creditSpace  = 'k'
 	newestSpace  = 'n'
+	ownerSpace   = 'o'
 	packSpace    = 'r'
+	usualSpace   = 'u'
 
 	logSpace     = 'l'
 	versionSpace = 'v'
@@ -71,6 +77,9 @@ func codeKey(hash common.Hash) []byte            { return append([]byte{codeSpac
 func newestKey(b []byte, k *entry.Key) []byte    { return appendKey(append(b, newestSpace), k) }
 func packKey(b []byte, p entry.Position) []byte  { return appendPosition(append(b, packSpace), p) }
 func epochKey(b []byte, e entry.Position) []byte { return appendPosition(append(b, historySpace), e) }
+
+func ownerKey(b []byte, k *entry.Key) []byte    { return appendKey(append(b, ownerSpace), k) }
+func contractOwnersKey(a common.Address) []byte { return append([]byte{usualSpace}, a[:]...) }
 
 func versionsKey(b []byte, epoch entry.Position, k *entry.Key, last entry.Position) []byte {
 	return appendPosition(appendKey(append(epochKey(b, epoch), versionSpace), k), last)

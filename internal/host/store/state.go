@@ -126,6 +126,9 @@ func (s *Store) Scan(request *protocol.ScanRequest) (*protocol.ScanReply, error)
 		}
 		return nil
 	})
+	if err == nil && request.Owners {
+		reply.Owners, err = s.storedOwners(reply.Keys)
+	}
 	if err := cmp.Or(s.retained(request.At), err); err != nil {
 		return nil, err
 	}

@@ -81,12 +81,13 @@ type Store struct {
 	unsaved    bool // head is ahead of its record
 	inEpoch    int  // results since the epoch began, or the store was opened
 	scratch    scratch
+	owners     owners
 	unsurveyed []byte // the first key that the filter has yet to be told of
 }
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
-	s := &Store{fs: fs, dir: dir, group: options.Group, contradicted: options.Contradicted}
+	s := &Store{fs: fs, dir: dir, group: options.Group, contradicted: options.Contradicted, owners: newOwners()}
 	if s.contradicted == nil {
 		s.contradicted = func(Contradiction) {}
 	}
@@ -114,6 +115,9 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	s.reached.Store(new(protocol.Proof))
 	if _, err = s.lookup(headKey, h.decode); err == nil {
 		_, err = s.lookup(proofKey, s.decodeProof)
+	}
+	if err == nil {
+		err = s.loadCredits()
 	}
 	if err == nil {
 		err = s.survey()

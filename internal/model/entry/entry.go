@@ -113,7 +113,7 @@ type Entry struct {
 	Moves []Move // almost always none
 
 	// Payer is the sequencers' number for the team that pays for the transaction, or 0 if none does.
-	// No outcome depends on it. It is here so that a recovery can bring the teams' accounts up to history's end.
+	// No outcome depends on it. Hosts record it as the owner of the keys that the entry fills.
 	Payer uint16
 }
 
@@ -121,7 +121,7 @@ type Entry struct {
 func (e *Entry) Size() int {
 	size := 256 + len(e.Raw) + 128*len(e.Claims) + 4*len(e.Groups)
 	for i := range e.Moves {
-		size += 128 + 128*len(e.Moves[i].Keys) // a host makes a Change of each
+		size += 128 + 128*len(e.Moves[i].Keys) + 4*len(e.Moves[i].Owners) // a host makes a Change of each
 	}
 	return size
 }

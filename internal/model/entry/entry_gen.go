@@ -9,6 +9,85 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Ancestor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Number"
+	o = append(o, 0x84, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Number)
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendUint64(o, z.Time)
+	// string "Hash"
+	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	// string "HasEmitter"
+	o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x45, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.HasEmitter)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ancestor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Number":
+			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "Hash":
+			bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "HasEmitter":
+			z.HasEmitter, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasEmitter")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ancestor) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Ancestry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -804,10 +883,34 @@ func (z *Log) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *MixSeed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MixSeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MixSeed) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -823,6 +926,10 @@ func (z *Move) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
+	for za0002 := range z.Owners {
+		o = msgp.AppendUint16(o, z.Owners[za0002])
+	}
 	return
 }
 
@@ -834,8 +941,8 @@ func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -879,6 +986,24 @@ func (z *Move) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Owners")
+		return
+	}
+	if cap(z.Owners) >= int(zb0005) {
+		z.Owners = (z.Owners)[:zb0005]
+	} else {
+		z.Owners = make([]uint16, zb0005)
+	}
+	for za0002 := range z.Owners {
+		z.Owners[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owners", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -889,6 +1014,7 @@ func (z *Move) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Owners) * (msgp.Uint16Size))
 	return
 }
 

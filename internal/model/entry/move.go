@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/compat"
 )
 
 //msgp:tuple Range Move Placement
@@ -61,6 +63,9 @@ type Move struct {
 	To    Group
 	Step  Step
 	Keys  []Key // to Drop
+	// Owners has, for each claim of a Copy, the key's owner at some time since Begin.
+	// That is still its owner unless the key has been cleared since, which the new group has then mirrored.
+	Owners []uint16
 }
 
 // IsStep reports whether the entry holds no transaction, but only a step of a
@@ -75,25 +80,40 @@ func (e *Entry) Placement() (Placement, bool) {
 	return Placement{e.Moves[0].Range, e.Moves[0].To, e.Position}, true
 }
 
-// Keep returns what group g stores of the entry's outcome: its own part, and
-// the values that a move gives to keys that it does not host. Those have no Before.
-func (e *Entry) Keep(o *Outcome, g Group) (kept *Outcome, moved []Change) {
+// Owner returns who owns the keys that the entry fills.
+func (e *Entry) Owner() uint16 {
+	if e.Rules == compat.Version1 {
+		return NoPayer
+	}
+	return e.Payer
+}
+
+// Keep returns what group g stores of the entry's outcome: its own part, and the values that a move
+// gives to keys that it does not host, with their owners. Those changes have no Before.
+func (e *Entry) Keep(o *Outcome, g Group) (kept *Outcome, moved []Change, owners []uint16) {
 	kept = o.Keep(g)
 	for _, m := range e.Moves {
 		for _, k := range m.Keys {
-			moved = append(moved, Change{Key: k, Group: g})
+			moved, owners = append(moved, Change{Key: k, Group: g}), append(owners, NoPayer)
 		}
 		if m.To != g {
 			continue
 		}
-		for _, c := range o.Changes {
-			if c.Group != g && m.Range.Contains(c.Key.Address) && (m.Step == Copy || c.Before != c.After) {
-				moved = append(moved, Change{Key: c.Key, Group: g, After: c.After})
+		for i, c := range o.Changes {
+			if c.Group == g || !m.Range.Contains(c.Key.Address) || m.Step != Copy && c.Before == c.After {
+				continue
 			}
+			owner := UnknownOwner
+			if m.Step == Copy { // it is void, so it has a change for each claim
+				owner = OwnerAt(m.Owners, i)
+			} else if c.Before == (common.Hash{}) {
+				owner = e.Owner()
+			}
+			moved, owners = append(moved, Change{Key: c.Key, Group: g, After: c.After}), append(owners, owner)
 		}
 	}
 	if slices.ContainsFunc(moved, func(c Change) bool { return c.Key.Kind == Code }) {
 		kept.Code = o.Code
 	}
-	return kept, moved
+	return kept, moved, owners
 }

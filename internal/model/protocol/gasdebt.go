@@ -9,7 +9,7 @@ import (
 //msgp:tuple GasDebt
 
 // A GasDebt is the content of a team's leaky bucket: gas fills it, and it drains at the quota's rate.
-// The sequencers keep it, and each gateway runs a copy forward between two reports.
+// The sequencers keep it, and each gateway runs a copy forward between two readings.
 type GasDebt struct {
 	// ByIP is what clients without a key owe, by their IP address. Every value is positive.
 	ByIP map[string]int64

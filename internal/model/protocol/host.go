@@ -185,12 +185,16 @@ type Result struct {
 	Outcome *entry.Outcome
 	// Moved holds what a move did to keys that the group did not host, whatever the verdict.
 	Moved []entry.Change `msg:",omitempty"`
+	// Owners has the owner of each of Moved.
+	Owners []uint16 `msg:",omitempty"`
+	// Payer becomes the owner of the keys that Outcome fills. See entry.Entry.Owner.
+	Payer uint16 `msg:",omitempty"`
 }
 
 // ResultOf returns what group g stores of an entry's whole outcome.
 func ResultOf(e *entry.Entry, o *entry.Outcome, g entry.Group) Result {
-	kept, moved := e.Keep(o, g)
-	return Result{RecordOf(&e.Place, e.Hash), kept, moved}
+	kept, moved, owners := e.Keep(o, g)
+	return Result{Record: RecordOf(&e.Place, e.Hash), Outcome: kept, Moved: moved, Owners: owners, Payer: e.Owner()}
 }
 
 // An OutcomesRequest asks for what follows After. If Last is not 0, the host
@@ -211,14 +215,16 @@ type OutcomesReply struct {
 
 // A ScanRequest asks for the keys from Start on, ordered by address, kind and slot.
 type ScanRequest struct {
-	At    entry.Position
-	Start entry.Key
+	At     entry.Position
+	Start  entry.Key
+	Owners bool // asks for the reply's Owners
 }
 
 // A ScanReply holds a page of the keys that are not zero.
 type ScanReply struct {
 	Keys   []entry.Key
 	Values []common.Hash
+	Owners []uint16   // each key's, as of the request's At or later
 	Next   *entry.Key // nil at the end
 }
 

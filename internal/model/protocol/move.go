@@ -32,6 +32,7 @@ type MovePage struct {
 	Claims entry.Claims // witnessed at After or later
 	Code   [][]byte     // behind them
 	Next   *entry.Key   // nil if the group has no more of the range
+	Owners []uint16     // of the claims' keys, while copying
 }
 
 // A MoveReply says why the request had no effect, if it had none.

@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0050, za0051 := range z.StateByIP {
-		o = msgp.AppendString(o, za0050)
-		o = msgp.AppendInt64(o, za0051)
+	for za0048, za0049 := range z.StateByIP {
+		o = msgp.AppendString(o, za0048)
+		o = msgp.AppendInt64(o, za0049)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0051 int64
+		var za0049 int64
 		zb0002--
-		var za0050 string
-		za0050, bts, err = msgp.ReadStringBytes(bts)
+		var za0048 string
+		za0048, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0051, bts, err = msgp.ReadInt64Bytes(bts)
+		za0049, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0050)
+			err = msgp.WrapError(err, "StateByIP", za0048)
 			return
 		}
-		z.StateByIP[za0050] = za0051
+		z.StateByIP[za0048] = za0049
 	}
 	o = bts
 	return
@@ -108,9 +108,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0050, za0051 := range z.StateByIP {
-			_ = za0051
-			s += msgp.StringPrefixSize + len(za0050) + msgp.Int64Size
+		for za0048, za0049 := range z.StateByIP {
+			_ = za0049
+			s += msgp.StringPrefixSize + len(za0048) + msgp.Int64Size
 		}
 	}
 	return
@@ -2026,6 +2026,215 @@ func (z *CopyFiltersRequest) Msgsize() (s int) {
 	for za0002 := range z.Among {
 		s += msgp.StringPrefixSize + len(z.Among[za0002])
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CreditReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.After))
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+	for za0001 := range z.Teams {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint16(o, z.Teams[za0001].Team)
+		o = msgp.AppendInt64(o, z.Teams[za0001].Bytes)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
+	for za0002 := range z.Contracts {
+		o, err = z.Contracts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contracts", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CreditReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		z.Group = entry.Group(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		z.After = entry.Position(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = entry.Position(zb0004)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Teams")
+		return
+	}
+	if cap(z.Teams) >= int(zb0005) {
+		z.Teams = (z.Teams)[:zb0005]
+	} else {
+		z.Teams = make([]TeamBytes, zb0005)
+	}
+	for za0001 := range z.Teams {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0001)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		z.Teams[za0001].Team, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0001, "Team")
+			return
+		}
+		z.Teams[za0001].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0001, "Bytes")
+			return
+		}
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Contracts")
+		return
+	}
+	if cap(z.Contracts) >= int(zb0007) {
+		z.Contracts = (z.Contracts)[:zb0007]
+	} else {
+		z.Contracts = make([]entry.ContractBytes, zb0007)
+	}
+	for za0002 := range z.Contracts {
+		bts, err = z.Contracts[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contracts", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CreditReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Teams) * (12 + msgp.Uint16Size + msgp.Int64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Contracts {
+		s += z.Contracts[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CreditedReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CreditedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = entry.Position(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CreditedReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CreditedRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CreditedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		z.Group = entry.Group(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CreditedRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size
 	return
 }
 
@@ -4761,60 +4970,6 @@ func (z HostProgress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *IPUsage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendString(o, z.IP)
-	o = msgp.AppendInt64(o, z.Gas)
-	o = msgp.AppendInt64(o, z.StateBytes)
-	o = msgp.AppendInt64(o, z.ClearedBytes)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *IPUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.IP, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IP")
-		return
-	}
-	z.Gas, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gas")
-		return
-	}
-	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StateBytes")
-		return
-	}
-	z.ClearedBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ClearedBytes")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *IPUsage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *InputsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -6741,9 +6896,9 @@ func (z *Membership) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MovePage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "After"
-	o = append(o, 0x86, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0x87, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.After))
 	// string "Scanned"
 	o = append(o, 0xa7, 0x53, 0x63, 0x61, 0x6e, 0x6e, 0x65, 0x64)
@@ -6778,6 +6933,12 @@ func (z *MovePage) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Next")
 			return
 		}
+	}
+	// string "Owners"
+	o = append(o, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
+	for za0002 := range z.Owners {
+		o = msgp.AppendUint16(o, z.Owners[za0002])
 	}
 	return
 }
@@ -6864,6 +7025,25 @@ func (z *MovePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Owners":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owners")
+				return
+			}
+			if cap(z.Owners) >= int(zb0004) {
+				z.Owners = (z.Owners)[:zb0004]
+			} else {
+				z.Owners = make([]uint16, zb0004)
+			}
+			for za0002 := range z.Owners {
+				z.Owners[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owners", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6888,6 +7068,7 @@ func (z *MovePage) Msgsize() (s int) {
 	} else {
 		s += z.Next.Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Owners) * (msgp.Uint16Size))
 	return
 }
 
@@ -8696,12 +8877,13 @@ func (z PastLog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Payer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Life)
-	o = msgp.AppendUint64(o, z.Round)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Team)
 	o = msgp.AppendString(o, z.IP)
+	o = msgp.AppendInt64(o, z.GasPerSecond)
+	o = msgp.AppendBool(o, z.HasKey)
+	o = msgp.AppendBool(o, z.IsDirect)
 	return
 }
 
@@ -8713,18 +8895,8 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Life")
-		return
-	}
-	z.Round, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Round")
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Team, bts, err = msgp.ReadStringBytes(bts)
@@ -8737,13 +8909,28 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IP")
 		return
 	}
+	z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasPerSecond")
+		return
+	}
+	z.HasKey, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasKey")
+		return
+	}
+	z.IsDirect, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDirect")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Payer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Team) + msgp.StringPrefixSize + len(z.IP)
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -10097,6 +10284,122 @@ func (z *Refusal) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RefusalReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Gateway"
+	o = append(o, 0x84, 0xa7, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79)
+	o = msgp.AppendString(o, z.Gateway)
+	// string "Life"
+	o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.Life)
+	// string "Number"
+	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Number)
+	// string "Teams"
+	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+	for za0001 := range z.Teams {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Teams[za0001].Team)
+		o = msgp.AppendInt64(o, z.Teams[za0001].Refused)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RefusalReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Gateway":
+			z.Gateway, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gateway")
+				return
+			}
+		case "Life":
+			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Life")
+				return
+			}
+		case "Number":
+			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
+		case "Teams":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Teams")
+				return
+			}
+			if cap(z.Teams) >= int(zb0002) {
+				z.Teams = (z.Teams)[:zb0002]
+			} else {
+				z.Teams = make([]TeamRefusals, zb0002)
+			}
+			for za0001 := range z.Teams {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Teams", za0001)
+					return
+				}
+				if zb0003 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+					return
+				}
+				z.Teams[za0001].Team, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Teams", za0001, "Team")
+					return
+				}
+				z.Teams[za0001].Refused, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Teams", za0001, "Refused")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RefusalReport) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Gateway) + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Teams {
+		s += 1 + msgp.StringPrefixSize + len(z.Teams[za0001].Team) + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ReplayRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -10650,12 +10953,20 @@ func (z *RestartsReply) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Moved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Owners == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Payer == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -10691,6 +11002,19 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Owners"
+			o = append(o, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
+			for za0002 := range z.Owners {
+				o = msgp.AppendUint16(o, z.Owners[za0002])
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Payer"
+			o = append(o, 0xa5, 0x50, 0x61, 0x79, 0x65, 0x72)
+			o = msgp.AppendUint16(o, z.Payer)
 		}
 	}
 	return
@@ -10756,6 +11080,31 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Owners":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owners")
+				return
+			}
+			if cap(z.Owners) >= int(zb0003) {
+				z.Owners = (z.Owners)[:zb0003]
+			} else {
+				z.Owners = make([]uint16, zb0003)
+			}
+			for za0002 := range z.Owners {
+				z.Owners[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owners", za0002)
+					return
+				}
+			}
+		case "Payer":
+			z.Payer, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Payer")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10780,6 +11129,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0001 := range z.Moved {
 		s += z.Moved[za0001].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Owners) * (msgp.Uint16Size)) + 6 + msgp.Uint16Size
 	return
 }
 
@@ -11613,9 +11963,9 @@ func (z *RunRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Keys"
-	o = append(o, 0x83, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = append(o, 0x84, 0xa4, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o, err = z.Keys[za0001].MarshalMsg(o)
@@ -11629,6 +11979,12 @@ func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
 	for za0002 := range z.Values {
 		o = msgp.AppendBytes(o, (z.Values[za0002])[:])
+	}
+	// string "Owners"
+	o = append(o, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
+	for za0004 := range z.Owners {
+		o = msgp.AppendUint16(o, z.Owners[za0004])
 	}
 	// string "Next"
 	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
@@ -11700,6 +12056,25 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Owners":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owners")
+				return
+			}
+			if cap(z.Owners) >= int(zb0004) {
+				z.Owners = (z.Owners)[:zb0004]
+			} else {
+				z.Owners = make([]uint16, zb0004)
+			}
+			for za0004 := range z.Owners {
+				z.Owners[za0004], bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owners", za0004)
+					return
+				}
+			}
 		case "Next":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -11735,7 +12110,7 @@ func (z *ScanReply) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Values) * (32 * (msgp.ByteSize))) + 5
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Values) * (32 * (msgp.ByteSize))) + 7 + msgp.ArrayHeaderSize + (len(z.Owners) * (msgp.Uint16Size)) + 5
 	if z.Next == nil {
 		s += msgp.NilSize
 	} else {
@@ -11747,9 +12122,9 @@ func (z *ScanReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "At"
-	o = append(o, 0x82, 0xa2, 0x41, 0x74)
+	o = append(o, 0x83, 0xa2, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.At))
 	// string "Start"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
@@ -11758,6 +12133,9 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Start")
 		return
 	}
+	// string "Owners"
+	o = append(o, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
+	o = msgp.AppendBool(o, z.Owners)
 	return
 }
 
@@ -11795,6 +12173,12 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Start")
 				return
 			}
+		case "Owners":
+			z.Owners, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owners")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11809,7 +12193,7 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 6 + z.Start.Msgsize()
+	s = 1 + 3 + msgp.Uint64Size + 6 + z.Start.Msgsize() + 7 + msgp.BoolSize
 	return
 }
 
@@ -14081,8 +14465,8 @@ func (z *SubmitReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -14151,12 +14535,21 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Usage == nil {
+	if z.Refusals == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Usage.MarshalMsg(o)
+		o, err = z.Refusals.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Usage")
+			err = msgp.WrapError(err, "Refusals")
+			return
+		}
+	}
+	if z.Credits == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Credits.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Credits")
 			return
 		}
 	}
@@ -14191,8 +14584,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -14372,14 +14765,30 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			return
 		}
-		z.Usage = nil
+		z.Refusals = nil
 	} else {
-		if z.Usage == nil {
-			z.Usage = new(UsageReport)
+		if z.Refusals == nil {
+			z.Refusals = new(RefusalReport)
 		}
-		bts, err = z.Usage.UnmarshalMsg(bts)
+		bts, err = z.Refusals.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Usage")
+			err = msgp.WrapError(err, "Refusals")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Credits = nil
+	} else {
+		if z.Credits == nil {
+			z.Credits = new(CreditReport)
+		}
+		bts, err = z.Credits.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Credits")
 			return
 		}
 	}
@@ -14483,10 +14892,15 @@ func (z *SubmitRequest) Msgsize() (s int) {
 	} else {
 		s += z.Team.Msgsize()
 	}
-	if z.Usage == nil {
+	if z.Refusals == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Usage.Msgsize()
+		s += z.Refusals.Msgsize()
+	}
+	if z.Credits == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Credits.Msgsize()
 	}
 	if z.Cursor == nil {
 		s += msgp.NilSize
@@ -15272,6 +15686,48 @@ func (z *Team) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z TeamBytes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Team)
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Team, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TeamBytes) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *TeamChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 11
@@ -15604,193 +16060,44 @@ func (z TeamChanged) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *TeamUsage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z TeamRefusals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Team)
-	o, err = z.Usage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Usage")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Clearable)))
-	for za0001 := range z.Clearable {
-		o, err = z.Clearable[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Clearable", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ByIP)))
-	for za0002 := range z.ByIP {
-		o, err = z.ByIP[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
-	for za0003 := range z.Created {
-		o = msgp.AppendBytes(o, (z.Created[za0003])[:])
-	}
-	o = msgp.AppendInt64(o, z.GasPerSecond)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Indirect)))
-	for za0005 := range z.Indirect {
-		o = msgp.AppendBytes(o, (z.Indirect[za0005])[:])
-	}
-	o = msgp.AppendUint64(o, z.Round)
+	o = msgp.AppendInt64(o, z.Refused)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *TeamUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *TeamRefusals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Team, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Team")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Usage.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Usage")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Clearable")
-			return
-		}
-		if cap(z.Clearable) >= int(zb0002) {
-			z.Clearable = (z.Clearable)[:zb0002]
-		} else {
-			z.Clearable = make([]entry.ContractBytes, zb0002)
-		}
-		for za0001 := range z.Clearable {
-			bts, err = z.Clearable[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Clearable", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ByIP")
-			return
-		}
-		if cap(z.ByIP) >= int(zb0003) {
-			z.ByIP = (z.ByIP)[:zb0003]
-		} else {
-			z.ByIP = make([]IPUsage, zb0003)
-		}
-		for za0002 := range z.ByIP {
-			bts, err = z.ByIP[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ByIP", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Created")
-			return
-		}
-		if cap(z.Created) >= int(zb0004) {
-			z.Created = (z.Created)[:zb0004]
-		} else {
-			z.Created = make([]common.Address, zb0004)
-		}
-		for za0003 := range z.Created {
-			bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Created", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "GasPerSecond")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Indirect")
-			return
-		}
-		if cap(z.Indirect) >= int(zb0005) {
-			z.Indirect = (z.Indirect)[:zb0005]
-		} else {
-			z.Indirect = make([]common.Address, zb0005)
-		}
-		for za0005 := range z.Indirect {
-			bts, err = msgp.ReadExactBytes(bts, (z.Indirect[za0005])[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Indirect", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Round, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Round")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Team, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	z.Refused, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Refused")
+		return
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *TeamUsage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Usage.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Clearable {
-		s += z.Clearable[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.ByIP {
-		s += z.ByIP[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize))) + msgp.Uint64Size
+func (z TeamRefusals) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + msgp.Int64Size
 	return
 }
 
@@ -15913,9 +16220,9 @@ func (z *TeamsExport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
 	// string "Version"
-	o = append(o, 0x84, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x86, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "Count"
 	o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -15939,6 +16246,15 @@ func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Accounts", za0002)
 			return
 		}
+	}
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	// string "Unsettled"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
+	for za0003 := range z.Unsettled {
+		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0003]))
 	}
 	return
 }
@@ -16011,6 +16327,39 @@ func (z *TeamsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Position":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0004)
+			}
+		case "Unsettled":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsettled")
+				return
+			}
+			if cap(z.Unsettled) >= int(zb0005) {
+				z.Unsettled = (z.Unsettled)[:zb0005]
+			} else {
+				z.Unsettled = make([]entry.Position, zb0005)
+			}
+			for za0003 := range z.Unsettled {
+				{
+					var zb0006 uint64
+					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unsettled", za0003)
+						return
+					}
+					z.Unsettled[za0003] = entry.Position(zb0006)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16033,6 +16382,7 @@ func (z *TeamsReply) Msgsize() (s int) {
 	for za0002 := range z.Accounts {
 		s += z.Accounts[za0002].Msgsize()
 	}
+	s += 9 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
 	return
 }
 
@@ -16821,108 +17171,6 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *UsageReport) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Gateway"
-	o = append(o, 0x84, 0xa7, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79)
-	o = msgp.AppendString(o, z.Gateway)
-	// string "Life"
-	o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
-	o = msgp.AppendUint64(o, z.Life)
-	// string "Number"
-	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Number)
-	// string "Teams"
-	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
-	for za0001 := range z.Teams {
-		o, err = z.Teams[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Teams", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *UsageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Gateway":
-			z.Gateway, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Gateway")
-				return
-			}
-		case "Life":
-			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Life")
-				return
-			}
-		case "Number":
-			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Number")
-				return
-			}
-		case "Teams":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Teams")
-				return
-			}
-			if cap(z.Teams) >= int(zb0002) {
-				z.Teams = (z.Teams)[:zb0002]
-			} else {
-				z.Teams = make([]TeamUsage, zb0002)
-			}
-			for za0001 := range z.Teams {
-				bts, err = z.Teams[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Teams", za0001)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *UsageReport) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Gateway) + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Teams {
-		s += z.Teams[za0001].Msgsize()
-	}
 	return
 }
 

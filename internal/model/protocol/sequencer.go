@@ -56,15 +56,16 @@ type SubmitRequest struct {
 	LaneOnly    bool   // the node serves no clients
 	Code        [][]byte
 	Settled     []entry.Settlement
-	Grown       []entry.Growth   // for each of Settled, without its Created
+	Grown       []entry.Growth   // for each of Settled
 	Misleading  []entry.Key      // whose writers have spoiled a prediction. They are passed on in updates
 	Reserved    []entry.Key      // whose writers are to go to the lane for a moment. Likewise
 	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output
 	Submissions []Submission
-	Move        *MoveRequest  // comes alone, and not from a gateway
-	Team        *TeamChange   // likewise
-	Usage       *UsageReport  // comes alone
-	Cursor      *CursorChange // likewise
+	Move        *MoveRequest   // comes alone, and not from a gateway
+	Team        *TeamChange    // likewise
+	Refusals    *RefusalReport // comes alone
+	Credits     *CreditReport  // likewise
+	Cursor      *CursorChange  // likewise
 	// Trust is checked by the leader, and does not go in the log. Every gateway and lane sets it.
 	Trust *Trust
 }

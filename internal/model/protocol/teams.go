@@ -11,15 +11,14 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple TeamChanged Payer Usage IPUsage Account
-//msgp:vartuple TeamUsage
+//msgp:tuple TeamChanged Payer Usage TeamRefusals Account
 
 // Only the leader answers these.
 var (
 	// ChangeTeam answers once the change is in the log. A refusal is rpc.Invalid. Sending it again is safe.
 	ChangeTeam = rpc.Define[TeamChange, TeamChanged](25, "ChangeTeam", operator)
-	// ReportUsage answers once the report is in the log. Sending it again is safe.
-	ReportUsage = rpc.Define[UsageReport, None](26, "ReportUsage", gateway)
+	// ReportRefusals answers once the report is in the log. Sending it again is safe.
+	ReportRefusals = rpc.Define[RefusalReport, None](26, "ReportRefusals", gateway)
 	// Teams reads from a state that holds all that was saved before the call.
 	Teams = rpc.Define[TeamsRequest, TeamsReply](27, "Teams", gateway, operator)
 	// ExportTeams is Teams for a backup: it gives all that the sequencers know of them.
@@ -45,7 +44,7 @@ type Team struct {
 	Keys           []common.Hash // the SHA-256 of each API key
 	// Sponsored are the contracts whose transactions it pays for, if their clients show no key.
 	Sponsored []common.Address
-	// Tentative are those of Sponsored that it took on itself, having created them only indirectly: see TeamUsage.
+	// Tentative are those of Sponsored that it took on itself, having created them only indirectly: see Payer.IsDirect.
 	// They may be somebody else's, so what its quota refuses of their transactions falls to the anonymous team.
 	Tentative []common.Address
 }
@@ -109,56 +108,41 @@ func (u *Usage) Add(other Usage) {
 	u.StateBytes += other.StateBytes
 }
 
-// A UsageReport holds what a gateway has charged since its report before.
-// An amount is negative where it corrects an estimate, or where state was cleared.
-type UsageReport struct {
+// A RefusalReport counts the submissions that a gateway's quotas have turned away since its report before.
+type RefusalReport struct {
 	Gateway string
 	Life    uint64 // drawn anew at each start
 	Number  uint64 // counts the reports of one life, from 1
-	Teams   []TeamUsage
+	Teams   []TeamRefusals
 }
 
-// A Payer is the team that a gateway has charged for a transaction, and the Life and Round under which it reports that. The zero value is nobody.
+// A TeamRefusals is one team's part of a RefusalReport.
+type TeamRefusals struct {
+	Team    string
+	Refused int64
+}
+
+// A Payer says whom the sequencers charge when a transaction is settled. The zero value is nobody.
 type Payer struct {
-	Life, Round uint64
-	Team        string
-	IP          string // whose share of the team's quota was charged, if any. See IPUsage
-}
-
-// A TeamUsage is one team's part of a report.
-type TeamUsage struct {
 	Team string
-	// Usage leaves out the gas that is in ByIP, and the state that is in Clearable.
-	Usage     Usage
-	Clearable []entry.ContractBytes
-	ByIP      []IPUsage
-	// Created are the contracts that transactions with the team's own keys created, but for those in Indirect.
-	Created []common.Address
-	// GasPerSecond is the highest quota under which any of the gas was taken, or 0 if there is no gas. See OwedAt.
+	IP   string // whose share of the team's quota is charged, if any, as package identity names it
+	// GasPerSecond is the quota under which the transaction was admitted. See OwedAt.
 	GasPerSecond int64
-	// Indirect are those that came from a factory, or from a transaction that is valid on any chain. Anybody might have got there first.
-	Indirect []common.Address
-	// Round is that of the transactions' Payer. A report has a part for each of a team's rounds that is not over, oldest first.
-	// New transactions get a new round after each report, so earlier ones end and can be checked, though the team goes on.
-	Round uint64
-}
-
-// An IPUsage is what the clients at one IP address took, without a key, of a quota that they share with others.
-type IPUsage struct {
-	IP           string // as package identity names it
-	Gas          int64
-	StateBytes   int64 // added, less cleared
-	ClearedBytes int64
+	// HasKey means that the client showed one of the team's keys. The team may then sponsor the contracts that the transaction creates.
+	HasKey bool
+	// IsDirect means that the transaction is a creation, and is valid only on this chain. So nobody else could have created its contract.
+	// For any other contract, as from a factory, anybody might have got there first.
+	IsDirect bool
 }
 
 // BurstSeconds of its gas may be taken by a team at once. It is well above the
-// time between two reports, which reach the accounts in lumps.
+// time between a gateway's readings of the accounts.
 const BurstSeconds = 2
 
 // RecentSeconds is the length of the periods of Account.Recent.
 const RecentSeconds = 5
 
-// An Account sums up the reports about a team.
+// An Account sums up a team's settled transactions, less the credits that hosts have reported.
 type Account struct {
 	Team    string
 	Total   Usage
@@ -181,6 +165,9 @@ type TeamsReply struct {
 	Count    int // of all teams, the anonymous one included
 	Teams    []Team
 	Accounts []Account
+	// The accounts have the charge for each entry up to Position, but for those in Unsettled. A request for the Top gets neither.
+	Position  entry.Position
+	Unsettled []entry.Position
 }
 
 // A TeamsExport is the teams' part of a sequencer's snapshot. Only a sequencer can read it.

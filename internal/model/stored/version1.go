@@ -103,7 +103,7 @@ func HeadFrom1(h *version1.Head) protocol.Head {
 
 // PayerFrom1 converts a payer.
 func PayerFrom1(p *version1.Payer) protocol.Payer {
-	return protocol.Payer{Life: p.Life, Round: p.Round, Team: p.Team, IP: p.IP}
+	return protocol.Payer{Team: p.Team, IP: p.IP}
 }
 
 func proofFrom1(p *version1.Proof) protocol.Proof {

@@ -154,7 +154,7 @@ func awaitStored(ctx context.Context, n *peers.Network, g entry.Group, p entry.P
 // scan reads the page at the move's cursor. The values are as of a position, and so are witnesses.
 func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at entry.Position) (*protocol.MovePage, error) {
 	group, copying := move.Groups[move.Scanned], move.Phase == protocol.Copying
-	found, err := peers.Ask(ctx, n.Hosts(group), protocol.Scan, &protocol.ScanRequest{At: at, Start: move.Next}, hostPatience)
+	found, err := peers.Ask(ctx, n.Hosts(group), protocol.Scan, &protocol.ScanRequest{At: at, Start: move.Next, Owners: copying}, hostPatience)
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +169,9 @@ func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at en
 			continue // its own, from before the cancelled move
 		}
 		page.Claims = append(page.Claims, entry.Claim{Key: k, Witness: entry.Witness{Value: found.Values[i], AsOf: at}})
+		if copying {
+			page.Owners = append(page.Owners, found.Owners[i])
+		}
 		if copying && k.Kind == entry.Code {
 			hashes = append(hashes, found.Values[i])
 		}

@@ -111,7 +111,7 @@ func (m *Machine) takePage(i int, page *protocol.MovePage, batch *entry.Batch) e
 		if m.checkWitnesses(page.Claims).Status != 0 {
 			return errors.New("the page is too old, or lacks code")
 		}
-		m.addStep(s, entry.Move{Step: entry.Copy}, page.Claims, s.To, batch)
+		m.addStep(s, entry.Move{Step: entry.Copy, Owners: page.Owners}, page.Claims, s.To, batch)
 	default:
 		drop := entry.Move{Step: entry.Drop}
 		for _, c := range page.Claims {

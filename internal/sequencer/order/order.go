@@ -115,7 +115,6 @@ func (m *Machine) tick(wallMs int64) {
 		m.head.Ancestry = entry.Ancestry(version1.Ancestry(m.head.Ancestry).Next(m.head.Time))
 		m.head.Sealed = m.head.Position
 		m.sweepCursors()
-		m.teams.Correct(m.clockMs, m.alive)
 	}
 	m.wallMs = wallMs
 }
@@ -140,7 +139,7 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 		s.Source = entry.NodeIDOf(request.Gateway)
 		if a := m.senders.settle(s, batch); a != nil {
 			growth := request.GrowthOf(i)
-			m.teams.Settled(a.Payer, s.GasUsed, &growth, m.clockMs)
+			m.teams.Charge(a.Entry, &a.Payer, s.GasUsed, &growth, m.clockMs)
 		}
 	}
 	reply := &protocol.SubmitReply{Admissions: make([]protocol.Admission, len(request.Submissions))}
@@ -202,9 +201,6 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	added := &attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node, Payer: s.Payer}
 	m.senders.add(added)
 	e.Payer = m.teams.NumberOf(added.Payer.Team) // which is now that of the first attempt
-	if voids == 0 {
-		m.teams.Placed(s.Payer, m.clockMs)
-	}
 	m.senders.barCreated(e.Claims)
 	batch.Entries = append(batch.Entries, e)
 	return placed(e)

@@ -25,7 +25,7 @@ func TestARecoveryChargesForWhatWasUnderWay(t *testing.T) {
 	growth := entry.Growth{Permanent: 1, Clearable: []entry.ContractBytes{{Contract: common.Address{9}, Bytes: 100}}}
 	place := func(sender byte, team string) *entry.Entry {
 		attempt := entry.Attempt{Hash: common.Hash{sender}, Sender: common.Address{sender}}
-		return apply(&protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: attempt, Payer: protocol.Payer{Life: 1, Team: team}}}}).Entries[0]
+		return apply(&protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: attempt, Payer: protocol.Payer{Team: team}}}}).Entries[0]
 	}
 	settle := func(e *entry.Entry, verdict entry.Verdict) {
 		apply(&protocol.SubmitRequest{Settled: []entry.Settlement{{Position: e.Position, Sender: e.Sender, Verdict: verdict, GasUsed: 1000}}, Grown: []entry.Growth{growth}})
@@ -38,10 +38,8 @@ func TestARecoveryChargesForWhatWasUnderWay(t *testing.T) {
 		}
 	}
 	apply(&protocol.SubmitRequest{Team: &protocol.TeamChange{Name: "a", Add: true}})
-	deposit := protocol.TeamUsage{Team: "a", Usage: protocol.Usage{Gas: 777}}
-	apply(&protocol.SubmitRequest{Usage: &protocol.UsageReport{Life: 1, Number: 1, Teams: []protocol.TeamUsage{deposit}}})
-	unreported, unsettled, void := place(1, "a"), place(2, "a"), place(3, "a")
-	settle(unreported, entry.Committed)
+	settled, unsettled, void := place(1, "a"), place(2, "a"), place(3, "a")
+	settle(settled, entry.Committed)
 	settle(void, entry.Void)
 	export := m.ExportTeams()()
 	adopted, later, unfinished := place(3, ""), place(4, "a"), place(5, "a")
@@ -50,7 +48,7 @@ func TestARecoveryChargesForWhatWasUnderWay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, e := range []*entry.Entry{unreported, unsettled, void, adopted, later, unfinished} {
+	for _, e := range []*entry.Entry{settled, unsettled, void, adopted, later, unfinished} {
 		verdict := entry.Committed
 		if e == void || e == unfinished {
 			verdict = entry.Void
@@ -65,8 +63,5 @@ func TestARecoveryChargesForWhatWasUnderWay(t *testing.T) {
 	}
 	expect(4)
 	settle(place(5, ""), entry.Committed)
-	for range 30 {
-		apply(&protocol.SubmitRequest{})
-	}
 	expect(5)
 }

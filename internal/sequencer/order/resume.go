@@ -1,11 +1,6 @@
 package order
 
 import (
-	"maps"
-	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -23,7 +18,7 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	if err != nil {
 		return nil, err
 	}
-	registry.CloseBooks(exported.ClockMs) // their gateways are gone
+	registry.RewindCredits(l.Head.Position)
 	m := New(file)
 	m.head, m.clockMs, m.teams = l.Head, exported.ClockMs, registry
 	// It knows no writers, so it must take no witness from before the head.
@@ -31,12 +26,10 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	for address, nonce := range l.Nonces {
 		m.senders.nonces.set(address, nonce)
 	}
-	// Gateways will adopt these. The order is that of the books, which must be the same on every sequencer.
-	for _, sender := range slices.SortedFunc(maps.Keys(l.Unfinished), common.Address.Cmp) {
-		for _, e := range l.Unfinished[sender] {
+	for _, unfinished := range l.Unfinished { // gateways will adopt these
+		for _, e := range unfinished {
 			payer := protocol.Payer{Team: m.teams.NameOf(e.Payer)}
 			m.senders.add(&attempt{Entry: e, Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer})
-			m.teams.Placed(payer, m.clockMs)
 		}
 	}
 	for hash := range l.Code {

@@ -9,12 +9,23 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
+	teams1 "weft.dev/weft/internal/model/version1/teams"
 	"weft.dev/weft/internal/sequencer/teams"
 )
 
 // Teams answers protocol.Teams.
 func (m *Machine) Teams(request *protocol.TeamsRequest) *protocol.TeamsReply {
-	return m.teams.Read(request, m.clockMs)
+	reply := m.teams.Read(request, m.clockMs)
+	if request.Top == 0 {
+		reply.Position = m.head.Position
+		reply.Unsettled = slices.AppendSeq(make([]entry.Position, 0, len(m.senders.unsettled)), maps.Keys(m.senders.unsettled))
+	}
+	return reply
+}
+
+// Credited answers protocol.Credited.
+func (m *Machine) Credited(request *protocol.CreditedRequest) *protocol.CreditedReply {
+	return &protocol.CreditedReply{Through: m.teams.Credited(request.Group)}
 }
 
 // ExportTeams returns a function, safe to call from any goroutine, that encodes the teams as they are now.
@@ -38,7 +49,7 @@ func importTeams(exported *protocol.TeamsExport) (*teams.Registry, error) {
 	var state teams.State
 	var err error
 	if exported.Format == compat.Version1 {
-		err = stored.From1(exported.State, &state, teams.StateFrom1)
+		err = stored.From1(exported.State, &state, func(old *teams1.State) teams.State { return teams.StateFrom1(old, exported.ClockMs) })
 	} else {
 		err = stored.Whole(state.UnmarshalMsg(exported.State))
 	}
@@ -65,7 +76,6 @@ func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
 	if err != nil {
 		return nil, err
 	}
-	base.CloseBooks(accounts.ClockMs)
 	if err := newest.TakeAccounts(base); err != nil {
 		return nil, err
 	}
@@ -75,7 +85,7 @@ func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
 // Charge takes an entry with its outcome.
 func (r *Recount) Charge(e *entry.Entry, verdict entry.Verdict, gas uint64, growth *entry.Growth) {
 	if verdict != entry.Void {
-		r.teams.Charge(e.Payer, gas, growth)
+		r.teams.Count(e, gas, growth)
 	}
 }
 
@@ -89,8 +99,13 @@ func (m *Machine) serveTeams(request *protocol.SubmitRequest) *protocol.SubmitRe
 	switch {
 	case request.Team != nil:
 		return &protocol.SubmitReply{Team: m.teams.Change(request.Team, m.clockMs)}
-	case request.Usage != nil:
-		m.teams.Report(request.Usage, m.clockMs)
+	case request.Refusals != nil:
+		m.teams.CountRefusals(request.Refusals, m.clockMs)
+		return &protocol.SubmitReply{}
+	case request.Credits != nil:
+		if request.Credits.Through <= m.head.Position { // or else the host has run another log
+			m.teams.Credit(request.Credits)
+		}
 		return &protocol.SubmitReply{}
 	}
 	return nil

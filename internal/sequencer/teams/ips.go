@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // This file keeps what IP addresses have taken of a quota that they share, so that gateways can hold
@@ -21,47 +21,60 @@ const (
 	nearShare = 16
 )
 
-// countStateOfIPs takes a report's part for a team, and the bytes that this cleared which the team had not paid for.
-// Those free none of its quota, so they must earn no IP address any room. It is not known who cleared them, so each that may have goes without.
+// chargeIP counts a transaction's state against an IP address.
 //
-// The counts are a Misra-Gries summary: when there are too many, all are lowered by the
-// same amount. That makes a count too low by at most 1/keptIPs of all that was added.
-func (t *record) countStateOfIPs(used []protocol.IPUsage, uncoveredBytes int64) {
-	if len(used) == 0 && len(t.StateByIP) == 0 {
-		return
+// What it cleared may be another team's, which frees none of this quota and must earn the address no room.
+// So that waits in ClearedByIP until the team is credited. No address has more there than in StateByIP.
+func (t *record) chargeIP(ip string, growth *entry.Growth) {
+	if added := growth.Added(); added > 0 {
+		if t.StateByIP == nil {
+			t.StateByIP = map[string]int64{}
+		}
+		t.StateByIP[ip] += added
 	}
-	counts := make(map[string]int64, len(t.StateByIP))
-	maps.Copy(counts, t.StateByIP)
-	for _, ip := range used {
-		counts[ip.IP] += ip.StateBytes + min(ip.ClearedBytes, uncoveredBytes)
+	if cleared := min(t.ClearedByIP[ip]+growth.Cleared(), t.StateByIP[ip]); cleared > 0 {
+		if t.ClearedByIP == nil {
+			t.ClearedByIP = map[string]int64{}
+		}
+		t.ClearedByIP[ip] = cleared
 	}
-	var lowering int64
-	if len(counts) > 2*keptIPs {
-		ascending := slices.Sorted(maps.Values(counts))
-		lowering = max(ascending[len(ascending)-1-keptIPs], 0)
-	}
-	for ip, bytes := range counts {
-		if bytes > lowering {
-			counts[ip] = bytes - lowering
-		} else {
-			delete(counts, ip)
+	// The counts are a Misra-Gries summary: when there are too many, all are lowered by the
+	// same amount. That makes a count too low by at most 1/keptIPs of all that was added.
+	if len(t.StateByIP) > 2*keptIPs {
+		ascending := slices.Sorted(maps.Values(t.StateByIP))
+		for ip, bytes := range t.StateByIP {
+			t.lowerStateOf(ip, bytes-ascending[len(ascending)-1-keptIPs])
 		}
 	}
-	t.StateByIP = counts
 }
 
-// capStateOfIPs lowers the counts that are above the team's total, which happens when others clear what an IP address added.
-// It must be called before the total rises.
-func (t *record) capStateOfIPs() {
-	capped := false
-	for ip, bytes := range t.StateByIP {
-		if bytes <= t.Total.StateBytes {
-			continue
+// creditIPs follows a credit to the team. The IP addresses that have cleared state share the credit, in proportion.
+// No address keeps a count above the team's total, as it would when others clear what it has added.
+func (t *record) creditIPs(bytes int64) {
+	var cleared int64
+	for _, own := range t.ClearedByIP {
+		cleared += own
+	}
+	for ip, held := range t.StateByIP {
+		if own := t.ClearedByIP[ip]; own > 0 && bytes > 0 {
+			part := scale(min(bytes, cleared), own, cleared)
+			held, t.ClearedByIP[ip] = held-part, own-part
 		}
-		if !capped {
-			t.StateByIP, capped = maps.Clone(t.StateByIP), true
-		}
-		t.StateByIP[ip] = t.Total.StateBytes
+		t.lowerStateOf(ip, min(held, t.Total.StateBytes))
+	}
+}
+
+// lowerStateOf sets an IP address's count, and keeps no element that is 0.
+func (t *record) lowerStateOf(ip string, bytes int64) {
+	if bytes > 0 {
+		t.StateByIP[ip] = bytes
+	} else {
+		delete(t.StateByIP, ip)
+	}
+	if cleared := min(t.ClearedByIP[ip], bytes); cleared > 0 {
+		t.ClearedByIP[ip] = cleared
+	} else {
+		delete(t.ClearedByIP, ip)
 	}
 }
 

@@ -3,68 +3,51 @@ package teams
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple lastReport contract holder book tally share
-//msgp:vartuple record
+//msgp:tuple lastReport contract holder group record
 //msgp:replace common.Address with:[20]byte
+//msgp:replace entry.Position with:uint64
 
 // A State is a registry as a snapshot stores it.
 type State struct {
-	Version   uint64 // counts the changes and reports
+	Version   uint64 // counts the changes, charges and reports
 	Teams     []record
-	Reports   map[string]lastReport // by gateway
-	Contracts []contract            // those with state that a team has paid for
-	Holdings  int                   // counts the holders of all those
-	Books     []book
+	Reports   map[string]lastReport // of refusals, by gateway
+	Groups    []group               // by number
+	Contracts []contract            // those that still have state which a team paid for under rules 1. See inherited.go
 }
 
-// A book compares what the log has run for a payer with what its gateway has reported. See books.go.
-type book struct {
-	Payer      protocol.Payer // without an IP
-	Gateway    string         // empty until it has reported
-	Unfinished int            // transactions that are saved, and not settled for good
-	AtMs       int64          // of the last attempt, settlement or report
-	Corrected  bool           // since then
-	Error      tally          // settled, less reported
-	Posted     tally          // how much of that the account includes
-	// GasPerSecond is the quota under which the gas was taken. See protocol.OwedAt.
-	GasPerSecond int64
-	// Added is all the state that its settled transactions have added, by contract as in a tally. See advanceCharges.
-	Added map[string]int64
+// A group has the totals of credit that its hosts have reported, and the accounts include.
+type group struct {
+	Through   entry.Position        // every total that last changed up to here is as the hosts have it
+	Teams     []protocol.TeamBytes  // sorted
+	Contracts []entry.ContractBytes // sorted
 }
 
-// A tally is a use, which may be negative.
-type tally struct {
-	Usage     protocol.Usage   // leaves out the clearable state, and refusals
-	Clearable map[string]int64 // by the bytes of a contract's address; none is 0
-	ByIP      map[string]share // the IP addresses' parts of the above; none is zero
-}
-
-// A share is a protocol.IPUsage without its address.
-type share struct{ Gas, StateBytes, ClearedBytes int64 }
-
-// A record is all that is known of one team. Snapshots and replies share its lists and maps, so those are replaced, never edited.
+// A record is all that is known of one team. Snapshots and replies share its lists, so those are replaced, never edited.
 type record struct {
 	Team             protocol.Team
 	Changed, Charged uint64 // the versions that last touched Team, and the rest
-	Total            protocol.Usage
-	Holdings         int              // counts the contracts of which it is a holder
-	StateByIP        map[string]int64 // see countStateOfIPs
-	Created          []common.Address // the last contracts that it deployed
+	// Total's state is all that the team was charged, less its credits. It is below 0 for a moment if a credit comes before its settlement.
+	Total       protocol.Usage
+	StateByIP   map[string]int64 // see ips.go
+	ClearedByIP map[string]int64 // likewise
+	Created     []common.Address // the last contracts that it deployed
 
 	AtMs              int64 // the fields below are as of this time
 	GasDebt           protocol.GasDebt
-	Current, Previous protocol.Usage // by period; they leave out clearable state
+	Current, Previous protocol.Usage // by period; they leave out credits
 
-	Indirect []common.Address // like Created; see protocol.TeamUsage
+	Indirect []common.Address // like Created; see protocol.Payer.IsDirect
 }
 
 type lastReport struct{ Life, Number uint64 }
 
-// A contract says who has paid for the storage at one address.
+// A contract says who paid for the storage at one address under rules 1.
 type contract struct {
 	Address common.Address
 	Holders []holder // in the order of Team, and never empty

@@ -5,14 +5,16 @@ package teams
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 5
 	// string "Version"
-	o = append(o, 0x86, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "Teams"
 	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
@@ -34,26 +36,23 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, za0006.Life)
 		o = msgp.AppendUint64(o, za0006.Number)
 	}
-	// string "Contracts"
-	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
-	for za0007 := range z.Contracts {
-		o, err = z.Contracts[za0007].MarshalMsg(o)
+	// string "Groups"
+	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0007 := range z.Groups {
+		o, err = z.Groups[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Contracts", za0007)
+			err = msgp.WrapError(err, "Groups", za0007)
 			return
 		}
 	}
-	// string "Holdings"
-	o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendInt(o, z.Holdings)
-	// string "Books"
-	o = append(o, 0xa5, 0x42, 0x6f, 0x6f, 0x6b, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Books)))
-	for za0008 := range z.Books {
-		o, err = z.Books[za0008].MarshalMsg(o)
+	// string "Contracts"
+	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
+	for za0008 := range z.Contracts {
+		o, err = z.Contracts[za0008].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Books", za0008)
+			err = msgp.WrapError(err, "Contracts", za0008)
 			return
 		}
 	}
@@ -146,47 +145,41 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Reports[za0005] = za0006
 			}
-		case "Contracts":
+		case "Groups":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if cap(z.Groups) >= int(zb0005) {
+				z.Groups = (z.Groups)[:zb0005]
+			} else {
+				z.Groups = make([]group, zb0005)
+			}
+			for za0007 := range z.Groups {
+				bts, err = z.Groups[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0007)
+					return
+				}
+			}
+		case "Contracts":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Contracts")
 				return
 			}
-			if cap(z.Contracts) >= int(zb0005) {
-				z.Contracts = (z.Contracts)[:zb0005]
+			if cap(z.Contracts) >= int(zb0006) {
+				z.Contracts = (z.Contracts)[:zb0006]
 			} else {
-				z.Contracts = make([]contract, zb0005)
+				z.Contracts = make([]contract, zb0006)
 			}
-			for za0007 := range z.Contracts {
-				bts, err = z.Contracts[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Contracts {
+				bts, err = z.Contracts[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Contracts", za0007)
-					return
-				}
-			}
-		case "Holdings":
-			z.Holdings, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holdings")
-				return
-			}
-		case "Books":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Books")
-				return
-			}
-			if cap(z.Books) >= int(zb0006) {
-				z.Books = (z.Books)[:zb0006]
-			} else {
-				z.Books = make([]book, zb0006)
-			}
-			for za0008 := range z.Books {
-				bts, err = z.Books[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Books", za0008)
+					err = msgp.WrapError(err, "Contracts", za0008)
 					return
 				}
 			}
@@ -215,143 +208,13 @@ func (z *State) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0005) + 1 + msgp.Uint64Size + msgp.Uint64Size
 		}
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0007 := range z.Groups {
+		s += z.Groups[za0007].Msgsize()
+	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0007 := range z.Contracts {
-		s += z.Contracts[za0007].Msgsize()
-	}
-	s += 9 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Books {
-		s += z.Books[za0008].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *book) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o, err = z.Payer.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer")
-		return
-	}
-	o = msgp.AppendString(o, z.Gateway)
-	o = msgp.AppendInt(o, z.Unfinished)
-	o = msgp.AppendInt64(o, z.AtMs)
-	o = msgp.AppendBool(o, z.Corrected)
-	o, err = z.Error.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Error")
-		return
-	}
-	o, err = z.Posted.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Posted")
-		return
-	}
-	o = msgp.AppendInt64(o, z.GasPerSecond)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Added)))
-	for za0001, za0002 := range z.Added {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendInt64(o, za0002)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *book) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	bts, err = z.Payer.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer")
-		return
-	}
-	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gateway")
-		return
-	}
-	z.Unfinished, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unfinished")
-		return
-	}
-	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AtMs")
-		return
-	}
-	z.Corrected, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Corrected")
-		return
-	}
-	bts, err = z.Error.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Error")
-		return
-	}
-	bts, err = z.Posted.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Posted")
-		return
-	}
-	z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GasPerSecond")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Added")
-		return
-	}
-	if z.Added == nil {
-		z.Added = make(map[string]int64, zb0002)
-	} else if len(z.Added) > 0 {
-		clear(z.Added)
-	}
-	var field []byte
-	_ = field
-	for zb0002 > 0 {
-		var za0002 int64
-		zb0002--
-		var za0001 string
-		za0001, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Added")
-			return
-		}
-		za0002, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Added", za0001)
-			return
-		}
-		z.Added[za0001] = za0002
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *book) Msgsize() (s int) {
-	s = 1 + z.Payer.Msgsize() + msgp.StringPrefixSize + len(z.Gateway) + msgp.IntSize + msgp.Int64Size + msgp.BoolSize + z.Error.Msgsize() + z.Posted.Msgsize() + msgp.Int64Size + msgp.MapHeaderSize
-	if z.Added != nil {
-		for za0001, za0002 := range z.Added {
-			_ = za0002
-			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
-		}
+	for za0008 := range z.Contracts {
+		s += z.Contracts[za0008].Msgsize()
 	}
 	return
 }
@@ -429,6 +292,105 @@ func (z *contract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *contract) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Holders) * (12 + msgp.IntSize + msgp.Int64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *group) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+	for za0001 := range z.Teams {
+		o, err = z.Teams[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
+	for za0002 := range z.Contracts {
+		o, err = z.Contracts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contracts", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *group) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = entry.Position(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Teams")
+		return
+	}
+	if cap(z.Teams) >= int(zb0003) {
+		z.Teams = (z.Teams)[:zb0003]
+	} else {
+		z.Teams = make([]protocol.TeamBytes, zb0003)
+	}
+	for za0001 := range z.Teams {
+		bts, err = z.Teams[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Contracts")
+		return
+	}
+	if cap(z.Contracts) >= int(zb0004) {
+		z.Contracts = (z.Contracts)[:zb0004]
+	} else {
+		z.Contracts = make([]entry.ContractBytes, zb0004)
+	}
+	for za0002 := range z.Contracts {
+		bts, err = z.Contracts[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contracts", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *group) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Teams {
+		s += z.Teams[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Contracts {
+		s += z.Contracts[za0002].Msgsize()
+	}
 	return
 }
 
@@ -533,15 +495,19 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Total")
 		return
 	}
-	o = msgp.AppendInt(o, z.Holdings)
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
 	for za0001, za0002 := range z.StateByIP {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendInt64(o, za0002)
 	}
+	o = msgp.AppendMapHeader(o, uint32(len(z.ClearedByIP)))
+	for za0003, za0004 := range z.ClearedByIP {
+		o = msgp.AppendString(o, za0003)
+		o = msgp.AppendInt64(o, za0004)
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Created)))
-	for za0003 := range z.Created {
-		o = msgp.AppendBytes(o, (z.Created[za0003])[:])
+	for za0005 := range z.Created {
+		o = msgp.AppendBytes(o, (z.Created[za0005])[:])
 	}
 	o = msgp.AppendInt64(o, z.AtMs)
 	o, err = z.GasDebt.MarshalMsg(o)
@@ -560,8 +526,8 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Indirect)))
-	for za0005 := range z.Indirect {
-		o = msgp.AppendBytes(o, (z.Indirect[za0005])[:])
+	for za0007 := range z.Indirect {
+		o = msgp.AppendBytes(o, (z.Indirect[za0007])[:])
 	}
 	return
 }
@@ -574,280 +540,40 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		bts, err = z.Team.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Team")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Changed, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Charged, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Charged")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Total.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Total")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Holdings, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Holdings")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "StateByIP")
-			return
-		}
-		if z.StateByIP == nil {
-			z.StateByIP = make(map[string]int64, zb0002)
-		} else if len(z.StateByIP) > 0 {
-			clear(z.StateByIP)
-		}
-		var field []byte
-		_ = field
-		for zb0002 > 0 {
-			var za0002 int64
-			zb0002--
-			var za0001 string
-			za0001, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "StateByIP")
-				return
-			}
-			za0002, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "StateByIP", za0001)
-				return
-			}
-			z.StateByIP[za0001] = za0002
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Created")
-			return
-		}
-		if cap(z.Created) >= int(zb0003) {
-			z.Created = (z.Created)[:zb0003]
-		} else {
-			z.Created = make([]common.Address, zb0003)
-		}
-		for za0003 := range z.Created {
-			bts, err = msgp.ReadExactBytes(bts, (z.Created[za0003])[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Created", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AtMs")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.GasDebt.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "GasDebt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Current.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Current")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Previous.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Previous")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Indirect")
-			return
-		}
-		if cap(z.Indirect) >= int(zb0004) {
-			z.Indirect = (z.Indirect)[:zb0004]
-		} else {
-			z.Indirect = make([]common.Address, zb0004)
-		}
-		for za0005 := range z.Indirect {
-			bts, err = msgp.ReadExactBytes(bts, (z.Indirect[za0005])[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Indirect", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+		return
 	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *record) Msgsize() (s int) {
-	s = 1 + z.Team.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Total.Msgsize() + msgp.IntSize + msgp.MapHeaderSize
-	if z.StateByIP != nil {
-		for za0001, za0002 := range z.StateByIP {
-			_ = za0002
-			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
-		}
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + z.GasDebt.Msgsize() + z.Current.Msgsize() + z.Previous.Msgsize() + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize)))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z share) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Gas)
-	o = msgp.AppendInt64(o, z.StateBytes)
-	o = msgp.AppendInt64(o, z.ClearedBytes)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *share) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Team.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err)
+		err = msgp.WrapError(err, "Team")
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Gas, bts, err = msgp.ReadInt64Bytes(bts)
+	z.Changed, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Gas")
+		err = msgp.WrapError(err, "Changed")
 		return
 	}
-	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	z.Charged, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "StateBytes")
+		err = msgp.WrapError(err, "Charged")
 		return
 	}
-	z.ClearedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	bts, err = z.Total.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "ClearedBytes")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z share) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *tally) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Usage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Usage")
-		return
-	}
-	o = msgp.AppendMapHeader(o, uint32(len(z.Clearable)))
-	for za0001, za0002 := range z.Clearable {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendInt64(o, za0002)
-	}
-	o = msgp.AppendMapHeader(o, uint32(len(z.ByIP)))
-	for za0003, za0004 := range z.ByIP {
-		o = msgp.AppendString(o, za0003)
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt64(o, za0004.Gas)
-		o = msgp.AppendInt64(o, za0004.StateBytes)
-		o = msgp.AppendInt64(o, za0004.ClearedBytes)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Usage.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Usage")
+		err = msgp.WrapError(err, "Total")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Clearable")
+		err = msgp.WrapError(err, "StateByIP")
 		return
 	}
-	if z.Clearable == nil {
-		z.Clearable = make(map[string]int64, zb0002)
-	} else if len(z.Clearable) > 0 {
-		clear(z.Clearable)
+	if z.StateByIP == nil {
+		z.StateByIP = make(map[string]int64, zb0002)
+	} else if len(z.StateByIP) > 0 {
+		clear(z.StateByIP)
 	}
 	var field []byte
 	_ = field
@@ -857,82 +583,119 @@ func (z *tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var za0001 string
 		za0001, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Clearable")
+			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
 		za0002, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Clearable", za0001)
+			err = msgp.WrapError(err, "StateByIP", za0001)
 			return
 		}
-		z.Clearable[za0001] = za0002
+		z.StateByIP[za0001] = za0002
 	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "ByIP")
+		err = msgp.WrapError(err, "ClearedByIP")
 		return
 	}
-	if z.ByIP == nil {
-		z.ByIP = make(map[string]share, zb0003)
-	} else if len(z.ByIP) > 0 {
-		clear(z.ByIP)
+	if z.ClearedByIP == nil {
+		z.ClearedByIP = make(map[string]int64, zb0003)
+	} else if len(z.ClearedByIP) > 0 {
+		clear(z.ClearedByIP)
 	}
 	for zb0003 > 0 {
-		var za0004 share
+		var za0004 int64
 		zb0003--
 		var za0003 string
 		za0003, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ByIP")
+			err = msgp.WrapError(err, "ClearedByIP")
 			return
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		za0004, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0003)
+			err = msgp.WrapError(err, "ClearedByIP", za0003)
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		za0004.Gas, bts, err = msgp.ReadInt64Bytes(bts)
+		z.ClearedByIP[za0003] = za0004
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Created")
+		return
+	}
+	if cap(z.Created) >= int(zb0004) {
+		z.Created = (z.Created)[:zb0004]
+	} else {
+		z.Created = make([]common.Address, zb0004)
+	}
+	for za0005 := range z.Created {
+		bts, err = msgp.ReadExactBytes(bts, (z.Created[za0005])[:])
 		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0003, "Gas")
+			err = msgp.WrapError(err, "Created", za0005)
 			return
 		}
-		za0004.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	}
+	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AtMs")
+		return
+	}
+	bts, err = z.GasDebt.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasDebt")
+		return
+	}
+	bts, err = z.Current.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Current")
+		return
+	}
+	bts, err = z.Previous.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Previous")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Indirect")
+		return
+	}
+	if cap(z.Indirect) >= int(zb0005) {
+		z.Indirect = (z.Indirect)[:zb0005]
+	} else {
+		z.Indirect = make([]common.Address, zb0005)
+	}
+	for za0007 := range z.Indirect {
+		bts, err = msgp.ReadExactBytes(bts, (z.Indirect[za0007])[:])
 		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0003, "StateBytes")
+			err = msgp.WrapError(err, "Indirect", za0007)
 			return
 		}
-		za0004.ClearedBytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ByIP", za0003, "ClearedBytes")
-			return
-		}
-		z.ByIP[za0003] = za0004
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *tally) Msgsize() (s int) {
-	s = 1 + z.Usage.Msgsize() + msgp.MapHeaderSize
-	if z.Clearable != nil {
-		for za0001, za0002 := range z.Clearable {
+func (z *record) Msgsize() (s int) {
+	s = 1 + z.Team.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Total.Msgsize() + msgp.MapHeaderSize
+	if z.StateByIP != nil {
+		for za0001, za0002 := range z.StateByIP {
 			_ = za0002
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
 		}
 	}
 	s += msgp.MapHeaderSize
-	if z.ByIP != nil {
-		for za0003, za0004 := range z.ByIP {
+	if z.ClearedByIP != nil {
+		for za0003, za0004 := range z.ClearedByIP {
 			_ = za0004
-			s += msgp.StringPrefixSize + len(za0003) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+			s += msgp.StringPrefixSize + len(za0003) + msgp.Int64Size
 		}
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Created) * (20 * (msgp.ByteSize))) + msgp.Int64Size + z.GasDebt.Msgsize() + z.Current.Msgsize() + z.Previous.Msgsize() + msgp.ArrayHeaderSize + (len(z.Indirect) * (20 * (msgp.ByteSize)))
 	return
 }

@@ -4,6 +4,9 @@
 // It only keeps the books. Gateways enforce the quotas before they submit, so
 // nothing here has a say in a transaction's position or outcome.
 //
+// A transaction is charged when it is settled, and so exactly once: see charges.go. Only hosts know who paid for
+// a key that is cleared, so they report the credits: see credits.go.
+//
 // A Registry is a pure function of the changes, reports and settlements applied to it, and of
 // the log's clock that comes with each. It is not safe for concurrent use.
 package teams
@@ -28,8 +31,6 @@ const (
 	maxKeys       = 16      // of one team
 	maxSponsored  = 100_000 // by all teams
 	maxRepliedIPs = 50_000  // in all the accounts of one reply
-
-	periodMs = 1000 * protocol.RecentSeconds
 )
 
 // A name has no dot or colon, so that it can't be taken for a client's address.
@@ -41,7 +42,6 @@ type Registry struct {
 	byName     map[string]int            // indexes state.Teams
 	sponsors   map[common.Address]string // by contract
 	byContract map[common.Address]int    // indexes state.Contracts
-	byPayer    map[protocol.Payer]int    // indexes state.Books
 }
 
 // New returns a registry that has only the anonymous team.
@@ -64,10 +64,6 @@ func Restore(state State) *Registry {
 	for i := range state.Contracts {
 		r.byContract[state.Contracts[i].Address] = i
 	}
-	r.byPayer = map[protocol.Payer]int{}
-	for i := range state.Books {
-		r.byPayer[state.Books[i].Payer] = i
-	}
 	return r
 }
 
@@ -78,10 +74,14 @@ func (r *Registry) State() State {
 	for i := range state.Contracts {
 		state.Contracts[i].Holders = slices.Clone(state.Contracts[i].Holders)
 	}
-	state.Books = slices.Clone(state.Books)
-	for i := range state.Books {
-		state.Books[i].Error = state.Books[i].Error.clone() // Posted is replaced, never edited
-		state.Books[i].Added = maps.Clone(state.Books[i].Added)
+	for i := range state.Teams {
+		t := &state.Teams[i]
+		t.GasDebt, t.StateByIP, t.ClearedByIP = t.GasDebt.Clone(), maps.Clone(t.StateByIP), maps.Clone(t.ClearedByIP)
+	}
+	state.Groups = slices.Clone(state.Groups)
+	for i := range state.Groups {
+		g := &state.Groups[i]
+		g.Teams, g.Contracts = slices.Clone(g.Teams), slices.Clone(g.Contracts)
 	}
 	return state
 }
@@ -97,7 +97,8 @@ func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamC
 	if known && c.Add && len(c.NewKeys) > 0 && slices.Contains(next.Team.Keys, c.NewKeys[0]) {
 		return &protocol.TeamChanged{Version: r.state.Version}
 	}
-	next.advance(clockMs) // under the old quota
+	next.GasDebt = next.GasDebt.Clone() // the change may be refused
+	next.advance(clockMs)               // under the old quota
 	sponsoredBefore, gasBefore := next.Team.Sponsored, next.Team.Quota.GasPerSecond
 	var err error
 	switch {
@@ -153,88 +154,6 @@ func set[T any](field, value *T) {
 	if value != nil {
 		*field = *value
 	}
-}
-
-// Report adds a gateway's charges, unless it has been applied before.
-func (r *Registry) Report(report *protocol.UsageReport, clockMs int64) {
-	if last := r.state.Reports[report.Gateway]; last.Life == report.Life && report.Number <= last.Number {
-		return
-	}
-	r.state.Reports[report.Gateway] = lastReport{report.Life, report.Number}
-	r.state.Version++
-	var then deferred
-	for j := range report.Teams {
-		used := &report.Teams[j]
-		if i, known := r.byName[used.Team]; known {
-			sum := r.enter(i, used, clockMs, &then)
-			r.state.Teams[i].Current.Add(sum)
-			r.reported(report, used, clockMs, &then)
-		}
-	}
-	r.finish(&then)
-}
-
-// deferred is what must wait until all charges of a report or a correction have been entered.
-type deferred struct {
-	cleared []clearing
-	byIP    map[int][]protocol.IPUsage // by team
-}
-
-// enter charges a team, and returns the sum without the clearable state. The caller must call finish.
-func (r *Registry) enter(team int, used *protocol.TeamUsage, clockMs int64, then *deferred) protocol.Usage {
-	sum := r.state.Teams[team].charge(used, clockMs)
-	r.state.Teams[team].Charged = r.state.Version
-	then.cleared = append(then.cleared, r.holdOrClear(team, used.Clearable)...)
-	if then.byIP == nil {
-		then.byIP = map[int][]protocol.IPUsage{}
-	}
-	then.byIP[team] = append(then.byIP[team], used.ByIP...)
-	return sum
-}
-
-func (r *Registry) finish(then *deferred) {
-	r.advanceCharges(then.cleared)
-	uncovered := r.credit(then.cleared)
-	for team, used := range then.byIP { // the order does not matter, since each touches only its own team
-		r.state.Teams[team].countStateOfIPs(used, uncovered[team])
-	}
-}
-
-// charge adds all of a team's part of a report but the clearable state, and the state of IP addresses.
-func (t *record) charge(used *protocol.TeamUsage, clockMs int64) protocol.Usage {
-	t.advance(clockMs)
-	t.capStateOfIPs()
-	sum := used.Usage
-	owed := func(gas int64) int64 { return protocol.OwedAt(t.Team.Quota.GasPerSecond, gas, used.GasPerSecond) }
-	for _, ip := range used.ByIP {
-		sum.Gas += ip.Gas
-		t.GasDebt.Add(ip.IP, owed(ip.Gas))
-	}
-	t.GasDebt.Add("", owed(used.Usage.Gas))
-	t.GasDebt.Unlist(protocol.BurstSeconds * t.Team.Quota.GasPerSecond / listedDebts)
-	t.Total.Add(sum)
-	t.Created, t.Indirect = withLatest(t.Created, used.Created), withLatest(t.Indirect, used.Indirect)
-	return sum
-}
-
-// advance brings the parts that depend on time up to date. Afterwards GasDebt shares no memory, and may be changed.
-func (t *record) advance(clockMs int64) {
-	t.GasDebt = t.GasDebt.Clone()
-	t.GasDebt.Drain(t.Team.Quota, clockMs-t.AtMs)
-	switch clockMs/periodMs - t.AtMs/periodMs {
-	case 0:
-	case 1:
-		t.Previous, t.Current = t.Current, protocol.Usage{}
-	default:
-		t.Previous, t.Current = protocol.Usage{}, protocol.Usage{}
-	}
-	t.AtMs = clockMs
-}
-
-// account works on a copy, since a read must not change the replicated state.
-func (t record) account(clockMs int64) protocol.Account {
-	t.advance(clockMs)
-	return protocol.Account{Team: t.Team.Name, Total: t.Total, Recent: t.Previous, GasDebt: t.GasDebt}
 }
 
 // Read answers protocol.Teams.

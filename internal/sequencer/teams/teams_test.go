@@ -13,8 +13,9 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-func charge(number uint64, team string, used protocol.Usage) *protocol.UsageReport {
-	return &protocol.UsageReport{Gateway: "gateway-0", Life: 1, Number: number, Teams: []protocol.TeamUsage{{Team: team, Usage: used}}}
+// charge settles a transaction of a team.
+func charge(r *Registry, team string, gas uint64, growth entry.Growth, clockMs int64) {
+	r.Charge(&entry.Entry{Payer: r.NumberOf(team)}, &protocol.Payer{Team: team, HasKey: true}, gas, &growth, clockMs)
 }
 
 func throughSnapshot(t *testing.T, saved State) *Registry {
@@ -51,13 +52,14 @@ func TestARefusedChangeChangesNothing(t *testing.T) {
 
 func TestAReportCountsOnceAcrossASnapshot(t *testing.T) {
 	r := New(cluster.Quota{GasPerSecond: 1000, StateBytes: cluster.Unlimited})
-	first := charge(1, cluster.Anonymous, protocol.Usage{Gas: 9000, StateBytes: 300})
-	r.Report(first, 0)
+	first := &protocol.RefusalReport{Gateway: "gateway-0", Life: 1, Number: 1, Teams: []protocol.TeamRefusals{{Team: cluster.Anonymous, Refused: 3}}}
+	charge(r, cluster.Anonymous, 9000, entry.Growth{Permanent: 200}, 0)
+	r.CountRefusals(first, 0)
 	r = throughSnapshot(t, r.State())
-	r.Report(first, 1000)
-	r.Report(charge(2, cluster.Anonymous, protocol.Usage{Gas: 500, StateBytes: -100}), 2000)
-	r.Report(first, 3000)
-	total := protocol.Usage{Gas: 9500, StateBytes: 200}
+	r.CountRefusals(first, 1000)
+	charge(r, cluster.Anonymous, 500, entry.Growth{}, 2000)
+	r.CountRefusals(first, 3000)
+	total := protocol.Usage{Transactions: 2, Refused: 3, Gas: 9500, StateBytes: 200}
 	if got := r.Read(&protocol.TeamsRequest{}, 6000).Accounts[0]; got.Total != total || got.Recent != total || got.GasDebt.Total() != 3500 {
 		t.Errorf("got %+v, want %+v and a debt of 3500", got, total)
 	}
@@ -67,7 +69,7 @@ func TestWhoMaySponsorAContract(t *testing.T) {
 	r, own, foreign := New(cluster.NoQuota), []common.Address{{1}}, []common.Address{{2}}
 	r.Change(&protocol.TeamChange{Name: "a", Add: true}, 0)
 	r.Change(&protocol.TeamChange{Name: "b", Add: true}, 0)
-	r.Report(&protocol.UsageReport{Life: 1, Number: 1, Teams: []protocol.TeamUsage{{Team: "a", Created: own}}}, 0)
+	charge(r, "a", 1, entry.Growth{Created: own}, 0)
 	for i, step := range []struct {
 		change  protocol.TeamChange
 		refusal string
@@ -96,7 +98,7 @@ func TestReadsGiveWhatChangedOrTheTop(t *testing.T) {
 	r := New(cluster.NoQuota)
 	for i := range 20 {
 		r.Change(&protocol.TeamChange{Name: fmt.Sprint("t", i), Add: true}, 0)
-		r.Report(charge(uint64(i+1), fmt.Sprint("t", i), protocol.Usage{Gas: int64(i * 7 % 20), StateBytes: int64(i)}), 0)
+		charge(r, fmt.Sprint("t", i), uint64(i*7%20), entry.Growth{Permanent: int64(i)}, 0)
 	}
 	names := func(request protocol.TeamsRequest) (list string) {
 		for _, a := range r.Read(&request, periodMs).Accounts {
@@ -110,25 +112,4 @@ func TestReadsGiveWhatChangedOrTheTop(t *testing.T) {
 	if got := names(protocol.TeamsRequest{After: r.state.Version - 3}); got != "t18 t19 " {
 		t.Errorf("the latest: %s", got)
 	}
-}
-
-// BenchmarkExchange is the leader's work for one gateway's report and read, with 9,000 teams all active.
-func BenchmarkExchange(b *testing.B) {
-	r, report := New(cluster.NoQuota), &protocol.UsageReport{Life: 1}
-	for i := range 9000 {
-		name := fmt.Sprint("team-", i)
-		r.Change(&protocol.TeamChange{Name: name, Add: true}, 0)
-		report.Teams = append(report.Teams, protocol.TeamUsage{
-			Team: name, Usage: protocol.Usage{Transactions: 1, Gas: 100_000},
-			Clearable: []entry.ContractBytes{{Contract: common.Address{1, byte(i), byte(i >> 8)}, Bytes: 100}},
-		})
-	}
-	var reply []byte
-	for b.Loop() {
-		report.Number++
-		known := r.state.Version
-		r.Report(report, int64(report.Number))
-		reply, _ = r.Read(&protocol.TeamsRequest{After: known}, int64(report.Number)).MarshalMsg(reply[:0])
-	}
-	b.ReportMetric(float64(len(reply)), "reply-B")
 }

@@ -1,19 +1,18 @@
 package teams
 
 import (
-	"maps"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
 	teams1 "weft.dev/weft/internal/model/version1/teams"
 )
 
 // StateFrom1 converts the state of version 1. A field that is not named here is zero in the result.
-// The two share only what a registry replaces, and never edits.
-func StateFrom1(old *teams1.State) State {
-	state := State{Version: old.Version, Holdings: old.Holdings, Reports: map[string]lastReport{}}
+// The accounts then have exactly what the log has settled, and nothing that a gateway has only expected.
+// The two share no memory.
+func StateFrom1(old *teams1.State, clockMs int64) State {
+	old = old.WithBooksClosed(clockMs)
+	state := State{Version: old.Version, Reports: map[string]lastReport{}}
 	for _, t := range old.Teams {
 		quota := cluster.Quota{GasPerSecond: t.Team.Quota.GasPerSecond, StateBytes: t.Team.Quota.StateBytes, Deploy: t.Team.Quota.Deploy}
 		state.Teams = append(state.Teams, record{
@@ -21,7 +20,7 @@ func StateFrom1(old *teams1.State) State {
 				Name: t.Team.Name, Quota: quota, CallsPerSecond: t.Team.CallsPerSecond, Keys: t.Team.Keys,
 				Sponsored: t.Team.Sponsored, Tentative: t.Team.Tentative,
 			},
-			Changed: t.Changed, Charged: t.Charged, Total: usageFrom1(t.Total), Holdings: t.Holdings, StateByIP: t.StateByIP,
+			Changed: t.Changed, Charged: t.Charged, Total: usageFrom1(t.Total), StateByIP: t.StateByIP,
 			Created: t.Created, Indirect: t.Indirect,
 			AtMs: t.AtMs, GasDebt: protocol.GasDebt{ByIP: t.GasDebt.ByIP, Rest: t.GasDebt.Rest}, Current: usageFrom1(t.Current), Previous: usageFrom1(t.Previous),
 		})
@@ -36,23 +35,9 @@ func StateFrom1(old *teams1.State) State {
 		}
 		state.Contracts = append(state.Contracts, converted)
 	}
-	for _, b := range old.Books {
-		state.Books = append(state.Books, book{
-			Payer: stored.PayerFrom1(&b.Payer), Gateway: b.Gateway, Unfinished: b.Unfinished, AtMs: b.AtMs, Corrected: b.Corrected,
-			Error: tallyFrom1(b.Error), Posted: tallyFrom1(b.Posted), GasPerSecond: b.GasPerSecond, Added: maps.Clone(b.Added),
-		})
-	}
 	return state
 }
 
 func usageFrom1(u version1.Usage) protocol.Usage {
 	return protocol.Usage{Transactions: u.Transactions, Refused: u.Refused, Gas: u.Gas, StateBytes: u.StateBytes}
-}
-
-func tallyFrom1(old teams1.Tally) tally {
-	t := tally{Usage: usageFrom1(old.Usage), Clearable: maps.Clone(old.Clearable)}
-	for ip, s := range old.ByIP {
-		t.addShares(1, protocol.IPUsage{IP: ip, Gas: s.Gas, StateBytes: s.StateBytes, ClearedBytes: s.ClearedBytes})
-	}
-	return t
 }

@@ -3,6 +3,8 @@
 package clients_test
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +20,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -42,7 +43,6 @@ func useOf(n *testnet.Net, team string) protocol.Usage {
 }
 
 func TestClearedStateIsCreditedToTheTeamThatPaidForIt(t *testing.T) {
-	known.Bug(t, 145)
 	contract, code := common.Address{0xcc}, common.FromHex("6020355f3555") // stores its second word in the slot that the first names
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 1}, Genesis: map[common.Address]cluster.Account{contract: {Code: code}}})
 	a, b := addTeam(n, "a")[0], addTeam(n, "b")[0]
@@ -53,8 +53,69 @@ func TestClearedStateIsCreditedToTheTeamThatPaidForIt(t *testing.T) {
 	store(b, 2, 1)
 	store(b, 1, 0)
 	n.Until("all three are charged", func() bool { return useOf(n, "a").Transactions == 1 && useOf(n, "b").Transactions == 2 })
-	if got := useOf(n, "a").StateBytes; got != 100 {
-		t.Errorf("team a has %d bytes, but only its sender's nonce is left of what it added", got)
+	expectState(n, "b has cleared a's slot", map[string]int64{"a": 100, "b": 300}) // each transaction has a new sender
+}
+
+func expectState(n *testnet.Net, after string, want map[string]int64) {
+	n.T.Helper()
+	got := map[string]int64{}
+	isRight := func() bool {
+		for team := range want {
+			got[team] = useOf(n, team).StateBytes
+		}
+		return maps.Equal(got, want)
+	}
+	if !testnet.Within(20*time.Second, isRight) {
+		n.T.Fatalf("after %s the teams have %v bytes, want %v", after, got, want)
+	}
+}
+
+// Three teams fill and clear each other's slots while their contract moves. Then each replica in turn is the only one that can report.
+func TestOwnersOutlastAMoveAndTheLossOfDisks(t *testing.T) {
+	const slots = 24
+	contract, code := testnet.AddressIn(0, 2, "slots"), common.FromHex("6020355f3555") // stores its second word in the slot that the first names
+	genesis := map[common.Address]cluster.Account{contract: {Code: code, Storage: map[common.Hash]common.Hash{{0}: {1}, {1}: {1}}}}
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 2, Sequencers: 1, Gateways: 1}, Genesis: genesis})
+	teams, clients, want := []string{"a", "b", "c"}, map[string]*testnet.Client{}, map[string]int64{}
+	for _, team := range teams {
+		clients[team] = addTeam(n, team)[0]
+	}
+	random, owners := rand.New(rand.NewPCG(1, 45)), [slots]string{0: "genesis", 1: "genesis"}
+	write := func(count int) {
+		for range count {
+			team, slot, value := teams[random.IntN(len(teams))], random.IntN(slots), byte(random.IntN(3))
+			clients[team].Call("eth_sendRawTransactionSync", testnet.Call(contract, slices.Concat(common.Hash{byte(slot)}.Bytes(), common.Hash{value}.Bytes())))
+			switch want[team] += 100; { // the new sender's nonce
+			case value == 0 && slices.Contains(teams, owners[slot]):
+				want[owners[slot]] -= 100
+				fallthrough
+			case value == 0:
+				owners[slot] = ""
+			case owners[slot] == "":
+				owners[slot], want[team] = team, want[team]+100
+			}
+		}
+	}
+	write(100)
+	expectState(n, "no fault", want)
+
+	moved := make(chan error, 1)
+	go func() {
+		_, err := n.TryWeft("move", contract.Hex(), "--to", "1", "--dir", n.Dir)
+		moved <- err
+	}()
+	for len(moved) == 0 {
+		write(1)
+	}
+	n.Must(<-moved)
+	expectState(n, "the move", want)
+
+	for _, host := range n.Hosts(1) {
+		n.Do(launch.Wipe, host)
+		write(40)
+		expectState(n, "the loss of "+host, want)
+		n.Do(launch.Start, host)
+		n.AwaitReady(host)
 	}
 }
 
@@ -180,7 +241,7 @@ func TestAnAccountIsCorrectedWhileItsTeamGoesOn(t *testing.T) {
 	}
 }
 
-// A gateway is killed just after a wallet's transaction, nearly always before it has reported that.
+// A gateway is killed just after a wallet's transaction.
 func TestAnIPAddressOwesWhatItsKilledGatewayDidNotReport(t *testing.T) {
 	contract := common.Address{0xcd} // as above
 	genesis := map[common.Address]cluster.Account{contract: {Code: common.FromHex("60013355")}}

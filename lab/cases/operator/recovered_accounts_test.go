@@ -27,21 +27,21 @@ import (
 func TestARecoveredAccountIsThatOfTheRecoveredLog(t *testing.T) {
 	for _, name := range []string{"TeamsAreOlder", "TeamsAreNewer"} {
 		t.Run(name, func(t *testing.T) {
-			contract := common.Address{0xcd} // fills the slot of its sender. With the sender's nonce, that is 200 bytes
+			contract := common.Address{0xcd} // fills the slot of its sender, and clears that of the sender before. So the nonce's 100 bytes stay
 			n := start(t, devnet.Config{
 				Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second,
-				Genesis: map[common.Address]cluster.Account{contract: {Code: common.FromHex("60013355")}},
+				Genesis: map[common.Address]cluster.Account{contract: {Code: common.FromHex("600133555f5f195455335f1955")}},
 			})
 			client := n.ClientAt(0, 1, regexp.MustCompile(`weft_\w{20,}`).FindString(n.Weft("team", "add", "a", "--cluster", n.ClusterFile)))
 			n.Until("the gateway knows the key", func() bool { _, err := client.Try("weft_quota"); return err == nil })
-			var want protocol.Usage
+			want := protocol.Usage{StateBytes: 200} // the last sender's slot, and the slot that names that sender
 			send := func(count int, kept bool) (last gjson.Result) {
 				for range count {
 					var err error
 					if last, err = client.Try("eth_sendRawTransactionSync", testnet.Call(contract, nil)); err != nil {
 						t.Error(err)
 					} else if kept {
-						want.Add(protocol.Usage{Transactions: 1, Gas: int64(testnet.Quantity(last.Get("gasUsed"))), StateBytes: 200})
+						want.Add(protocol.Usage{Transactions: 1, Gas: int64(testnet.Quantity(last.Get("gasUsed"))), StateBytes: 100})
 					}
 				}
 				return last
@@ -62,7 +62,6 @@ func TestARecoveredAccountIsThatOfTheRecoveredLog(t *testing.T) {
 					n.Must(err)
 					return info.ModTime()
 				}
-				time.Sleep(time.Second) // the gateway reports
 				keeper := exec.Command(n.Binary(), "backup", "--cluster", n.ClusterFile, "--to", backup, "--every", "1h")
 				n.Must(keeper.Start())
 				stop := sync.OnceFunc(func() { _, _ = keeper.Process.Kill(), keeper.Wait() })
@@ -77,9 +76,16 @@ func TestARecoveredAccountIsThatOfTheRecoveredLog(t *testing.T) {
 
 			n.Weft("recover", "--from", backup, "--out", out)
 			n.restoreAndStart(backup, out)
-			reply, _, err := peers.AskLeader(t.Context(), n.Dial(), protocol.Teams, &protocol.TeamsRequest{})
-			n.Must(err)
-			if got := reply.Accounts[slices.IndexFunc(reply.Accounts, func(a protocol.Account) bool { return a.Team == "a" })].Total; got != want {
+			operator := n.Dial()
+			var got protocol.Usage
+			isRight := func() bool {
+				reply, _, err := peers.AskLeader(t.Context(), operator, protocol.Teams, &protocol.TeamsRequest{})
+				n.Must(err)
+				got = reply.Accounts[slices.IndexFunc(reply.Accounts, func(a protocol.Account) bool { return a.Team == "a" })].Total
+				return got == want
+			}
+			isRight()
+			if got.Transactions != want.Transactions || got.Gas != want.Gas || !testnet.Within(20*time.Second, isRight) { // the restored host reports the credits
 				t.Errorf("the account has %+v, want %+v", got, want)
 			}
 		})

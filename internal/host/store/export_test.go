@@ -1,0 +1,17 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// ForgetOwners leaves a store as the first release would have: with state, and no record of any owner.
+func ForgetOwners(s *Store) error {
+	err := s.Sync()
+	s.owners = newOwners()
+	for _, space := range []byte{ownerSpace, usualSpace} {
+		err = errors.Join(err, s.db.DeleteRange([]byte{space}, []byte{space + 1}, pebble.NoSync))
+	}
+	return err
+}
