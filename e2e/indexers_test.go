@@ -170,7 +170,9 @@ func readBlock(ctx context.Context, client *ethclient.Client, block *types.Block
 	want := []types.Log{}
 	for _, r := range receipts {
 		for _, log := range r.Logs {
-			want = append(want, *log)
+			if want = append(want, *log); !types.BloomLookup(block.Bloom(), log.Address) {
+				return nil, fmt.Errorf("its bloom denies a log of %v", log.Address)
+			}
 		}
 	}
 	if !reflect.DeepEqual(logs, want) {

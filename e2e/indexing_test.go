@@ -9,14 +9,18 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
+
+	"weft.dev/weft/internal/model/entry"
 )
 
-// lines describes each event as the indexers do.
+// lines describes each user's event as the indexers do.
 func lines(receipts []sent) (all []string) {
 	for _, r := range receipts {
 		for _, log := range r.Logs {
+			if log.Address == entry.Emitter {
+				continue
+			}
 			all = append(all, fmt.Sprintf("%d %#x %d %#x %#x %d %#x 0x%x", r.BlockNumber, r.BlockHash, r.TransactionIndex, r.TxHash, r.from, log.Index, log.Address, log.Data))
 		}
 	}
@@ -55,9 +59,6 @@ func (i indexer) said() string {
 // complaints are what Ponder and Subsquid say of a chain that contradicts itself, before they try again.
 var complaints = regexp.MustCompile(`(?i).*(reorg|inconsisten|fork).*`)
 
-// zeroBloom is what Ponder says of each new block with logs. It indexes them all the same.
-const zeroBloom = "Detected inconsistent RPC responses. Log not found in block.logsBloom."
-
 func (i indexer) found(t *testing.T) string {
 	t.Helper()
 	select {
@@ -65,7 +66,7 @@ func (i indexer) found(t *testing.T) string {
 		t.Fatalf("%s has stopped: %v", i.name, err)
 	default:
 	}
-	if complaint := complaints.FindString(strings.ReplaceAll(i.said(), zeroBloom, "")); complaint != "" {
+	if complaint := complaints.FindString(i.said()); complaint != "" {
 		t.Fatalf("%s complains: %s", i.name, complaint)
 	}
 	text, _ := os.ReadFile(i.file()) // there may be none yet

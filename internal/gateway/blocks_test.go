@@ -67,7 +67,8 @@ func (u *user) checkSystemTransaction(listed gjson.Result) {
 	u.equal("sender", common.HexToAddress(listed.Get("from").Str), entry.SystemAddress)
 	u.equal("by hash", u.call("eth_getTransactionByHash", hash), listed)
 	u.equal("receipt", u.call("eth_getTransactionReceipt", hash), u.call("eth_getBlockReceipts", listed.Get("blockHash").Str).Array()[number(listed.Get("transactionIndex"))])
-	u.equal("trace", u.call("debug_traceTransaction", hash, object{"tracer": "callTracer"}).Get("[type,gasUsed,error]"), `["CALL","0x0"]`)
+	gasUsed := u.call("eth_getTransactionReceipt", hash).Get("gasUsed").Raw
+	u.equal("trace", u.call("debug_traceTransaction", hash, object{"tracer": "callTracer"}).Get("[type,gasUsed,error]"), `["CALL",`+gasUsed+`]`)
 	u.equal("as a block's hash", u.call("eth_getBlockByHash", hash, false).Raw, "null")
 }
 

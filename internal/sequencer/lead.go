@@ -257,6 +257,7 @@ type leadership struct {
 	rounds    []*round       // uncommitted, oldest first
 	rules     compat.Version // for its proposals
 	tenure    uint64         // likewise
+	seed      entry.MixSeed  // likewise
 	proposed  time.Time
 	stamped   time.Duration // on that proposal
 	buffer    []byte
@@ -272,7 +273,7 @@ type confirmation struct {
 }
 
 func (s *sequencer) stepUp() {
-	s.lead = &leadership{tenure: rand.Uint64() | 1}
+	s.lead = &leadership{tenure: rand.Uint64() | 1, seed: entry.NewMixSeed()}
 	s.metrics.leader.Set(1)
 	s.prepare()
 }
@@ -343,6 +344,7 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		r, more = s.inbox.takeRound()
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
 		r.proposal.Rules, r.proposal.Tenure, r.proposal.Derived = l.rules, l.tenure, *s.applier.chain.last.Load()
+		r.proposal.Seed = l.seed
 		r.proposal.Full, r.proposal.Crowded = s.full() != "", s.applier.crowded.Load()
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -214,6 +215,7 @@ func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol
 
 func (s *sequencer) propose() {
 	proposal, calls := &protocol.Proposal{WallMs: s.wall().Milliseconds(), Full: s.w.weather.full, Crowded: s.w.weather.crowded}, s.inbox
+	binary.BigEndian.PutUint64(proposal.Seed[:], uint64(s.leads))
 	for _, call := range calls {
 		proposal.Requests = append(proposal.Requests, call.request)
 	}

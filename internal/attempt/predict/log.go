@@ -7,7 +7,6 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -54,6 +53,7 @@ type Log struct {
 	offset  time.Duration
 	offsets least         // of those that requests have had
 	wall    time.Duration // the leader's time when it last answered
+	seed    entry.MixSeed // of the blocks to come. No client may see what a run in one of those has found
 	envs    []evm.Env     // of the head's block, and of those after it that have been needed
 	checked int           // so many of those. The rest were worked out from an earlier head, and stand if their times do
 }
@@ -136,6 +136,7 @@ func (l *Log) ageHeads(now time.Duration) {
 
 func (l *Log) hearClock(news News) {
 	head := &news.Reply.Head
+	l.seed = news.Reply.Seed
 	l.wall = time.Duration(news.Reply.WallMs) * time.Millisecond
 	// The leader's clock may jump either way, but it read this time before the answer came.
 	l.offset = max(l.offsets.add(l.wall-news.SentAt, news.AnsweredAt), l.wall-news.AnsweredAt)
@@ -173,7 +174,7 @@ func (l *Log) EnvAt(sentAt time.Duration) evm.Env {
 		n, last := l.checked, l.envs[l.checked-1]
 		seconds := max(last.Time, uint64((heard+time.Duration(n))*entry.BlockInterval/time.Second))
 		if n == len(l.envs) || l.envs[n].Time != seconds {
-			l.envs = append(l.envs[:n], evm.Env{Block: last.Block + 1, Time: seconds, Ancestry: entry.Ancestry(version1.Ancestry(last.Ancestry).Next(seconds))})
+			l.envs = append(l.envs[:n], evm.Env{Block: last.Block + 1, Time: seconds, Ancestry: last.Ancestry.Next(seconds, l.seed.Mix(last.Block+1))})
 		}
 	}
 	return l.envs[ahead]

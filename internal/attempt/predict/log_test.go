@@ -8,9 +8,10 @@ import (
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/platform/step"
 )
+
+var seed = entry.NewMixSeed()
 
 // A leader begins a block whenever it is told to, and its clock is the node's.
 type leader struct {
@@ -22,8 +23,8 @@ func (l *leader) beginBlock(after time.Duration) predict.News {
 	l.now += after
 	h := &l.head
 	h.Seq, h.Block, h.Time = h.Seq+1, h.Block+1, uint64(l.now/time.Second)
-	h.Ancestry = entry.Ancestry(version1.Ancestry(h.Ancestry).Next(h.Time))
-	return predict.News{Reply: &protocol.SubmitReply{Head: *h, WallMs: l.now.Milliseconds()}, SentAt: l.now, AnsweredAt: l.now}
+	h.Ancestry = h.Ancestry.Next(h.Time, seed.Mix(h.Block))
+	return predict.News{Reply: &protocol.SubmitReply{Head: *h, Seed: seed, WallMs: l.now.Milliseconds()}, SentAt: l.now, AnsweredAt: l.now}
 }
 
 // Each block on the way costs a header's hash, and some allocations. A lane's loop asks this at each new block.
@@ -36,6 +37,17 @@ func TestAFarAimIsNotWorkedOutAgainAtEachBlock(t *testing.T) {
 	})
 	if allocations > 500 {
 		t.Errorf("%v allocations for each new block", allocations)
+	}
+}
+
+func TestBlocksAreForeseenAcrossTheEndOfAnEpoch(t *testing.T) {
+	var l leader
+	log := predict.NewLog(new(step.Clock))
+	log.Hear(l.beginBlock(entry.BlockInterval))
+	for range entry.EpochBlocks + entry.AncestryDepth {
+		if l.beginBlock(entry.BlockInterval); log.EnvAt(l.now).Ancestry != l.head.Ancestry {
+			t.Fatalf("block %d was not foreseen", l.head.Block)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 //msgp:replace common.Address with:[20]byte
 //msgp:replace compat.Version with:uint8
 //msgp:replace common.Hash with:[32]byte
+//msgp:replace entry.MixSeed with:[32]byte
 //msgp:replace entry.Position with:uint64
 //msgp:replace entry.Group with:uint16
 //msgp:tuple None

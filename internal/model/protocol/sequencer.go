@@ -131,6 +131,7 @@ type SubmitReply struct {
 	WallMs     int64          // the leader's clock, which decides when the next block begins
 	Floor      entry.Position // a witness from before this is Stale
 	Lane       Lane
+	Seed       entry.MixSeed // for predictions. So only gateways and lanes may get this reply
 	Admissions []Admission
 	Move       *MoveReply
 	Team       *TeamChanged
@@ -173,6 +174,7 @@ type Proposal struct {
 	Derived  Checkpoint     // the leader's newest batch
 	WallMs   int64          // the leader's clock, in Unix milliseconds. It may jump either way
 	Tenure   uint64         // for the batch
+	Seed     entry.MixSeed  // which the leader has drawn. It counts only if the log has none yet
 	Full     bool           // the leader wants no new transactions
 	Crowded  bool           // or only those whose attempts can't be void
 	Requests []*SubmitRequest

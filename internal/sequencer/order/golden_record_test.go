@@ -39,7 +39,7 @@ type recorder struct {
 func recordLog(rules compat.Version) *goldenLog {
 	r, log := recorder{rand.New(rand.NewPCG(1, 1)), New(goldenCluster)}, new(goldenLog)
 	for wallMs := int64(1.8e12); len(log.Records) < goldenRecords; wallMs += r.step(len(log.Records)) {
-		p := &protocol.Proposal{Rules: rules, WallMs: wallMs, Requests: []*protocol.SubmitRequest{r.request()}}
+		p := &protocol.Proposal{Rules: rules, WallMs: wallMs, Seed: entry.MixSeed{1, byte(len(log.Records))}, Requests: []*protocol.SubmitRequest{r.request()}}
 		if r.rarely(8) {
 			p.Requests = append(p.Requests, &protocol.SubmitRequest{Move: r.move()})
 		}

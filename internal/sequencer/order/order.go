@@ -21,7 +21,6 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/sequencer/teams"
 )
 
@@ -42,6 +41,9 @@ type Machine struct {
 	encoded []byte // a buffer for seal
 	// switched makes the first proposal under new rules begin a block, so that no block has two versions. It is false between proposals.
 	switched bool
+
+	// seed is that of the log's first proposal, or of the first after a recovery. Only snapshots and replies to submissions have it.
+	seed entry.MixSeed
 
 	placement *placement.Map
 	moves     []protocol.MoveState // under way
@@ -86,6 +88,9 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	if rules := max(p.Rules, compat.Written); rules > m.head.Rules {
 		m.head.Rules, m.head.RulesFrom, m.switched = rules, m.head.Position+1, true
 	}
+	if m.seed == (entry.MixSeed{}) {
+		m.seed = p.Seed
+	}
 	m.tick(p.WallMs)
 	m.full, m.crowded, m.head.Tenure = p.Full, p.Crowded, p.Tenure
 	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry, Tenure: p.Tenure, Checked: p.Derived.Seq}
@@ -98,6 +103,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	m.nameLane()
 	for _, reply := range replies {
 		reply.Head, reply.WallMs, reply.Floor, reply.Lane = m.head, m.wallMs, m.writers.floor, m.lane
+		reply.Seed = m.seed
 	}
 	if m.writers.age(m.clockMs, m.head.Position) {
 		m.forgetGateways()
@@ -112,7 +118,7 @@ func (m *Machine) tick(wallMs int64) {
 		m.head.Block++
 		m.switched = false
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
-		m.head.Ancestry = entry.Ancestry(version1.Ancestry(m.head.Ancestry).Next(m.head.Time))
+		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time, m.seed.Mix(m.head.Block))
 		m.head.Sealed = m.head.Position
 		m.sweepCursors()
 	}

@@ -17,6 +17,7 @@ import (
 //msgp:tuple writerImage valueImage gatewayImage attemptImage
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
+//msgp:replace entry.MixSeed with:[32]byte
 //msgp:replace entry.Position with:uint64
 //msgp:replace entry.Group with:uint16
 //msgp:replace entry.Verdict with:uint8
@@ -24,6 +25,7 @@ import (
 // An image is a machine whose recent writers have just begun a generation, as it is stored.
 type image struct {
 	Head            protocol.Head
+	Seed            entry.MixSeed
 	WallMs, ClockMs int64
 	Floor           entry.Position
 	Writers         []writerImage
@@ -76,7 +78,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		return nil
 	}
 	im := &image{
-		Head: m.head, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane,
+		Head: m.head, Seed: m.seed, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane,
 		Gateways:   map[string]gatewayImage{},
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
 		Cursors: maps.Clone(m.cursors),
@@ -113,6 +115,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	}
 	m := New(file)
 	m.head, m.wallMs, m.clockMs = im.Head, im.WallMs, im.ClockMs
+	m.seed = im.Seed
 	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
 	m.writers.old = make(map[entry.Key]writer, len(im.Writers))
 	for _, w := range im.Writers {

@@ -176,14 +176,17 @@ func (z *gatewayImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Head"
-	o = append(o, 0x8d, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0x8e, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
 		return
 	}
+	// string "Seed"
+	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x64)
+	o = msgp.AppendBytes(o, (z.Seed)[:])
 	// string "WallMs"
 	o = append(o, 0xa6, 0x57, 0x61, 0x6c, 0x6c, 0x4d, 0x73)
 	o = msgp.AppendInt64(o, z.WallMs)
@@ -196,29 +199,29 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Writers"
 	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-	for za0001 := range z.Writers {
-		o, err = z.Writers[za0001].MarshalMsg(o)
+	for za0002 := range z.Writers {
+		o, err = z.Writers[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0001)
+			err = msgp.WrapError(err, "Writers", za0002)
 			return
 		}
 	}
 	// string "Table"
 	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-	for za0002 := range z.Table {
+	for za0003 := range z.Table {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Table[za0002].Key)[:])
-		o = msgp.AppendUint64(o, z.Table[za0002].Value)
+		o = msgp.AppendBytes(o, (z.Table[za0003].Key)[:])
+		o = msgp.AppendUint64(o, z.Table[za0003].Value)
 	}
 	// string "Pending"
 	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0004 := range z.Pending {
-		o, err = z.Pending[za0004].MarshalMsg(o)
+	for za0005 := range z.Pending {
+		o, err = z.Pending[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0004)
+			err = msgp.WrapError(err, "Pending", za0005)
 			return
 		}
 	}
@@ -232,31 +235,31 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Gateways"
 	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0005, za0006 := range z.Gateways {
-		o = msgp.AppendString(o, za0005)
-		o, err = za0006.MarshalMsg(o)
+	for za0006, za0007 := range z.Gateways {
+		o = msgp.AppendString(o, za0006)
+		o, err = za0007.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Gateways", za0005)
+			err = msgp.WrapError(err, "Gateways", za0006)
 			return
 		}
 	}
 	// string "Placements"
 	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0007 := range z.Placements {
-		o, err = z.Placements[za0007].MarshalMsg(o)
+	for za0008 := range z.Placements {
+		o, err = z.Placements[za0008].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0007)
+			err = msgp.WrapError(err, "Placements", za0008)
 			return
 		}
 	}
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0008 := range z.Moves {
-		o, err = z.Moves[za0008].MarshalMsg(o)
+	for za0009 := range z.Moves {
+		o, err = z.Moves[za0009].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0008)
+			err = msgp.WrapError(err, "Moves", za0009)
 			return
 		}
 	}
@@ -270,11 +273,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Cursors"
 	o = append(o, 0xa7, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Cursors)))
-	for za0009, za0010 := range z.Cursors {
-		o = msgp.AppendString(o, za0009)
-		o, err = za0010.MarshalMsg(o)
+	for za0010, za0011 := range z.Cursors {
+		o = msgp.AppendString(o, za0010)
+		o, err = za0011.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Cursors", za0009)
+			err = msgp.WrapError(err, "Cursors", za0010)
 			return
 		}
 	}
@@ -303,6 +306,12 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Head.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Head")
+				return
+			}
+		case "Seed":
+			bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Seed")
 				return
 			}
 		case "WallMs":
@@ -339,10 +348,10 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Writers = make([]writerImage, zb0003)
 			}
-			for za0001 := range z.Writers {
-				bts, err = z.Writers[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Writers {
+				bts, err = z.Writers[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0001)
+					err = msgp.WrapError(err, "Writers", za0002)
 					return
 				}
 			}
@@ -358,25 +367,25 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Table = make([]valueImage, zb0004)
 			}
-			for za0002 := range z.Table {
+			for za0003 := range z.Table {
 				var zb0005 uint32
 				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0002)
+					err = msgp.WrapError(err, "Table", za0003)
 					return
 				}
 				if zb0005 != 2 {
 					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 					return
 				}
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0002].Key)[:])
+				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0003].Key)[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0002, "Key")
+					err = msgp.WrapError(err, "Table", za0003, "Key")
 					return
 				}
-				z.Table[za0002].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Table[za0003].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0002, "Value")
+					err = msgp.WrapError(err, "Table", za0003, "Value")
 					return
 				}
 			}
@@ -392,10 +401,10 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Pending = make([]attemptImage, zb0006)
 			}
-			for za0004 := range z.Pending {
-				bts, err = z.Pending[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Pending {
+				bts, err = z.Pending[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0004)
+					err = msgp.WrapError(err, "Pending", za0005)
 					return
 				}
 			}
@@ -418,20 +427,20 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				clear(z.Gateways)
 			}
 			for zb0007 > 0 {
-				var za0006 gatewayImage
+				var za0007 gatewayImage
 				zb0007--
-				var za0005 string
-				za0005, bts, err = msgp.ReadStringBytes(bts)
+				var za0006 string
+				za0006, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				bts, err = za0006.UnmarshalMsg(bts)
+				bts, err = za0007.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0005)
+					err = msgp.WrapError(err, "Gateways", za0006)
 					return
 				}
-				z.Gateways[za0005] = za0006
+				z.Gateways[za0006] = za0007
 			}
 		case "Placements":
 			var zb0008 uint32
@@ -445,10 +454,10 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Placements = make([]entry.Placement, zb0008)
 			}
-			for za0007 := range z.Placements {
-				bts, err = z.Placements[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Placements {
+				bts, err = z.Placements[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Placements", za0007)
+					err = msgp.WrapError(err, "Placements", za0008)
 					return
 				}
 			}
@@ -464,10 +473,10 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			} else {
 				z.Moves = make([]protocol.MoveState, zb0009)
 			}
-			for za0008 := range z.Moves {
-				bts, err = z.Moves[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Moves {
+				bts, err = z.Moves[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0008)
+					err = msgp.WrapError(err, "Moves", za0009)
 					return
 				}
 			}
@@ -490,20 +499,20 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				clear(z.Cursors)
 			}
 			for zb0010 > 0 {
-				var za0010 protocol.FilterCursor
+				var za0011 protocol.FilterCursor
 				zb0010--
-				var za0009 string
-				za0009, bts, err = msgp.ReadStringBytes(bts)
+				var za0010 string
+				za0010, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cursors")
 					return
 				}
-				bts, err = za0010.UnmarshalMsg(bts)
+				bts, err = za0011.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Cursors", za0009)
+					err = msgp.WrapError(err, "Cursors", za0010)
 					return
 				}
-				z.Cursors[za0009] = za0010
+				z.Cursors[za0010] = za0011
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -519,34 +528,34 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *image) Msgsize() (s int) {
-	s = 1 + 5 + z.Head.Msgsize() + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Writers {
-		s += z.Writers[za0001].Msgsize()
+	s = 1 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Writers {
+		s += z.Writers[za0002].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Pending {
-		s += z.Pending[za0004].Msgsize()
+	for za0005 := range z.Pending {
+		s += z.Pending[za0005].Msgsize()
 	}
 	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-		for za0005, za0006 := range z.Gateways {
-			_ = za0006
-			s += msgp.StringPrefixSize + len(za0005) + za0006.Msgsize()
+		for za0006, za0007 := range z.Gateways {
+			_ = za0007
+			s += msgp.StringPrefixSize + len(za0006) + za0007.Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0007 := range z.Placements {
-		s += z.Placements[za0007].Msgsize()
+	for za0008 := range z.Placements {
+		s += z.Placements[za0008].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Moves {
-		s += z.Moves[za0008].Msgsize()
+	for za0009 := range z.Moves {
+		s += z.Moves[za0009].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
 	if z.Cursors != nil {
-		for za0009, za0010 := range z.Cursors {
-			_ = za0010
-			s += msgp.StringPrefixSize + len(za0009) + za0010.Msgsize()
+		for za0010, za0011 := range z.Cursors {
+			_ = za0011
+			s += msgp.StringPrefixSize + len(za0010) + za0011.Msgsize()
 		}
 	}
 	return

@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/version1"
 )
 
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
@@ -174,8 +173,8 @@ func (p *player) submission(c command) protocol.Submission {
 	}
 	if head := p.machine.Head(); c.HasArg("ahead") {
 		s.Ancestry = head.Ancestry
-		for range c.number("ahead") {
-			s.Ancestry = entry.Ancestry(version1.Ancestry(s.Ancestry).Next(head.Time))
+		for n := range c.number("ahead") {
+			s.Ancestry = s.Ancestry.Next(head.Time, entry.MixSeed{}.Mix(head.Block+1+n))
 		}
 	}
 	return s
