@@ -22,7 +22,7 @@ var (
 	unnamedBlock = edits{
 		{"attempt/predict/run.go", "if r.Result.ReadTime {", "if false {"},
 		{"attempt/predict/run.go", "if r.Result.ReadNumber {", "if false {"},
-		{"attempt/predict/log.go", "if !r.Result.ReadNumber && !r.Result.ReadTime {", "if true {"},
+		{"attempt/predict/log.go", "if !r.Result.ReadNumber && !r.Result.ReadTime && r.NotBefore == 0 {", "if true {"},
 	}
 	endlessVoids = edits{{"sequencer/order/order.go", "voids >= maxVoids", "false"}}
 )

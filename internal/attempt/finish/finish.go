@@ -65,8 +65,9 @@ type Attempt struct {
 	// Time and Ancestry, unless they are zero, must be those of its block.
 	Time        uint64
 	Ancestry    entry.Ancestry
-	AnyBlock    bool // its run has read more of its block than those say
-	Independent bool // see protocol.Submission
+	NotBefore   uint64 // see protocol.Submission
+	AnyBlock    bool   // its run has read more of its block than those say
+	Independent bool   // see protocol.Submission
 	// ByHosts leaves its run to its hosts. Waiting for them keeps dear transactions from outrunning them.
 	ByHosts bool
 	// Structure, if set, is a contract whose slots lead to others of its own, as in a list of orders. A write

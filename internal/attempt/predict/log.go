@@ -191,12 +191,12 @@ const (
 
 // Timing judges a run that is sent at a time. aim is the time that its block was chosen for.
 func (l *Log) Timing(r *Run, aim, sentAt time.Duration) Timing {
-	if !r.Result.ReadNumber && !r.Result.ReadTime {
+	if !r.Result.ReadNumber && !r.Result.ReadTime && r.NotBefore == 0 {
 		return InTime
 	}
 	env := l.EnvAt(sentAt)
 	switch {
-	case (!r.Result.ReadNumber || r.Env.Ancestry == env.Ancestry) && (!r.Result.ReadTime || r.Env.Time == env.Time):
+	case (!r.Result.ReadNumber || r.Env.Ancestry == env.Ancestry) && (!r.Result.ReadTime || r.Env.Time == env.Time) && r.NotBefore <= env.Block:
 		return InTime
 	case r.Env.Block > env.Block && sentAt < aim+entry.BlockInterval: // after a jump of the clock, its block may never come
 		return Early

@@ -42,6 +42,8 @@ type Run struct {
 	Lacks    protocol.CodeRef // the code for want of which it was aborted, if any
 	Verified bool             // see evm.Machine.Verified
 	Gas      uint64           // as much as it used, even if it did not end
+	// NotBefore is Env's block if the run has read it, but may stand for any later block. See protocol.Submission.
+	NotBefore uint64
 
 	firstSend *evm.Access // see isFirstSend
 }

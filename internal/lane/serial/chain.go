@@ -274,7 +274,7 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 // A footprint sums up a run that has read its block.
 type footprint struct{ block, time, claims, gas uint64 }
 
-// freeOfBlock lets a slow job's run stand for any block, if one for another block has made the same claims.
+// freeOfBlock lets a slow job's run stand for any later block, if one for another block has made the same claims.
 //
 // An attempt that names its block must arrive within 0.1 s. A lane that is short of cores seldom manages that after a slow run, and
 // each miss costs it another. One that names none can't be late. If its claims follow the block after all, it is void, once.
@@ -297,7 +297,7 @@ func (j *job) freeOfBlock(run *predict.Run, cells []*cell) {
 		return
 	}
 	if result.ReadNumber && this.block != last.block {
-		result.ReadNumber, j.wasFreed = false, true
+		result.ReadNumber, run.NotBefore, j.wasFreed = false, run.Env.Block, true
 	}
 	if result.ReadTime && this.time != last.time {
 		result.ReadTime, j.wasFreed = false, true
@@ -490,7 +490,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
 	j.claims, j.inputs = nil, nil
 	s.Time, s.Ancestry = a.run.Block()
-	s.AnyBlock = j.wasFreed && !j.Exact
+	s.AnyBlock, s.NotBefore = j.wasFreed && !j.Exact, a.run.NotBefore
 	follow := func(first *attempt) {
 		if first != nil && first.phase == sent && !slices.Contains(a.after, first) {
 			a.after, s.After = append(a.after, first), append(s.After, first.submitted)

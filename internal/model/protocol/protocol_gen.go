@@ -32,9 +32,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0048, za0049 := range z.StateByIP {
-		o = msgp.AppendString(o, za0048)
-		o = msgp.AppendInt64(o, za0049)
+	for za0050, za0051 := range z.StateByIP {
+		o = msgp.AppendString(o, za0050)
+		o = msgp.AppendInt64(o, za0051)
 	}
 	return
 }
@@ -85,20 +85,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0049 int64
+		var za0051 int64
 		zb0002--
-		var za0048 string
-		za0048, bts, err = msgp.ReadStringBytes(bts)
+		var za0050 string
+		za0050, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0049, bts, err = msgp.ReadInt64Bytes(bts)
+		za0051, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0048)
+			err = msgp.WrapError(err, "StateByIP", za0050)
 			return
 		}
-		z.StateByIP[za0048] = za0049
+		z.StateByIP[za0050] = za0051
 	}
 	o = bts
 	return
@@ -108,9 +108,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0048, za0049 := range z.StateByIP {
-			_ = za0049
-			s += msgp.StringPrefixSize + len(za0048) + msgp.Int64Size
+		for za0050, za0051 := range z.StateByIP {
+			_ = za0051
+			s += msgp.StringPrefixSize + len(za0050) + msgp.Int64Size
 		}
 	}
 	return
@@ -9178,8 +9178,8 @@ func (z *Proof) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -9187,16 +9187,17 @@ func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Derived.Hash)
 	o = msgp.AppendInt64(o, z.WallMs)
 	o = msgp.AppendUint64(o, z.Tenure)
+	o = msgp.AppendBytes(o, (z.Seed)[:])
 	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendBool(o, z.Crowded)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
-	for za0001 := range z.Requests {
-		if z.Requests[za0001] == nil {
+	for za0002 := range z.Requests {
+		if z.Requests[za0002] == nil {
 			o = msgp.AppendNil(o)
 		} else {
-			o, err = z.Requests[za0001].MarshalMsg(o)
+			o, err = z.Requests[za0002].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Requests", za0001)
+				err = msgp.WrapError(err, "Requests", za0002)
 				return
 			}
 		}
@@ -9212,8 +9213,8 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -9255,6 +9256,11 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tenure")
 		return
 	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Seed")
+		return
+	}
 	z.Full, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Full")
@@ -9276,20 +9282,20 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	} else {
 		z.Requests = make([]*SubmitRequest, zb0004)
 	}
-	for za0001 := range z.Requests {
+	for za0002 := range z.Requests {
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
 				return
 			}
-			z.Requests[za0001] = nil
+			z.Requests[za0002] = nil
 		} else {
-			if z.Requests[za0001] == nil {
-				z.Requests[za0001] = new(SubmitRequest)
+			if z.Requests[za0002] == nil {
+				z.Requests[za0002] = new(SubmitRequest)
 			}
-			bts, err = z.Requests[za0001].UnmarshalMsg(bts)
+			bts, err = z.Requests[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Requests", za0001)
+				err = msgp.WrapError(err, "Requests", za0002)
 				return
 			}
 		}
@@ -9300,12 +9306,12 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proposal) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Requests {
-		if z.Requests[za0001] == nil {
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Requests {
+		if z.Requests[za0002] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Requests[za0001].Msgsize()
+			s += z.Requests[za0002].Msgsize()
 		}
 	}
 	return
@@ -14112,8 +14118,8 @@ func (z StockRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
@@ -14131,6 +14137,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestry")
 		return
 	}
+	o = msgp.AppendUint64(o, z.NotBefore)
 	o = msgp.AppendBool(o, z.Independent)
 	o = msgp.AppendBool(o, z.Speculative)
 	o, err = z.Payer.MarshalMsg(o)
@@ -14149,8 +14156,8 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Attempt.UnmarshalMsg(bts)
@@ -14200,6 +14207,11 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ancestry")
 		return
 	}
+	z.NotBefore, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NotBefore")
+		return
+	}
 	z.Independent, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Independent")
@@ -14221,15 +14233,15 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Payer.Msgsize()
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Payer.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -14241,11 +14253,12 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Lane.Node)
 	o = msgp.AppendUint64(o, z.Lane.Term)
+	o = msgp.AppendBytes(o, (z.Seed)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Admissions)))
-	for za0001 := range z.Admissions {
-		o, err = z.Admissions[za0001].MarshalMsg(o)
+	for za0002 := range z.Admissions {
+		o, err = z.Admissions[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0001)
+			err = msgp.WrapError(err, "Admissions", za0002)
 			return
 		}
 	}
@@ -14285,8 +14298,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -14328,6 +14341,11 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lane", "Term")
 		return
 	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Seed")
+		return
+	}
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -14339,10 +14357,10 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	} else {
 		z.Admissions = make([]Admission, zb0004)
 	}
-	for za0001 := range z.Admissions {
-		bts, err = z.Admissions[za0001].UnmarshalMsg(bts)
+	for za0002 := range z.Admissions {
+		bts, err = z.Admissions[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0001)
+			err = msgp.WrapError(err, "Admissions", za0002)
 			return
 		}
 	}
@@ -14440,9 +14458,9 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitReply) Msgsize() (s int) {
-	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Admissions {
-		s += z.Admissions[za0001].Msgsize()
+	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Admissions {
+		s += z.Admissions[za0002].Msgsize()
 	}
 	if z.Move == nil {
 		s += msgp.NilSize

@@ -89,6 +89,8 @@ type Submission struct {
 	// Time and Ancestry, unless they are zero, must be those of the open block.
 	Time     uint64
 	Ancestry entry.Ancestry
+	// NotBefore is a block that must have begun. The attempt, or one that follows it, may show that block's secrets in its claims.
+	NotBefore uint64
 	// Independent means that each of its inputs must be a witness, or come from an entry that is settled.
 	//
 	// The lane's chain takes inputs from gateways' entries. If those could in turn wait for that chain, it

@@ -182,7 +182,7 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 		answer.Status = protocol.Spoiled
 	case s.Independent && (previous != nil || m.hasUnsettledWriter(a.Claims)):
 		answer.Status = protocol.Dependent
-	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry:
+	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry || s.NotBefore > m.head.Block:
 		answer.Status = protocol.OtherBlock
 	default:
 		answer = m.checkWitnesses(a.Claims)
