@@ -36,9 +36,11 @@ func (d *deriver) load(data []byte) (roster []byte, err error) {
 	d.frozen, d.machine = nil, nil
 	var parts snapshotParts
 	if len(data) > 0 {
-		parts, err = splitSnapshot(data)
+		if parts, err = splitSnapshot(data); err != nil {
+			return nil, err
+		}
 	}
-	if err := cmp.Or(err, d.table.Restore(parts.files)); err != nil {
+	if err := d.table.Restore(parts.files); err != nil {
 		return nil, err
 	}
 	switch {
