@@ -46,8 +46,7 @@ func (m *Machine) failForCode(env Env, msg *Message) *Result {
 		return &Result{OverBudget: true}
 	}
 	w := &m.world
-	w.snapshots = append(w.snapshots[:0], snapshot{})
-	w.RevertToSnapshot(0)
+	w.revertAll()
 	result := &Result{Err: ErrTooMuchCode, GasUsed: msg.Gas, PeakGas: msg.Gas, ReadNumber: true, ReadTime: true}
 	w.finish(result)
 	return result

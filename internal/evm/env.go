@@ -18,13 +18,17 @@ type Env struct {
 	// Budget, unless it is zero, stops a run once its PeakGas is sure to be higher, and no other run.
 	// Contracts can't see it: their gas is the message's.
 	Budget uint64
+	// NoDeploy fails a run that would leave new code. See ErrMayNotDeploy.
+	NoDeploy bool
 }
 
 // NoLimit is a Budget that stops no run.
 const NoLimit = math.MaxUint64
 
 // EnvOf returns the Env in which an entry runs.
-func EnvOf(p *entry.Place) Env { return Env{Block: p.Block, Time: p.Time, Ancestry: p.Ancestry} }
+func EnvOf(p *entry.Place) Env {
+	return Env{Block: p.Block, Time: p.Time, Ancestry: p.Ancestry, NoDeploy: p.NoDeploy}
+}
 
 func (e *Env) mix() common.Hash {
 	if e.Mix != nil {

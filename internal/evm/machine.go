@@ -15,7 +15,7 @@
 //
 // Value that the sender lacks makes a failed transaction, not an invalid one:
 // the lack may show only once the transaction has been ordered. So does looking at
-// too much code, which is the one limit that Ethereum does not have.
+// too much code, and deploying without leave to: the two limits that Ethereum does not have.
 package evm
 
 import (
@@ -183,6 +183,9 @@ func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 // unless hooks is nil. After an aborted run the tracer's output means nothing.
 // A run with a tracer has no budget.
 func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks) (result *Result) {
+	if env.NoDeploy && hooks != nil {
+		hooks = m.showingDeployment(hooks)
+	}
 	m.begin(env, msg, state, hooks)
 	defer func() {
 		switch r := recover(); r {
@@ -204,6 +207,7 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 	if invalid != nil {
 		result = &Result{Err: invalid}
 	}
+	m.undoDeployment(env, msg, result)
 	if hooks != nil && hooks.OnTxEnd != nil {
 		hooks.OnTxEnd(&types.Receipt{GasUsed: result.GasUsed}, invalid)
 	}

@@ -107,6 +107,7 @@ func (m *Machine) runCompiled(env Env, msg *Message) (result *Result) {
 	if exit.Status == compiled.Reverted {
 		result.Err = ErrExecutionReverted
 	}
+	m.undoDeployment(env, msg, result)
 	return m.finish(result)
 }
 

@@ -224,6 +224,12 @@ func (w *world) RevertToSnapshot(id int) {
 	w.snapshots, w.journal, w.logs, w.refund = w.snapshots[:id], w.journal[:s.journal], w.logs[:s.logs], s.refund
 }
 
+// revertAll undoes the whole run, but for what admit has marked.
+func (w *world) revertAll() {
+	w.snapshots = append(w.snapshots[:0], snapshot{})
+	w.RevertToSnapshot(0)
+}
+
 // finish erases the contracts that destroyed themselves, and copies the run's effects to r.
 func (w *world) finish(r *Result) {
 	anyDestructed := false

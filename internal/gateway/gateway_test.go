@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/big"
 	"slices"
 	"strings"
@@ -91,7 +92,9 @@ func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 			t.Fatalf("no attempt was void: %s", attempts)
 		}
 		for _, void := range voids {
-			u.checkSystemTransaction(gjson.Parse(byPosition[void.Str]))
+			listed := gjson.Parse(byPosition[void.Str])
+			u.checkSystemTransaction(listed)
+			u.equal("its nonce and input", listed.Get("[nonce,input]"), fmt.Sprintf(`["0x0","0x%x%016x"]`, "void", number(void)))
 		}
 	}
 }

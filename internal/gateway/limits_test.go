@@ -206,7 +206,7 @@ func TestNoBatchOfPollsGivesMoreThanTenMiB(t *testing.T) {
 	for i := range ids {
 		ids[i] = u.call("eth_newFilter", object{}).Str
 	}
-	u.succeed(nil, hostile.Log(events, 0))
+	first := number(u.succeed(nil, hostile.Log(events, 0)).Get("logs.0.logIndex"))
 	var given [filters]uint64
 	for more := true; more; {
 		polls, bytes := make([]rpc.BatchElem, filters), 0
@@ -219,7 +219,7 @@ func TestNoBatchOfPollsGivesMoreThanTenMiB(t *testing.T) {
 			page := *poll.Result.(*json.RawMessage)
 			bytes += len(page)
 			for _, index := range gjson.GetBytes(page, "#.logIndex").Array() {
-				if uint64(uint16(number(index))) != given[i] { // the higher bits are the transaction's index
+				if number(index) != first+given[i] {
 					t.Fatalf("event %s came in place of %d", index, given[i])
 				}
 				given[i]++

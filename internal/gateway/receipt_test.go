@@ -9,8 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/tidwall/gjson"
-
-	"weft.dev/weft/lab/known"
 )
 
 func TestTheGatewayOfASendGivesTheSameReceiptAsTheLog(t *testing.T) {
@@ -44,7 +42,6 @@ func TestADeploymentThatCannotStoreItsCodeHasNoRevertReason(t *testing.T) {
 }
 
 func TestADeploymentThatRevertsWithItsLastGasHasItsReason(t *testing.T) {
-	known.Bug(t, 308)
 	u := newUser(t)
 	used := number(u.failToDeploy(revertsWithAByte, 90_000).Get("gasUsed"))
 	u.equal("the reason", u.failToDeploy(revertsWithAByte, used).Get("revertReason").Str, "0x00")

@@ -116,6 +116,8 @@ func (d *hexDecoder) log(text []byte) *types.Log {
 		case "data":
 			log.Data = make([]byte, len(digits(value))/2)
 			d.fill(log.Data, value)
+		case "logIndex":
+			log.Index = uint(d.number(value))
 		}
 	}
 	return log

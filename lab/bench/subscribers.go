@@ -73,13 +73,13 @@ func interestsIn(log *types.Log) []interest {
 // A sighting is an event as a receipt or a subscription showed it.
 type sighting struct {
 	position uint64
-	index    uint16 // among its transaction's
+	index    uint32 // its logIndex
 	digest   uint64
 	at       time.Duration // since the audience began: a time.Time has a pointer, for the garbage collector to scan
 }
 
-func sight(position uint64, index int, log *types.Log, at time.Duration) sighting {
-	return sighting{position, uint16(index), verify.NewReceipt(true, 0, common.Address{}, []*types.Log{log}).Digest, at}
+func sight(position uint64, log *types.Log, at time.Duration) sighting {
+	return sighting{position, uint32(log.Index), verify.NewReceipt(true, 0, common.Address{}, []*types.Log{log}).Digest, at}
 }
 
 func (s sighting) compare(other sighting) int {
@@ -214,10 +214,10 @@ func (a *audience) readUntilReply(conn *websocket.Conn, byID map[string]*listene
 
 func (a *audience) hear(params []byte, byID map[string]*listener) {
 	var (
-		d               hexDecoder
-		l               *listener
-		event           []byte
-		position, index uint64
+		d        hexDecoder
+		l        *listener
+		event    []byte
+		position uint64
 	)
 	for name, value := range pipe.Fields(params) {
 		switch string(name) {
@@ -228,14 +228,11 @@ func (a *audience) hear(params []byte, byID map[string]*listener) {
 		}
 	}
 	for name, value := range pipe.Fields(event) {
-		switch string(name) {
-		case "position":
+		if string(name) == "position" {
 			position = d.number(value)
-		case "logIndex": // its low 16 bits count within the transaction
-			index = d.number(value)
 		}
 	}
-	heard := sight(position, int(index), d.log(event), time.Since(a.began))
+	heard := sight(position, d.log(event), time.Since(a.began))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if l == nil || d.err != nil || position == 0 {
@@ -253,10 +250,10 @@ func (a *audience) expect(position uint64, logs []*types.Log) {
 	now := time.Since(a.began)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for index, log := range logs {
+	for _, log := range logs {
 		for _, i := range interestsIn(log) {
 			if owed, wanted := a.owed[i]; wanted {
-				a.owed[i] = append(owed, sight(position, index, log, now))
+				a.owed[i] = append(owed, sight(position, log, now))
 			}
 		}
 	}

@@ -107,6 +107,22 @@ contract Knot {
         newest = new Bud();
     }
 
+    /// The previous call chooses whether it deploys.
+    function sprout() external {
+        if (digest % 2 == 0) newest = new Bud();
+        stir(0);
+    }
+
+    /// The previous call chooses how many logs it emits, but none of its keys.
+    function chatter(uint256 step) external {
+        for (uint256 left = (digest % 3) * step; left > 0; left--) {
+            assembly {
+                log0(0, 0)
+            }
+        }
+        stir(0);
+    }
+
     /// Calls code that may have been deployed by the entry before.
     function water() external {
         newest.grow();

@@ -19,6 +19,11 @@ import (
 //
 // The transaction must have its sender's next nonce.
 func Submit(ctx context.Context, clusterFile string, raw []byte) error {
+	return SubmitFor(ctx, clusterFile, "", raw)
+}
+
+// SubmitFor is Submit for a transaction that a team pays for.
+func SubmitFor(ctx context.Context, clusterFile, team string, raw []byte) error {
 	tx := new(types.Transaction)
 	if err := tx.UnmarshalBinary(raw); err != nil {
 		return err
@@ -40,7 +45,7 @@ func Submit(ctx context.Context, clusterFile string, raw []byte) error {
 	defer network.Close()
 
 	attempt := entry.Attempt{Hash: tx.Hash(), Sender: sender, Nonce: tx.Nonce(), Raw: raw}
-	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{{Attempt: attempt}}}
+	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{{Attempt: attempt, Payer: protocol.Payer{Team: team}}}}
 	reply, _, err := peers.AskLeader(ctx, network, protocol.Submit, request)
 	if err != nil {
 		return err

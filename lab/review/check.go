@@ -158,7 +158,7 @@ func (b *servedBlock) holds(ran []*story) bool {
 	want := []common.Hash{entry.OpeningWithLog(uint64(b.Number)).Hash}
 	for left := len(b.Transactions) - 2; left >= 0; left-- {
 		position := uint64(b.LastPosition) - uint64(left)
-		hash := entry.Voided(entry.Position(position)).Hash
+		hash := entry.Voided(2, entry.Position(position)).Hash
 		if len(ran) > 0 && ran[0].position() == position && int(ran[0].receipt.TransactionIndex) == len(want) && ran[0].receipt.BlockHash == b.Hash {
 			hash, ran = ran[0].Hash(), ran[1:]
 		}

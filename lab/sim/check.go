@@ -52,6 +52,8 @@ func (h *history) ran(by *host, o *entry.Outcome) {
 func (w *world) check() {
 	final, positions := w.replayOnOracle(slices.Concat(w.history.told, w.factsInLog()))
 	w.checkAnswers(positions)
+	w.checkLogIndices()
+	w.checkDeployments()
 	for _, s := range w.log.settled {
 		if o := w.history.outcomes[s.Position]; s.GasUsed != o.GasUsed || !o.Checksums().Match(&s) {
 			failf("P1: the log notes %+v, but the outcome is %+v", s, o)
@@ -164,7 +166,7 @@ func (w *world) replayOnOracle(facts []fact) (final state, positions map[common.
 		must(tx.UnmarshalBinary(e.Raw))
 		msg := messageOf(&evm.Message{From: e.Sender, To: tx.To(), Nonce: tx.Nonce(), Gas: tx.Gas(), Data: tx.Data()})
 		msg.Value.SetFromBig(tx.Value())
-		want, err := oracle.Apply(msg, verify.Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix()})
+		want, err := oracle.Apply(msg, verify.Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy})
 		if got := verify.ReceiptOf(&msg, o); err != nil || got != want {
 			failf("P2: position %d is %v; the oracle says %v, %v", e.Position, got, want, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
@@ -46,7 +47,7 @@ func (g *gateway) begin() {
 	g.loop = newLoop(g.node, g.flush)
 	config := txpool.Config{Name: g.name, ChainID: chainID, Seed: w.rand.Uint64(), Cache: g.cache, Cores: w.cores, Waiting: w.waiting}
 	if w.quotas {
-		config.Admit = g.admit
+		config.Admit, config.Charged = g.admit, g.payer
 	}
 	g.pool = txpool.New(config, &g.loop.clock, gatewayWorld{remote{g.predictor, g.loop}})
 	for range w.cores {
@@ -128,6 +129,12 @@ func (g *gateway) admit(string, *evm.Tx, *evm.Result) (func(*entry.Outcome), *pr
 		}
 		charged = true
 	}, nil
+}
+
+// payer has the keyless quota, which may not deploy, pay for some submissions. So two gateways may name different payers for one transaction.
+// admit refuses no deployment, so it is left to the log's rule to stop them.
+func (g *gateway) payer(string, *evm.Tx) protocol.Payer {
+	return protocol.Payer{Team: pick(g.w, []string{"", cluster.Anonymous})}
 }
 
 func (g *gateway) receive(r *txpool.Request) {

@@ -116,6 +116,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		report: Report{Seed: seed, Marks: map[string]int{}}, scenario: scenarioOf(seed), moves: hasMoves(seed),
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
+	w.file.Anonymous = &cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: cluster.Unlimited}
 	w.log, w.severed = newLedger(w.file.Groups), map[[2]*node]int{}
 	w.followEvery, w.amnesia = pick(w, []time.Duration{10 * ms, 50 * ms, 50 * ms}), pick(w, []float64{0, 1})
 	w.hostsLag, w.inOrder = w.chance(0.4), w.chance(0.8)

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/lab/contracts"
 )
@@ -110,6 +111,8 @@ func newMix(w *world) *mix {
 		call("probe", func() []any { return []any{pick(w, c.senders[:regulars])} }),
 		call("spawn", none),
 		call("water", none),
+		call("sprout", none),
+		call("chatter", func() []any { return []any{big.NewInt(pick(w, []int64{1, 1, 1, limits.InexactLogs * 2 / 3}))} }),
 		func(tx *types.LegacyTx) { tx.To, tx.Value = new(pick(w, c.senders[:regulars])), number(startingWei) },
 		func(tx *types.LegacyTx) { tx.To, tx.Data = nil, c.bud.Deploy() },
 	} {

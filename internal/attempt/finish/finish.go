@@ -60,6 +60,7 @@ type Attempt struct {
 	Claims   entry.Claims
 	Inputs   []common.Hash // as predicted, for each claim
 	GasClaim uint64
+	LogClaim uint32
 	Replaces entry.Position
 	After    []*Attempt // it is to get a position only if these have
 	// Time and Ancestry, unless they are zero, must be those of its block.

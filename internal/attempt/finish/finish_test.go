@@ -188,7 +188,7 @@ func attempt(sender common.Address, nonce uint64, predicted int, data []byte) *f
 	tx, _ := evm.Decode(raw, sender)
 	tx.Hash = crypto.Keccak256Hash(raw, sender[:])
 	hash, forever := crypto.Keccak256Hash(code), entry.Witness{AsOf: entry.Forever}
-	a := &finish.Attempt{Tx: tx, Inputs: []common.Hash{hash, word(predicted)}, Claims: entry.Claims{
+	a := &finish.Attempt{Tx: tx, LogClaim: 1, Inputs: []common.Hash{hash, word(predicted)}, Claims: entry.Claims{
 		{Key: entry.Key{Address: counter, Kind: entry.Code}, Witness: entry.Witness{Value: hash, AsOf: entry.Forever}},
 		{Key: count, Write: true},
 	}}

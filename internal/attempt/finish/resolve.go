@@ -105,7 +105,7 @@ func (f *Finisher) Follow(tx *evm.Tx, place *entry.Place, owner any) {
 
 // place takes an attempt's position, and the writer of each of its inputs.
 func (f *Finisher) place(a *Attempt, admission *protocol.Admission) {
-	e := &entry.Entry{Place: admission.Place, Attempt: entry.Attempt{Claims: a.Claims, GasClaim: a.GasClaim}, Previous: admission.Previous}
+	e := &entry.Entry{Place: admission.Place, Attempt: entry.Attempt{Claims: a.Claims, GasClaim: a.GasClaim, LogClaim: a.LogClaim}, Previous: admission.Previous}
 	a.entry, a.result, a.placedAt = e, &result{position: e.Position}, f.clock.Now()
 	a.work = entry.Work{Entry: e, Inputs: slices.Clone(a.Inputs)}
 	f.byPosition[e.Position] = a.result

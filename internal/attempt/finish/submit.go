@@ -134,7 +134,7 @@ func (f *Finisher) sendRequest() {
 
 func (a *Attempt) submission() protocol.Submission {
 	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry, Independent: a.Independent, Payer: a.Payer}
-	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim}
+	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim, LogClaim: a.LogClaim}
 	s.Speculative, s.NotBefore = a.AnyBlock, a.NotBefore
 	for i := 0; i < len(a.Claims) && !s.Speculative; i++ {
 		s.Speculative = a.Inputs[i] != a.Claims[i].Value

@@ -61,7 +61,7 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 				o.Growth = o.Growth.Netted()
 			}
 			if r.Err != nil {
-				o.Verdict, o.Output = entry.Reverted, r.Output
+				o.Verdict, o.Output = entry.Reverted, reasonOf(r, e.Rules)
 			}
 		}
 		x.machine.Recycle(r)
@@ -90,6 +90,14 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	o.Digest = x.digest(*o, e.Rules)
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o, false
+}
+
+// reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.
+func reasonOf(r *evm.Result, rules compat.Version) []byte {
+	if r.Err == evm.ErrExecutionReverted || rules < compat.Version2 {
+		return r.Output
+	}
+	return nil
 }
 
 func (x *Executor) digest(o entry.Outcome, rules compat.Version) uint64 {
@@ -167,9 +175,12 @@ func (s *state) Code(_ common.Address, hash common.Hash) ([]byte, bool) {
 }
 
 // withinClaims returns each claim's value after the run, unless the run read,
-// wrote or logged where it had no claim to, or passed its claim of gas.
+// wrote or logged where it had no claim to, or passed its claim of gas or of logs.
 func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 	if r.Aborted || r.OverBudget {
+		return nil, false
+	}
+	if s.entry.Rules >= compat.Version2 && len(r.Logs) > int(s.entry.LogClaim) {
 		return nil, false
 	}
 	s.after = append(s.after, s.inputs...)

@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -34,5 +35,41 @@ func TestAnEntryIsVoidBeyondItsClaimOfGas(t *testing.T) {
 	}
 	if o, overBudget := run(gas-1, gas-2); o != nil || !overBudget {
 		t.Errorf("a budget below the claim gave %+v", o)
+	}
+}
+
+func TestAnEntryIsVoidBeyondItsClaimOfLogs(t *testing.T) {
+	contract := common.Address{0xc0}
+	code := program.New().Op(vm.PUSH0, vm.PUSH0, vm.LOG0, vm.PUSH0, vm.PUSH0, vm.LOG0).Bytes()
+	claims := entry.Claims{{Key: entry.Key{Address: contract, Kind: entry.Code}}, {Key: entry.Key{Address: contract, Kind: entry.Logs}}}
+	for _, c := range []struct {
+		rules compat.Version
+		claim uint32
+		want  entry.Verdict
+	}{
+		{compat.Version2, 0, entry.Void}, {compat.Version2, 1, entry.Void}, {compat.Version2, 2, entry.Committed}, {compat.Version2, 3, entry.Committed},
+		{compat.Version1, 0, entry.Committed},
+	} {
+		e := &entry.Entry{Place: entry.Place{Rules: c.rules}, Attempt: entry.Attempt{Claims: claims, LogClaim: c.claim}}
+		work := &entry.Work{Entry: e, Inputs: []common.Hash{crypto.Keccak256Hash(code), {}}}
+		msg := &evm.Message{From: common.Address{0xa0}, To: &contract, Nonce: 1, Gas: 100_000}
+		if o := execute.New(1).Run(work, msg, func(common.Hash) ([]byte, bool) { return code, true }); o.Verdict != c.want {
+			t.Errorf("two logs, under rules %d with a claim of %d, have verdict %d", c.rules, c.claim, o.Verdict)
+		}
+	}
+}
+
+func TestOnlyRules1KeepTheCodeThatADeploymentCouldNotStore(t *testing.T) {
+	msg := &evm.Message{From: common.Address{0xa0}, Nonce: 1, Gas: 90_000, Data: program.New().Return(0, 500).Bytes()}
+	var claims entry.Claims
+	for _, access := range evm.NewMachine(1).Run(evm.Env{}, msg, onlyCode{}).Accesses {
+		claims = append(claims, entry.Claim{Key: access.Key})
+	}
+	for rules, want := range map[compat.Version]int{compat.Version1: 500, compat.Version2: 0} {
+		e := &entry.Entry{Place: entry.Place{Rules: rules}, Attempt: entry.Attempt{Claims: claims}}
+		o := execute.New(1).Run(&entry.Work{Entry: e, Inputs: make([]common.Hash, len(claims))}, msg, nil)
+		if o.Verdict != entry.Reverted || len(o.Output) != want {
+			t.Errorf("under rules %d it has verdict %d and %d bytes of output", rules, o.Verdict, len(o.Output))
+		}
 	}
 }

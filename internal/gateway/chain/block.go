@@ -169,7 +169,7 @@ func (c *Chain) complete(ctx context.Context, seq uint64, reply *protocol.BlockR
 	block.Transactions[0].GasUsed = block.GasUsed
 	for _, s := range reply.Entries {
 		if s.Verdict == entry.Void {
-			s = system(entry.Voided(s.Place.Position), s.Place)
+			s = system(entry.Voided(s.Place.Rules, s.Place.Position), s.Place)
 		}
 		block.Transactions, block.GasUsed = append(block.Transactions, s), block.GasUsed+s.GasUsed
 	}

@@ -228,7 +228,7 @@ func ReceiptBytes(output []byte, logs []entry.Log) int {
 }
 
 // fillVerdicts fills in the verdicts that the log has not noted yet, and returns the voids among those.
-func (c *Chain) fillVerdicts(ctx context.Context, entries []protocol.Summary) (voids []entry.Position, _ error) {
+func (c *Chain) fillVerdicts(ctx context.Context, entries []protocol.Summary) (voids []*entry.Place, _ error) {
 	var unsettled []*protocol.Summary
 	for i := range entries {
 		if entries[i].Verdict == 0 {
@@ -247,7 +247,7 @@ func (c *Chain) fillVerdicts(ctx context.Context, entries []protocol.Summary) (v
 	}
 	for _, s := range unsettled {
 		if s.Verdict == entry.Void {
-			voids = append(voids, s.Place.Position)
+			voids = append(voids, &s.Place)
 		}
 	}
 	return voids, nil

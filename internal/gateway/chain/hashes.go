@@ -78,9 +78,9 @@ func (c *Chain) locate(ctx context.Context, seq uint64, hash common.Hash) (numbe
 
 // awaitVoids waits until the log has noted these voids. Only then do relays know their
 // system transactions' hashes, and a block must not list a hash that nobody can look up.
-func (c *Chain) awaitVoids(ctx context.Context, seq uint64, voids []entry.Position) error {
+func (c *Chain) awaitVoids(ctx context.Context, seq uint64, voids []*entry.Place) error {
 	return each(ctx, len(voids), func(ctx context.Context, i int) error {
-		for hash, pause := entry.Voided(voids[i]).Hash, settlementPoll; ; pause = min(2*pause, entry.BlockInterval) {
+		for hash, pause := entry.Voided(voids[i].Rules, voids[i].Position).Hash, settlementPoll; ; pause = min(2*pause, entry.BlockInterval) {
 			// The void is recent, so history, which may be away, is not asked.
 			reply, err := peers.Ask(ctx, c.network.Relays(), protocol.Locate, &protocol.FindRequest{Seq: seq, Hash: hash}, peers.Patience)
 			if err != nil || reply.Found {

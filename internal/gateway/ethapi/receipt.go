@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -33,8 +34,10 @@ func (r *receipt) omitLongReason() {
 	}
 }
 
-// mayHaveReverted is false for a deployment that used all its gas. If it failed to store its code, its outcome has that code as output.
-func (r receipt) mayHaveReverted() bool { return r.tx.To != nil || r.outcome.GasUsed != r.tx.Gas }
+// mayHaveReverted is false for a deployment under rules 1 that used all its gas. If it failed to store its code, its outcome has that code as output.
+func (r receipt) mayHaveReverted() bool {
+	return r.place.Rules >= compat.Version2 || r.tx.To != nil || r.outcome.GasUsed != r.tx.Gas
+}
 
 // MarshalJSON implements json.Marshaler.
 func (r receipt) MarshalJSON() ([]byte, error) { return r.append(nil), nil }
@@ -43,7 +46,8 @@ func (r receipt) append(b []byte) []byte {
 	tx, place, outcome := r.tx, r.place, r.outcome
 	b = append(b, '{')
 	start := len(b)
-	b = appendOrigin(b, new(protocol.RecordOf(place, tx.Hash)))
+	record := protocol.RecordOf(place, tx.Hash)
+	b = appendOrigin(b, &record)
 	origin := b[start:] // each log repeats it
 
 	b = appendBytes(append(b, `,"from":`...), tx.From[:])
@@ -62,6 +66,9 @@ func (r receipt) append(b []byte) []byte {
 	} else if r.mayHaveReverted() && r.omittedBytes > 0 {
 		b = appendQuantity(append(b, `,"omittedRevertReasonBytes":`...), uint64(r.omittedBytes))
 	}
+	if place.NoDeploy && outcome.Verdict == entry.Reverted && outcome.GasUsed == tx.Gas { // perhaps for that reason, which a replay must know
+		b = append(b, `,"mayDeploy":false`...)
+	}
 	b = append(b, `,"effectiveGasPrice":"0x0","logs":[`...)
 	var bloom types.Bloom
 	for i := range outcome.Logs {
@@ -69,7 +76,7 @@ func (r receipt) append(b []byte) []byte {
 			b = append(b, ',')
 		}
 		log := &outcome.Logs[i]
-		b = appendLog(append(append(b, '{'), origin...), log, place.Index, uint32(i))
+		b = appendLog(append(append(b, '{'), origin...), log, record.LogIndex(uint32(i)))
 		addToBloom(&bloom, log.Address[:])
 		for j := range log.Topics {
 			addToBloom(&bloom, log.Topics[j][:])
@@ -77,8 +84,6 @@ func (r receipt) append(b []byte) []byte {
 	}
 	return append(appendBytes(append(b, `],"logsBloom":`...), bloom[:]), '}')
 }
-
-func logIndex(txIndex, n uint32) uint64 { return uint64(txIndex)<<16 | uint64(n) }
 
 func typeOf(raw []byte) uint64 {
 	if raw[0] > 0x7f { // an RLP list
@@ -103,7 +108,7 @@ func (es events) MarshalJSON() ([]byte, error) {
 }
 
 func appendEvent(b []byte, e *protocol.Event) []byte {
-	return appendLog(appendOrigin(append(b, '{'), &e.Record), &e.Log, e.Record.Index, e.Index)
+	return appendLog(appendOrigin(append(b, '{'), &e.Record), &e.Log, e.Record.LogIndex(e.Index))
 }
 
 func appendOrigin(b []byte, r *protocol.Record) []byte {
@@ -116,8 +121,8 @@ func appendOrigin(b []byte, r *protocol.Record) []byte {
 }
 
 // appendLog ends an object that already holds the origin.
-func appendLog(b []byte, log *entry.Log, txIndex, n uint32) []byte {
-	b = appendQuantity(append(b, `,"logIndex":`...), logIndex(txIndex, n))
+func appendLog(b []byte, log *entry.Log, index uint64) []byte {
+	b = appendQuantity(append(b, `,"logIndex":`...), index)
 	b = appendBytes(append(b, `,"address":`...), log.Address[:])
 	b = append(b, `,"topics":[`...)
 	for i := range log.Topics {

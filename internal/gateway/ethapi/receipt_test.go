@@ -18,7 +18,7 @@ import (
 func swapReceipt(random *rand.Rand, topics int) receipt {
 	r := receipt{
 		tx:      &evm.Tx{Message: evm.Message{From: common.Address{1}, Nonce: 7}, Hash: common.Hash{2}, Raw: []byte{types.DynamicFeeTxType}},
-		place:   &entry.Place{Position: 99, Block: random.Uint64N(64), Time: 1000, Ancestry: entry.Ancestry("").Next(random.Uint64(), common.Hash{1}), Index: 3},
+		place:   &entry.Place{Position: 99, Block: random.Uint64N(64), Time: 1000, Ancestry: entry.Ancestry("").Next(random.Uint64(), common.Hash{1}), Index: 3, FirstLog: 12},
 		outcome: &entry.Outcome{Verdict: entry.Committed, GasUsed: 90_000},
 	}
 	for i := range 5 {
@@ -41,7 +41,7 @@ func (r receipt) plain() *types.Receipt {
 	}
 	for i, log := range r.outcome.Logs {
 		want.Logs = append(want.Logs, &types.Log{
-			Address: log.Address, Topics: log.Topics, Data: log.Data, TxHash: r.tx.Hash, TxIndex: 3, Index: 3<<16 | uint(i),
+			Address: log.Address, Topics: log.Topics, Data: log.Data, TxHash: r.tx.Hash, TxIndex: 3, Index: 12 + uint(i),
 			BlockHash: want.BlockHash, BlockNumber: r.place.Block, BlockTimestamp: 1000,
 		})
 	}

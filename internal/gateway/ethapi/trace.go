@@ -61,6 +61,8 @@ type replay struct {
 	*simulation
 	origin *tracers.Context
 	config *traceConfig
+	// firstLog is the index in its block of the run's first log.
+	firstLog uint64
 	// codeBytes is how much code its last traced run loaded.
 	codeBytes int
 	took      time.Duration // that run
@@ -126,6 +128,7 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 	r := &replay{
 		simulation: &simulation{backend: b, at: before, view: b.runner.At(before), env: evm.EnvOf(place), message: tx.Message},
 		origin:     &tracers.Context{BlockHash: place.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(place.Block), TxIndex: int(place.Index), TxHash: of.Hash},
+		firstLog:   new(protocol.RecordOf(place, of.Hash)).LogIndex(0),
 		config:     cmp.Or(config, new(traceConfig)),
 	}
 	if r.config.Tracer == prestateTracer { // it reads more than the entry claimed, which is all that history has
@@ -254,7 +257,7 @@ func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 	var invalid error
 	result, err = r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
 		var tracer *tracers.Tracer
-		if tracer, invalid = b.newTracer(r.origin, r.config); invalid != nil {
+		if tracer, invalid = b.newTracer(r); invalid != nil {
 			return new(evm.Result)
 		}
 		if r.codeBytes = 0; r.sealed != nil {
@@ -272,7 +275,8 @@ func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 	return result, err
 }
 
-func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*tracers.Tracer, error) {
+func (b *backend) newTracer(r *replay) (*tracers.Tracer, error) {
+	origin, config := r.origin, r.config
 	if config.Overrides != nil {
 		return nil, errors.New("the chain's rules can't be overridden")
 	}
@@ -284,7 +288,7 @@ func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*trac
 		if err != nil {
 			return nil, err
 		}
-		return boundCalls(numberLogs(tracer, origin), config), nil
+		return boundCalls(numberLogs(tracer, r.firstLog), config), nil
 	case "4byteTracer", prestateTracer:
 		return tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
 	}
@@ -292,10 +296,10 @@ func (b *backend) newTracer(origin *tracers.Context, config *traceConfig) (*trac
 }
 
 // numberLogs gives a tracer each log with the index that it has in its receipt.
-func numberLogs(tracer *tracers.Tracer, origin *tracers.Context) *tracers.Tracer {
+func numberLogs(tracer *tracers.Tracer, first uint64) *tracers.Tracer {
 	if onLog := tracer.OnLog; onLog != nil {
 		tracer.OnLog = func(log *types.Log) { // it is a copy
-			log.Index = uint(logIndex(uint32(origin.TxIndex), uint32(log.Index)))
+			log.Index += uint(first)
 			onLog(log)
 		}
 	}

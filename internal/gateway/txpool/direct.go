@@ -23,7 +23,7 @@ const (
 // submit makes the attempt of a job whose keys are not hot.
 func (p *Pool) submit(j *job) {
 	d, run := j.prepared, j.prepared.run
-	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), Replaces: j.replaces, Payer: j.payer}
+	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer}
 	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
 	a.Time, a.Ancestry = run.Block()
 	a.Independent = !j.nature.heavy // which has nowhere else to go

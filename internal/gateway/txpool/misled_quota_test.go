@@ -19,7 +19,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 const keyless = "192.0.2.1"
@@ -36,7 +35,7 @@ func startSnare(t *testing.T, q cluster.Quota) (n *network, g *gateway, spring f
 		p.MstoreSmall(program.New().Return(0, snareBytes).Bytes(), 0).Op(vm.CALLER).Push(6).Push(26).Op(vm.PUSH0, vm.CREATE2, vm.STOP)
 		p.Append(make([]byte, 250-p.Size())).Op(vm.JUMPDEST)
 	})
-	n = start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{snare: {Code: code}}})
+	n = start(t, setup{gateways: 2, anonymous: &q, contracts: map[common.Address]cluster.Account{snare: {Code: code}}})
 	for _, g := range n.gateways {
 		g.take(n.newAccount().call(0, snare, nil)).runs(promptly)
 	}
@@ -238,11 +237,10 @@ func TestABurstBeyondItsStakeIsNeitherSlowNorDear(t *testing.T) {
 	}
 }
 
-// The factory's state changes while the call is on its way to the log. So it is saved and void, and its next attempt deploys.
+// The factory's state changes while the call is on its way to the log. So it is saved and void, and its next attempt would deploy.
 func TestASavedCallDeploysNothingAgainstItsQuota(t *testing.T) {
-	known.Bug(t, 62)
 	n, g, spring := startSnare(t, mayNotDeploy)
-	n.perGas, g.holdQuestions[submissions] = time.Nanosecond, true
+	n.perGas, g.holdQuestions[submissions], g.payer.Team = time.Nanosecond, true, cluster.Anonymous
 	s := g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil))
 	n.pass(promptly)
 	spring()
@@ -253,5 +251,8 @@ func TestASavedCallDeploysNothingAgainstItsQuota(t *testing.T) {
 		if created := e.outcome.Growth.Created; len(created) > 0 {
 			t.Errorf("a client that may not deploy has created %v", created)
 		}
+	}
+	if o := s.result.Outcome; len(s.attempts()) != 2 || o.Verdict != entry.Reverted || o.GasUsed != 3_000_000 {
+		t.Errorf("after %d attempts the outcome is %+v", len(s.attempts()), o)
 	}
 }

@@ -94,6 +94,7 @@ type setup struct {
 	waiting    int           // the room for transactions that wait for long; plenty unless it says otherwise
 	logTakes   time.Duration // longer than usual to answer a submission
 	contracts  map[common.Address]cluster.Account
+	anonymous  *cluster.Quota // as the sequencers know it
 }
 
 func start(t *testing.T, s setup) *network {
@@ -103,7 +104,7 @@ func start(t *testing.T, s setup) *network {
 
 // startAlone is for a test that measures its process.
 func startAlone(t *testing.T, s setup) *network {
-	file := &cluster.File{ChainID: cluster.DevChainID, Groups: groups, Genesis: s.contracts}
+	file := &cluster.File{ChainID: cluster.DevChainID, Groups: groups, Genesis: s.contracts, Anonymous: s.anonymous}
 	n := &network{
 		T: t, logTakes: s.logTakes, rules: order.New(file), executor: execute.New(file.ChainID), perGas: 5 * time.Nanosecond,
 		versions: map[entry.Key][]entry.Witness{}, code: map[common.Hash][]byte{}, moved: map[common.Address]entry.Group{},

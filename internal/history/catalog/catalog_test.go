@@ -72,7 +72,7 @@ func (l log) check(t *testing.T, c *catalog.Catalog, r *rand.Rand, blocks uint64
 			t.Fatalf("position %d is found as %v", want.Entry.Position, attempts)
 		}
 		b := l.block(want.Entry.Block)
-		for _, hash := range []common.Hash{b.Ancestry.Hash(), entry.Opening(b.Number, b.Ancestry).Hash, entry.Voided(b.Last).Hash} {
+		for _, hash := range []common.Hash{b.Ancestry.Hash(), entry.Opening(b.Number, b.Ancestry).Hash, entry.Voided(b.Rules, b.Last).Hash} {
 			if number, err := c.Locate(ctx, hash, blocks); number != b.Number {
 				t.Fatalf("block %d is found as %d, %v", b.Number, number, err)
 			}

@@ -237,7 +237,7 @@ func (c *Catalog) blockHas(ctx context.Context, number uint64, hash common.Hash)
 		return err == nil, err
 	}
 	for p := block.First; p <= block.Last; p++ {
-		if entry.Voided(p).Hash == hash {
+		if entry.Voided(block.Rules, p).Hash == hash {
 			return true, nil
 		}
 	}

@@ -170,7 +170,7 @@ func (b *Builder) postRecord(r *Record) {
 		b.post(Participant(g), position)
 	}
 	if r.Verdict == entry.Void {
-		b.post(InBlock(entry.Voided(r.Entry.Position).Hash), r.Entry.Block)
+		b.post(InBlock(entry.Voided(r.Entry.Rules, r.Entry.Position).Hash), r.Entry.Block)
 	} else {
 		b.post(Sender(r.Entry.Sender), position)
 	}

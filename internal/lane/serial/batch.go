@@ -37,7 +37,7 @@ type Cores interface {
 }
 
 type batch struct {
-	number  uint32
+	number  uint64
 	members []member
 	sets    []set
 	cores   []*core
@@ -58,7 +58,7 @@ type set struct {
 
 // A mark says which member of a batch was the first to write a cell, or to have a sender.
 type mark struct {
-	batch  uint32
+	batch  uint64
 	member int32
 }
 

@@ -283,7 +283,7 @@ func (j *job) freeOfBlock(run *predict.Run, cells []*cell) {
 	if !result.ReadNumber && !result.ReadTime || !run.IsWhole() || fair.LongestRun(run.Gas) <= fair.SlowRun {
 		return
 	}
-	last, this := j.footprint, footprint{block: run.Env.Block, time: run.Env.Time, gas: run.Gas}
+	last, this := j.footprint, footprint{block: run.Env.Block, time: run.Env.Time, claims: uint64(run.LogClaim), gas: run.Gas}
 	for i, c := range cells {
 		if this.claims += c.tag; predict.Writes(&result.Accesses[i]) {
 			this.claims += c.tag
@@ -485,7 +485,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)
 	}
-	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
+	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
 	s.Vouchers, s.Payer = a.vouchers(), j.Payer
 	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
 	j.claims, j.inputs = nil, nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -131,7 +132,10 @@ func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
 	l.Counts.Reruns++
 	j, env := a.job, &a.run.Env
 	claims, inputs := a.claims(nil, nil)
-	e := &entry.Entry{Place: entry.Place{Block: env.Block, Time: env.Time, Ancestry: env.Ancestry}, Attempt: entry.Attempt{Claims: claims, GasClaim: a.run.GasClaim(j.Tx)}}
+	e := &entry.Entry{
+		Place:   entry.Place{Block: env.Block, Time: env.Time, Ancestry: env.Ancestry, Rules: compat.Rules.Newest, NoDeploy: a.place != nil && a.place.NoDeploy},
+		Attempt: entry.Attempt{Claims: claims, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim},
+	}
 	o := l.chain.executor.Run(&entry.Work{Entry: e, Inputs: inputs, Doomed: doomed}, &j.Tx.Message, l.config.Cache.Codes.Get)
 	if o == nil {
 		return 0
@@ -152,7 +156,7 @@ func (a *attempt) setOutputs(o *entry.Outcome) (changed bool) {
 		u := &a.uses[i]
 		changed, u.out = changed || u.out != value, value
 	}
-	for i := 0; void && i < len(a.uses); i++ {
+	for i := 0; o.Verdict != entry.Committed && i < len(a.uses); i++ {
 		if u := &a.uses[i]; u.cell.key.Kind == entry.Code { // Outputs leaves those out
 			u.out = u.in
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/version1"
 )
 
@@ -107,7 +108,7 @@ func TestSystemTransactionsAreSignedByTheSystem(t *testing.T) {
 	}
 	seen := map[common.Hash]bool{}
 	for n := range uint64(100) {
-		for _, system := range []SystemTransaction{Opening(n, ""), OpeningWithLog(n), Voided(Position(n))} {
+		for _, system := range []SystemTransaction{Opening(n, ""), OpeningWithLog(n), Voided(compat.Version1, Position(n)), Voided(compat.Version2, Position(n))} {
 			var tx types.Transaction
 			if err := tx.UnmarshalBinary(system.Raw); err != nil {
 				t.Fatal(err)
@@ -150,7 +151,7 @@ func BenchmarkAncestry(b *testing.B) {
 	})
 	b.Run("system transaction", func(b *testing.B) {
 		for b.Loop() {
-			Voided(1000)
+			Voided(compat.Version2, 1000)
 		}
 	})
 }

@@ -88,6 +88,8 @@ type Attempt struct {
 	// GasClaim bounds the gas that it may use, before refunds, or is 0 if only the transaction's own limit does.
 	// Contracts can't see it. It keeps a call that is cheap as predicted from being dear for its hosts.
 	GasClaim uint64
+	// LogClaim bounds the number of its logs, and so many indices of its block are set aside for them. Rules 1 have no such bound.
+	LogClaim uint32
 }
 
 // A Place says where the sequencer put an attempt.
@@ -99,6 +101,11 @@ type Place struct {
 	Index    uint32         // in the block, from 1: the Opening transaction has 0
 	Rules    compat.Version // under which it runs
 	Groups   []Group        // the participants, likeliest to finish first; never empty
+	// FirstLog is the index in the block of its first log: 1 for the Opening transaction's log, plus the LogClaims of the block's earlier entries.
+	// It is 0 under rules 1.
+	FirstLog uint64
+	// NoDeploy means that the transaction's payer was not allowed to deploy when the first attempt was placed. See evm.ErrMayNotDeploy.
+	NoDeploy bool
 }
 
 // An Entry is an ordered attempt. With the entries before it, it alone decides its outcome.
@@ -135,7 +142,7 @@ type Verdict uint8
 const (
 	Committed Verdict = iota + 1
 	Reverted
-	// Void means that the attempt stepped outside its claims, of keys or of gas. It had
+	// Void means that the attempt stepped outside its claims, of keys, gas or logs. It had
 	// no effect and is not the transaction's position.
 	Void
 )

@@ -118,8 +118,8 @@ func (z Ancestry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
@@ -130,6 +130,7 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.GasClaim)
+	o = msgp.AppendUint32(o, z.LogClaim)
 	return
 }
 
@@ -141,8 +142,8 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
@@ -175,13 +176,18 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "GasClaim")
 		return
 	}
+	z.LogClaim, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LogClaim")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Raw) + z.Claims.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Raw) + z.Claims.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -1263,8 +1269,8 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
@@ -1275,6 +1281,8 @@ func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Groups {
 		o = msgp.AppendUint16(o, uint16(z.Groups[za0001]))
 	}
+	o = msgp.AppendUint64(o, z.FirstLog)
+	o = msgp.AppendBool(o, z.NoDeploy)
 	return
 }
 
@@ -1286,8 +1294,8 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -1354,13 +1362,23 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Groups[za0001] = Group(zb0006)
 		}
 	}
+	z.FirstLog, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstLog")
+		return
+	}
+	z.NoDeploy, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NoDeploy")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Place) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -47,7 +47,7 @@ func Opening(block uint64, a Ancestry) SystemTransaction {
 
 // OpeningWithLog is Opening for a block that has the emitter. Its nonce is 0, since tools take none above 2³¹−1.
 func OpeningWithLog(block uint64) SystemTransaction {
-	return signAsSystem(0, Emitter, openingInput(block))
+	return signAsSystem(Emitter, openingInput(block))
 }
 
 func openingInput(block uint64) []byte { return slices.Concat(openSelector, numberWord(block)) }

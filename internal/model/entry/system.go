@@ -1,10 +1,15 @@
 package entry
 
 import (
+	"encoding/binary"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/version1"
 )
 
 // A SystemTransaction fills a place in a block that no user's transaction has. It is not in
@@ -16,7 +21,13 @@ type SystemTransaction struct {
 }
 
 // Voided returns what a block shows for a void entry, so that its indices have no gap.
-func Voided(p Position) SystemTransaction { return newSystemTransaction(uint64(p), "void") }
+// Its nonce is 0, since some indexers keep nonces in 31 bits. The position in its input makes its hash unique.
+func Voided(rules compat.Version, p Position) SystemTransaction {
+	if rules < compat.Version2 {
+		return SystemTransaction(version1.Voided(uint64(p)))
+	}
+	return signAsSystem(SystemAddress, binary.BigEndian.AppendUint64([]byte("void"), uint64(p)))
+}
 
 // systemGas is a system transaction's limit. Tools that replay a block on an
 // EVM of their own, such as Foundry, reject a transaction whose limit is below its intrinsic gas.
@@ -34,14 +45,10 @@ var (
 	systemRD   = new(uint256.Int).MulMod(systemR, new(uint256.Int).SetBytes(crypto.FromECDSA(systemKey)), curveOrder)
 )
 
-func newSystemTransaction(nonce uint64, data string) SystemTransaction {
-	return signAsSystem(nonce, SystemAddress, []byte(data))
-}
-
 // signAsSystem signs with an ECDSA nonce of 1. That gives away the key, which is
 // public anyway, and makes a signature one addition: relays make one for every void.
-func signAsSystem(nonce uint64, to common.Address, data []byte) SystemTransaction {
-	tx := &types.LegacyTx{Nonce: nonce, Gas: systemGas, To: &to, Data: data}
+func signAsSystem(to common.Address, data []byte) SystemTransaction {
+	tx := &types.LegacyTx{Gas: systemGas, To: &to, Data: data}
 	digest := types.HomesteadSigner{}.Hash(types.NewTx(tx))
 	s, v := new(uint256.Int).SetBytes(digest[:]), uint64(27)
 	s.AddMod(s, systemRD, curveOrder)

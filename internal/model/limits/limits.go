@@ -23,6 +23,9 @@ const (
 	Codes = 2048
 	// Voids bounds its void attempts. After that many only an exact one gets a position, and that can't be void.
 	Voids = 8
+	// InexactLogs bounds the logs that an attempt may claim unless it is exact. An exact attempt emits all that it claims,
+	// so this is the largest gap that a wrong prediction can leave among the indices of a block's logs.
+	InexactLogs = 1024
 )
 
 // What those limits imply. No transaction can reach any of these.

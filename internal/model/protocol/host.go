@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -172,11 +173,20 @@ type Record struct {
 	Time      uint64
 	Index     uint32
 	Hash      common.Hash
+	FirstLog  uint64 // see entry.Place
+}
+
+// LogIndex returns the index in the block of the transaction's nth log, counting from 0.
+func (r *Record) LogIndex(n uint32) uint64 {
+	if r.FirstLog == 0 && r.Index > 0 {
+		return version1.LogIndex(r.Index, n)
+	}
+	return r.FirstLog + uint64(n)
 }
 
 // RecordOf returns the record of a transaction at a place.
 func RecordOf(p *entry.Place, hash common.Hash) Record {
-	return Record{Position: p.Position, Block: p.Block, BlockHash: p.Ancestry.Hash(), Time: p.Time, Index: p.Index, Hash: hash}
+	return Record{Position: p.Position, Block: p.Block, BlockHash: p.Ancestry.Hash(), Time: p.Time, Index: p.Index, Hash: hash, FirstLog: p.FirstLog}
 }
 
 // A Result is an outcome as a host stores it.

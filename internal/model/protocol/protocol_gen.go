@@ -10103,9 +10103,9 @@ func (z Reason) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Position"
-	o = append(o, 0x86, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x87, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	// string "Block"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
@@ -10122,6 +10122,9 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
+	// string "FirstLog"
+	o = append(o, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x4c, 0x6f, 0x67)
+	o = msgp.AppendUint64(o, z.FirstLog)
 	return
 }
 
@@ -10183,6 +10186,12 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Hash")
 				return
 			}
+		case "FirstLog":
+			z.FirstLog, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstLog")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10197,7 +10206,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 5 + msgp.Uint64Size + 6 + msgp.Uint32Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 5 + msgp.Uint64Size + 6 + msgp.Uint32Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + msgp.Uint64Size
 	return
 }
 

@@ -152,7 +152,7 @@ const (
 	UnknownCode                   // send the code of Missing along
 	OtherBlock                    // it was predicted for an earlier or a later block
 	Spoiled                       // a submission that it was to follow has no position
-	Inexact                       // only an exact attempt will do: the transaction has often been void, or the log is crowded
+	Inexact                       // only an exact attempt will do: the transaction has often been void or claims very many logs, or the log is crowded
 	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
 	Full                          // the log takes no new transactions until it has room again
 )

@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/history/remote"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -67,6 +68,7 @@ type auditor struct {
 	chain      *Chain
 	block      Block
 	index      uint32 // of the block's last entry so far
+	nextLog    uint64 // the index of the block's next log
 	cursors    map[entry.Group][]*cursor
 	unsettled  map[entry.Position]entry.Settlement // what the log should come to say
 	lastSealed entry.Position                      // the last that was read from history, whose record stands in for its settlement
@@ -200,7 +202,7 @@ func (a *auditor) replay(ctx context.Context, b batch) error {
 // checkPlaces holds a batch and its entries to the chain of headers.
 func (a *auditor) checkPlaces(b *entry.Batch) error {
 	if b.Block != a.block.Number {
-		a.block, a.index = Block{Number: b.Block, Time: b.Time, Mix: b.Ancestry.Mix()}, 0
+		a.block, a.index, a.nextLog = Block{Number: b.Block, Time: b.Time, Mix: b.Ancestry.Mix()}, 0, 1
 	}
 	if err := a.chain.Reach(a.block); err != nil {
 		return err
@@ -212,6 +214,10 @@ func (a *auditor) checkPlaces(b *entry.Batch) error {
 		if a.index++; e.Block != b.Block || e.Time != b.Time || e.Ancestry != b.Ancestry || e.Index != a.index {
 			a.Mismatches.Addf("position %d is not at index %d of block %d, or has another header", e.Position, a.index, b.Block)
 		}
+		if e.Rules >= compat.Version2 && e.FirstLog != a.nextLog {
+			a.Mismatches.Addf("the logs of position %d begin at index %d, not %d", e.Position, e.FirstLog, a.nextLog)
+		}
+		a.nextLog += uint64(e.LogClaim)
 	}
 	return nil
 }
@@ -260,10 +266,13 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 	}
 	a.Replayed++
 	a.senders[msg.From] = struct{}{}
-	want, err := a.oracle.Apply(*msg, Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix()})
+	want, err := a.oracle.Apply(*msg, Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy})
 	if err != nil {
 		a.Mismatches.Addf("position %d (%v) could not have run there: %v", e.Position, e.Hash, err)
 		return
+	}
+	if e.Rules >= compat.Version2 && uint32(want.Logs) > e.LogClaim {
+		a.Mismatches.Addf("position %d (%v) has %d logs, and claimed %d", e.Position, e.Hash, want.Logs, e.LogClaim)
 	}
 	for _, out := range outcomes {
 		if got := ReceiptOf(msg, out.Outcome); got != want {

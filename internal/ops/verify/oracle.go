@@ -2,7 +2,7 @@
 // and compares what a network answered and stored with the result.
 //
 // It shares none of Weft's execution code. Where Weft departs from Ethereum (free gas, its block
-// context, a value that the sender turns out to lack, the limit on code) the rule is written again here.
+// context, a value that the sender turns out to lack, the limits on code) the rule is written again here.
 //
 // Give a new Oracle its genesis accounts with Load, Apply every transaction in position order, and
 // compare each Receipt with the network's; a Pipeline does the same on many cores. Then compare state:
@@ -36,6 +36,8 @@ type Block struct {
 	Number, Time uint64
 	// Mix is the header's mixHash. It is zero exactly in a block of rules 1, which has an empty bloom and no emitter.
 	Mix common.Hash
+	// NoDeploy is the log's word that this transaction may leave no new code. If it does, it fails as a whole, and uses all its gas.
+	NoDeploy bool
 }
 
 // Oracle is one machine that holds all the state. It is not safe for concurrent use.
@@ -131,7 +133,7 @@ func (m *machine) apply(msg core.Message, block Block) (Receipt, error) {
 	if err := cmp.Or(err, m.hashErr, m.db.Error()); err != nil {
 		return Receipt{}, err
 	}
-	if m.db.sawTooMuchCode() {
+	if m.db.sawTooMuchCode() || block.NoDeploy && m.db.leftNewCode() {
 		m.db.RevertToSnapshot(before)
 		m.db.SetNonce(msg.From, msg.Nonce+1, 0)
 		return NewReceipt(false, msg.GasLimit, created, nil), nil

@@ -26,7 +26,7 @@ func oracleWith(code *program.Program) *Oracle {
 func TestBlockContext(t *testing.T) {
 	chain, ancestry := NewChain(), entry.Ancestry("")
 	for n := uint64(1); n <= 8; n++ {
-		if err := chain.Reach(Block{n, 40 + n/3, entry.MixSeed{1}.Mix(n)}); err != nil {
+		if err := chain.Reach(Block{Number: n, Time: 40 + n/3, Mix: entry.MixSeed{1}.Mix(n)}); err != nil {
 			t.Fatal(err)
 		}
 		ancestry = ancestry.Next(40+n/3, entry.MixSeed{1}.Mix(n))
@@ -38,7 +38,7 @@ func TestBlockContext(t *testing.T) {
 	} {
 		o := oracleWith(program.New().Push(8).Op(op).Push(0).Op(vm.MSTORE).Return(0, 32))
 		o.SetBlockHashes(chain.Hash)
-		got, err := o.Call(core.Message{From: bob, To: &contract, GasLimit: 1e5, GasPrice: uint256.NewInt(5)}, Block{9, 50, common.Hash{9}})
+		got, err := o.Call(core.Message{From: bob, To: &contract, GasLimit: 1e5, GasPrice: uint256.NewInt(5)}, Block{Number: 9, Time: 50, Mix: common.Hash{9}})
 		if err != nil || common.BytesToHash(got) != want {
 			t.Errorf("%v: got %x, %v", op, got, err)
 		}

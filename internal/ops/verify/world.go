@@ -114,7 +114,8 @@ type recorder struct {
 	touched []common.Address
 	// inspected are the accounts whose code the message has looked at.
 	inspected  []common.Address
-	hasEmitter bool // in the message's block
+	created    []common.Address // by the message, even in frames that were reverted
+	hasEmitter bool             // in the message's block
 }
 
 func newRecorder() *recorder {
@@ -140,7 +141,7 @@ func (r *recorder) logs() []*types.Log { return r.GetLogs(r.tx, 0, common.Hash{}
 func (r *recorder) begin(sender common.Address) {
 	binary.BigEndian.PutUint64(r.tx[:], binary.BigEndian.Uint64(r.tx[:])+1)
 	r.SetTxContext(r.tx, 0, 0)
-	r.sender, r.touched, r.inspected = sender, r.touched[:0], r.inspected[:0]
+	r.sender, r.touched, r.inspected, r.created = sender, r.touched[:0], r.inspected[:0], r.created[:0]
 }
 
 // listChanges adds what has been written since open.

@@ -9,12 +9,13 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/stored"
 )
 
 // A blob file of the same name and size from another archive gives sound values, but for the wrong keys.
 func TestAnotherKeysValueIsDamage(t *testing.T) {
 	hash, first := crypto.Keccak256Hash([]byte("one")), era{Seq: 1, First: 1}
-	otherEntry, _ := (&entry.Entry{Place: entry.Place{Position: 2}}).MarshalMsg(nil)
+	otherEntry, _ := (&entry.Entry{Place: entry.Place{Position: 2}}).MarshalMsg(stored.Begin(nil))
 	otherBatch, _ := (&entry.Batch{Seq: 2}).MarshalMsg(pack(nil, 0))
 	for name, c := range map[string]struct {
 		key, value []byte

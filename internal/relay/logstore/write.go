@@ -96,7 +96,7 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 	attempts := slices.DeleteFunc(all, (*entry.Entry).IsStep)
 	w.indexAttempts(attempts)
 	for _, b := range log {
-		w.settle(&layout, b)
+		w.settle(&layout, &head, b)
 		for _, c := range b.Code {
 			w.set(lasting.table(code).bytes(crypto.Keccak256(c)), c)
 		}
@@ -192,7 +192,7 @@ func (w *writer) indexAttempts(all []*entry.Entry) {
 }
 
 // settle files each verdict in the era of its entry.
-func (w *writer) settle(l *layout, b *entry.Batch) {
+func (w *writer) settle(l *layout, head *protocol.Head, b *entry.Batch) {
 	for _, s := range b.Settled {
 		if i := l.eraOf(s.Position); i >= 0 {
 			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Block-l.Eras[i].Block)
@@ -200,7 +200,11 @@ func (w *writer) settle(l *layout, b *entry.Batch) {
 			w.value = append(w.value, s.Inputs...)
 			w.set(l.Eras[i].tableIn(w.key[:], verdicts).position(s.Position), w.value)
 			if s.Verdict == entry.Void {
-				w.set(l.Eras[i].tableIn(w.key[:], located).bytes(entry.Voided(s.Position).Hash.Bytes()), pack(nil, 0, uint64(s.Position)))
+				rules := head.Rules
+				if s.Position < head.RulesFrom { // it was ordered before the switch
+					rules--
+				}
+				w.set(l.Eras[i].tableIn(w.key[:], located).bytes(entry.Voided(rules, s.Position).Hash.Bytes()), pack(nil, 0, uint64(s.Position)))
 			}
 		}
 	}

@@ -45,6 +45,8 @@ type Machine struct {
 	// seed is that of the log's first proposal, or of the first after a recovery. Only snapshots and replies to submissions have it.
 	seed entry.MixSeed
 
+	claimedLogs uint64 // the sum of the LogClaims of the open block's entries
+
 	placement *placement.Map
 	moves     []protocol.MoveState // under way
 	writers   recentWriters
@@ -119,7 +121,7 @@ func (m *Machine) tick(wallMs int64) {
 		m.switched = false
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
 		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time, m.seed.Mix(m.head.Block))
-		m.head.Sealed = m.head.Position
+		m.head.Sealed, m.claimedLogs = m.head.Position, 0
 		m.sweepCursors()
 	}
 	m.wallMs = wallMs
@@ -193,12 +195,17 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 		answer = m.checkExact(a.Claims, previous == nil)
 	case m.crowded && voids == 0: // a void one might stay for as long as a group is down, and an exact one needs no group to end
 		answer = m.checkExact(a.Claims, previous == nil && !s.Speculative)
+	case a.LogClaim > limits.InexactLogs:
+		answer = m.checkExact(a.Claims, previous == nil && !s.Speculative)
 	}
 	if answer.Status != 0 {
 		return answer
 	}
 
 	e := m.place(a)
+	if voids == 0 {
+		e.NoDeploy = !m.teams.MayDeploy(s.Payer.Team)
+	}
 	if previous != nil {
 		e.Previous, e.PreviousGroup = previous.Entry.Position, previous.Entry.Groups[0]
 	}
@@ -262,9 +269,11 @@ func (m *Machine) checkExact(claims entry.Claims, exact bool) protocol.Admission
 	return protocol.Admission{Status: protocol.Inexact, Writers: writers}
 }
 
-// place gives an attempt the next position.
+// place gives an attempt the next position, and the next indices for its logs.
 func (m *Machine) place(a *entry.Attempt) *entry.Entry {
 	m.head.Position++
+	firstLog := 1 + m.claimedLogs // the opening transaction's log has index 0
+	m.claimedLogs += uint64(a.LogClaim)
 	return &entry.Entry{Attempt: *a, Place: entry.Place{
 		Position: m.head.Position,
 		Block:    m.head.Block,
@@ -272,6 +281,7 @@ func (m *Machine) place(a *entry.Attempt) *entry.Entry {
 		Ancestry: m.head.Ancestry,
 		Rules:    m.head.Rules,
 		Index:    uint32(m.head.Position - m.head.Sealed),
+		FirstLog: firstLog,
 	}}
 }
 

@@ -95,6 +95,7 @@ func (s *senders) add(a *attempt) {
 	sender, pending := a.Entry.Sender, s.pending[a.Entry.Sender]
 	if i := indexOf(pending, a.Entry.Nonce); i >= 0 {
 		a.SavedMs, a.Retries, a.Payer = pending[i].SavedMs, pending[i].Retries+1, pending[i].Payer
+		a.Entry.NoDeploy = pending[i].Entry.NoDeploy // whoever has made the retry
 		s.count(pending[i], -1)
 		pending[i] = a
 	} else {

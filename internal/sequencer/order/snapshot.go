@@ -28,6 +28,7 @@ type image struct {
 	Seed            entry.MixSeed
 	WallMs, ClockMs int64
 	Floor           entry.Position
+	ClaimedLogs     uint64
 	Writers         []writerImage
 	Table           []valueImage // empty once the table has been moved
 	Pending         []attemptImage
@@ -78,7 +79,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		return nil
 	}
 	im := &image{
-		Head: m.head, Seed: m.seed, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane,
+		Head: m.head, Seed: m.seed, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane, ClaimedLogs: m.claimedLogs,
 		Gateways:   map[string]gatewayImage{},
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
 		Cursors: maps.Clone(m.cursors),
@@ -128,7 +129,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	for _, a := range im.Pending {
 		m.senders.add((*attempt)(&a))
 	}
-	m.lane = im.Lane
+	m.lane, m.claimedLogs = im.Lane, im.ClaimedLogs
 	for name, g := range im.Gateways {
 		m.gateways[name] = gateway(g)
 	}

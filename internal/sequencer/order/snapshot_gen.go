@@ -176,9 +176,9 @@ func (z *gatewayImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "Head"
-	o = append(o, 0x8e, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0x8f, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -196,6 +196,9 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Floor"
 	o = append(o, 0xa5, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.Floor))
+	// string "ClaimedLogs"
+	o = append(o, 0xab, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+	o = msgp.AppendUint64(o, z.ClaimedLogs)
 	// string "Writers"
 	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
@@ -335,6 +338,12 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.Floor = entry.Position(zb0002)
+			}
+		case "ClaimedLogs":
+			z.ClaimedLogs, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClaimedLogs")
+				return
 			}
 		case "Writers":
 			var zb0003 uint32
@@ -528,7 +537,7 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *image) Msgsize() (s int) {
-	s = 1 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Writers {
 		s += z.Writers[za0002].Msgsize()
 	}

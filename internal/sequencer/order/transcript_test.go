@@ -19,7 +19,7 @@ import (
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
 //	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [creates=A] [replaces=P]
-//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS] [independent]
+//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS] [independent] [logs=N] [speculative] [keyless]
 //	              each line below it is one more submission in the same request
 //	heat keys=(K,…) times=N [apart=MS]
 //	              that many writes, whose answers are not shown
@@ -35,7 +35,7 @@ import (
 // A request comes from gateway=G, by default g1, or from lane=L, a node without clients.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		file := &cluster.File{Groups: 7}
+		file := &cluster.File{Groups: 7, Anonymous: new(cluster.Quota)}
 		p := &player{file: file, machine: New(file), wallMs: 1_000_000}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			p.out.Reset()
@@ -167,7 +167,10 @@ func (p *player) submission(c command) protocol.Submission {
 		a.Claims = append(a.Claims, entry.Claim{Key: entry.Key{Address: address(c.word("calls")), Kind: entry.Code}, Witness: witness})
 	}
 	s := protocol.Submission{Attempt: a, Replaces: entry.Position(c.number("replaces")), Tag: c.number("tag"), Time: c.number("time")}
-	s.Independent = c.HasArg("independent")
+	s.Independent, s.Speculative, s.Attempt.LogClaim = c.HasArg("independent"), c.HasArg("speculative"), uint32(c.number("logs"))
+	if c.HasArg("keyless") {
+		s.Payer.Team = cluster.Anonymous
+	}
 	if c.HasArg("after") {
 		s.After = []uint64{c.number("after")}
 	}
@@ -190,6 +193,12 @@ func (p *player) report(batch *entry.Batch, reply *protocol.SubmitReply) {
 			if c.Writer != 0 {
 				p.say("  %s comes from %d", nameOf(c.Address), c.Writer)
 			}
+		}
+		if e.LogClaim > 0 {
+			p.say("  its logs begin at index %d", e.FirstLog)
+		}
+		if e.NoDeploy {
+			p.say("  it may not deploy")
 		}
 		if e.Previous != 0 {
 			p.say("  void if %d is", e.Previous)

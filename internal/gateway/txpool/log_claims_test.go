@@ -1,0 +1,86 @@
+package txpool_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// emit has a program emit so many empty logs, and stop.
+func emit(p *program.Program, logs int) {
+	_, loop := p.Push(logs).Jumpdest()
+	p.Op(vm.PUSH0, vm.PUSH0, vm.LOG0).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(loop).Op(vm.JUMPI, vm.STOP)
+}
+
+func TestAnAttemptThatEmitsMoreLogsThanPredictedIsVoid(t *testing.T) {
+	for name, c := range map[string]struct{ predicted, real, attempts int }{"more": {2, 3, 2}, "fewer": {3, 2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			trap := addressIn(0, "trap")
+			code := baited(func(p *program.Program) { emit(p, c.predicted) }, func(p *program.Program) { emit(p, c.real) })
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
+			n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32))).runs(promptly)
+			n.gateways[0].holdAnswers[updates] = true // as if the slot were set at the last moment
+			n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64))).runs(promptly)
+			n.pass(5 * ms) // until that is settled
+			s := n.gateways[0].take(n.newAccount().call(0, trap, make([]byte, 32)))
+			s.runs(2 * promptly)
+			if all := s.attempts(); len(all) != c.attempts || int(all[0].LogClaim) != c.predicted || len(s.result.Outcome.Logs) != c.real {
+				t.Errorf("it emitted %d logs in %d attempts, and the first claimed %d", len(s.result.Outcome.Logs), len(all), all[0].LogClaim)
+			}
+			n.isLeftEmpty()
+		})
+	}
+}
+
+// Only the first call to run emits the logs, but each is predicted to be the first.
+func TestRivalsForAJobWithManyLogsLeaveNoGap(t *testing.T) {
+	const rivals, logs = 8, 20_000
+	job := addressIn(0, "job")
+	code := baited(func(p *program.Program) { emit(p.Sstore(0, 1), logs) }, func(*program.Program) {})
+	n := start(t, setup{gateways: rivals, contracts: map[common.Address]cluster.Account{job: {Code: code}}})
+	n.perGas = time.Nanosecond
+	var all []*submission
+	for _, g := range n.gateways {
+		all = append(all, g.take(n.newAccount().withGas(10_000_000, &job, nil)))
+	}
+	for _, s := range all {
+		s.runs(5 * time.Second)
+	}
+	claimed := 0
+	for _, e := range n.log {
+		claimed += int(e.LogClaim)
+	}
+	if claimed != logs {
+		t.Errorf("%d logs were claimed, and %d emitted", claimed, logs)
+	}
+	n.isLeftEmpty()
+}
+
+// Each must be exact, though all write one key, which light transactions keep hot, and each follows the nonce before.
+func TestTransactionsWithManyLogsRunOnAHotKey(t *testing.T) {
+	const count, logs = 10, 2000
+	busy := addressIn(0, "busy")
+	p := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE, vm.CALLDATASIZE).Push(20).Op(vm.JUMPI, vm.STOP)
+	emit(p.Append(make([]byte, 20-p.Size())).Op(vm.JUMPDEST), logs)
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{busy: {Code: p.Bytes()}}})
+	n.heat(entry.Key{Address: busy})
+	var all []*submission
+	a := n.newAccount()
+	for nonce := range uint64(count) {
+		all = append(all, n.gateways[0].takeFrom(keyless, a.call(nonce, busy, []byte{1})))
+	}
+	for range 500 {
+		all = append(all, n.gateways[1].take(n.newAccount().call(0, busy, nil)))
+		n.pass(2 * ms)
+	}
+	for _, s := range all {
+		s.runs(promptly)
+	}
+	n.isLeftEmpty()
+}
