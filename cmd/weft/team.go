@@ -96,10 +96,8 @@ func changeTeam(ctx context.Context, cmd *cobra.Command, n *peers.Network, chang
 		change.NewKeys = []common.Hash{protocol.KeyDigest(key)}
 	}
 	unconfirmed, err := teamadmin.Change(ctx, n, change)
-	if ctx.Err() != nil && err != nil {
-		return fmt.Errorf("the change may or may not have been made, which \"weft team list\" will show: %w", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return explainDoubt(ctx, err)
 	}
 	cmd.PrintErrln(done)
 	if len(unconfirmed) > 0 {
@@ -110,6 +108,14 @@ func changeTeam(ctx context.Context, cmd *cobra.Command, n *peers.Network, chang
 		fmt.Fprintln(cmd.OutOrStdout(), key)
 	}
 	return nil
+}
+
+// explainDoubt says so if a change may have been made although it failed.
+func explainDoubt(ctx context.Context, err error) error {
+	if ctx.Err() == nil || errors.Is(err, teamadmin.ErrLeaseLeft) {
+		return err
+	}
+	return fmt.Errorf("the change may or may not have been made, which \"weft team list\" will show: %w", err)
 }
 
 func teamAddCommand() *cobra.Command {
@@ -141,6 +147,7 @@ func teamSetCommand() *cobra.Command {
 
 func teamRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a team's API keys, and close their connections; its contracts stay", Args: cobra.ExactArgs(1)}
+	cmd.Long = cmd.Short + ".\nOnce this has succeeded no gateway honours those keys. It takes " + protocol.KeyLease.String() + " if a gateway is down or cut off."
 	id := cmd.Flags().String("key", "", "revoke only the key with this ID")
 	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) error {
 		if args[0] == cluster.Anonymous {
@@ -150,7 +157,15 @@ func teamRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return changeTeam(ctx, cmd, n, &protocol.TeamChange{Name: args[0], RevokedKeys: keys}, false, fmt.Sprintf("Revoked %d of team %s's keys.", len(keys), args[0]))
+		lapsed, err := teamadmin.Revoke(ctx, n, args[0], keys)
+		if err != nil {
+			return explainDoubt(ctx, err)
+		}
+		cmd.PrintErrf("Revoked %d of team %s's keys.\n", len(keys), args[0])
+		if len(lapsed) > 0 {
+			cmd.PrintErrf("No confirmation from %s, whose lease has run out. Such a gateway takes no key until it reaches the leader.\n", strings.Join(lapsed, ", "))
+		}
+		return nil
 	})
 }
 

@@ -105,17 +105,12 @@ func quotas(s *stage) {
 		return
 	}
 	defer operator.Close()
-	change := func(promise string, change protocol.TeamChange) (unconfirmed []string) {
-		ctx, cancel := context.WithTimeout(s.ctx, patience)
-		defer cancel()
-		change.Name = tenant
-		unconfirmed, err := teamadmin.Change(ctx, operator, &change)
-		s.operated(promise, err, "a change of the team")
-		return unconfirmed
-	}
 	key := teamadmin.NewKey()
 	digests := []common.Hash{protocol.KeyDigest(key)}
-	change("T2", protocol.TeamChange{Add: true, NewKeys: digests, GasPerSecond: new(int64(gasPerSecond)), Deploy: new(false)})
+	adding, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	_, err = teamadmin.Change(adding, operator, &protocol.TeamChange{Name: tenant, Add: true, NewKeys: digests, GasPerSecond: new(int64(gasPerSecond)), Deploy: new(false)})
+	s.operated("T2", err, "a change of the team")
 	s.rest(1)
 
 	c, began := s.client(tenant, true), time.Now()
@@ -154,11 +149,12 @@ func quotas(s *stage) {
 	s.record.note("T2", gas.Load() > 0 && float64(gas.Load()) <= gasPerSecond*(took+ahead).Seconds(), "the team used %d gas in %s, with a quota of %d a second", gas.Load(), seconds(took), gasPerSecond)
 	fmt.Fprintf(s.out, "%8s  the team has used %d gas in %s\n", seconds(s.record.now()), gas.Load(), seconds(took))
 
-	unconfirmed := change("X3", protocol.TeamChange{RevokedKeys: digests})
+	revoking, cancel := context.WithTimeout(s.ctx, patience+protocol.KeyLease)
+	defer cancel()
+	_, err = teamadmin.Revoke(revoking, operator, tenant, digests)
+	s.operated("X3", err, "a revocation")
 	for _, g := range s.gateways {
-		if len(without(unconfirmed, g.name)) == len(unconfirmed) {
-			answer := c.call(keyed(g), Needs{}, "weft_position")
-			s.record.note("X3", !answer.found(), "the key had been revoked: %v", answer)
-		}
+		answer := c.call(keyed(g), Needs{}, "weft_position")
+		s.record.note("X3", !answer.found(), "the key had been revoked: %v", answer)
 	}
 }

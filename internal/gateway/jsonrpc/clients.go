@@ -25,12 +25,12 @@ type Keys func(ctx context.Context, key string) (*identity.Grant, error)
 type client struct {
 	name  string
 	calls *rate.Limiter   // nil if there is no limit
-	valid context.Context // ends when its key is revoked; nil if it has none
+	grant *identity.Grant // nil if it has no key
 }
 
 // Allow takes one call from the allowance, if there is one left.
 func (c *client) Allow() bool {
-	return c == nil || (c.valid == nil || c.valid.Err() == nil) && (c.calls == nil || c.calls.Allow())
+	return c == nil || (c.grant == nil || c.grant.Holds()) && (c.calls == nil || c.calls.Allow())
 }
 
 type clientKey struct{}
@@ -74,10 +74,7 @@ func newClients(limits cluster.Limits, keys Keys) *clients {
 	return &clients{limits: limits, keys: keys, byAddress: lru.NewBasicLRU[string, *client](rememberedAddresses)}
 }
 
-var (
-	errNoKey   = errors.New("this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
-	errRevoked = errors.New("the API key has been revoked")
-)
+var errNoKey = errors.New("this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
 
 func (c *clients) identify(r *http.Request) (*client, error) {
 	key := identity.Key(r)
@@ -86,7 +83,7 @@ func (c *clients) identify(r *http.Request) (*client, error) {
 		case err != nil:
 			return nil, err
 		case grant != nil:
-			return &client{grant.Team, grant.Calls, grant.Valid}, nil
+			return &client{grant.Team, grant.Calls, grant}, nil
 		}
 	}
 	switch {

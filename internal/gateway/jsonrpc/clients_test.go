@@ -21,7 +21,7 @@ func secretKey(_ context.Context, key string) (*identity.Grant, error) {
 	if key != "secret" {
 		return nil, identity.ErrUnknownKey
 	}
-	return &identity.Grant{Team: "payments"}, nil
+	return &identity.Grant{Team: "payments", Valid: context.Background(), Lapsed: func() bool { return false }}, nil
 }
 
 func TestEveryCallKnowsItsClient(t *testing.T) {

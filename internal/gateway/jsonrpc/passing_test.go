@@ -19,7 +19,7 @@ import (
 // viem takes the default code to mean that its filter is gone.
 func TestNoFailureThatMayPassHasTheDefaultCode(t *testing.T) {
 	s := newServer(t, cluster.Limits{}, nil)
-	s.clients.keys = func(context.Context, string) (*identity.Grant, error) { return nil, identity.ErrKeysNotLoaded }
+	s.clients.keys = func(context.Context, string) (*identity.Grant, error) { return nil, identity.ErrKeysUnconfirmed }
 	call := func() io.Reader { return strings.NewReader(request(1, "test_echo", `"a"`)) }
 	stopping, stop := context.WithCancel(t.Context())
 	stop()

@@ -190,12 +190,15 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	from, err := s.clients.identify(r)
 	if err == nil {
 		ctx := share.WithMemory(identity.With(r.Context(), from.name), s.heldReplyBytes, from.name)
+		if from.grant != nil {
+			ctx = identity.WithGrant(ctx, from.grant)
+		}
 		r = r.WithContext(context.WithValue(ctx, clientKey{}, from))
 	}
 	switch {
 	case err != nil:
 		s.limited.WithLabelValues("key").Inc()
-		if errors.Is(err, identity.ErrKeysNotLoaded) {
+		if errors.Is(err, identity.ErrKeysUnconfirmed) {
 			respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))
 		} else { // that too may pass, at a gateway that has yet to hear of a new key
 			respond(w, http.StatusUnauthorized, appendFailure(nil, nullID, Errorf(InvalidRequest, "%v", err)))

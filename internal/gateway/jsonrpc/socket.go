@@ -72,8 +72,8 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	k := &socket{ctx: ctx, running: running, hangUp: cancel, conn: conn}
 	k.events = &dispatcher{server: s, socket: k, name: name, from: from, byID: map[string]*delivery{}}
 	context.AfterFunc(ctx, k.events.removeAll)
-	if from.valid != nil {
-		defer context.AfterFunc(from.valid, func() { k.closeWith(websocket.ClosePolicyViolation, errRevoked) })()
+	if from.grant != nil {
+		defer context.AfterFunc(from.grant.Valid, func() { k.endGrant(context.Cause(from.grant.Valid)) })()
 	}
 	defer context.AfterFunc(s.closing, k.leave)()
 	k.pinger = time.AfterFunc(pingInterval, k.ping)
@@ -186,6 +186,15 @@ func (k *socket) ping() {
 		return
 	}
 	k.pinger.Reset(pingInterval)
+}
+
+// endGrant hangs up on a client whose key no longer counts, and says whether it may come back.
+func (k *socket) endGrant(why error) {
+	if errors.Is(why, identity.ErrRevoked) {
+		k.closeWith(websocket.ClosePolicyViolation, why)
+	} else {
+		k.closeWith(websocket.CloseTryAgainLater, why)
+	}
 }
 
 // closeWith tells the client why, if it still listens, and hangs up.

@@ -5,35 +5,57 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/time/rate"
 
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// loadWait is how long a request with a key waits for a gateway that has just started.
-const loadWait = 5 * time.Second
+// leaseWait is how long a request with a key waits for a gateway that has no lease: see lease.go.
+const leaseWait = 5 * time.Second
+
+type key struct {
+	grant *identity.Grant
+	end   context.CancelCauseFunc
+}
+
+func (m *Meter) newKey(digest common.Hash, t *team) key {
+	valid, end := context.WithCancelCause(context.Background())
+	return key{&identity.Grant{Team: t.Name, Key: protocol.APIKeyIDOf(digest), Calls: t.calls, Valid: valid, Lapsed: m.lapsed}, end}
+}
 
 // Grant returns what an API key entitles its bearer to. A network that has no
 // teams takes no notice of keys: it returns neither a grant nor an error.
 func (m *Meter) Grant(ctx context.Context, apiKey string) (*identity.Grant, error) {
-	if !m.Loaded() {
-		ctx, cancel := context.WithTimeout(ctx, loadWait)
+	digest := protocol.KeyDigest(apiKey)
+	grant, renewed, err := m.lookUp(digest)
+	if renewed != nil {
+		ctx, cancel := context.WithTimeout(ctx, leaseWait)
 		defer cancel()
 		select {
-		case <-m.loaded:
+		case <-renewed:
+			grant, _, err = m.lookUp(digest)
 		case <-ctx.Done():
-			return nil, identity.ErrKeysNotLoaded
 		}
 	}
-	digest := protocol.KeyDigest(apiKey)
+	return grant, err
+}
+
+// lookUp is Grant without the wait. If it fails for want of a lease, it returns the channel of checkLease.
+func (m *Meter) lookUp(digest common.Hash) (_ *identity.Grant, renewed <-chan struct{}, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	k, known := m.keys[digest]
-	if !known && len(m.teams) > 1 {
-		return nil, identity.ErrUnknownKey
+	if m.Loaded() && len(m.teams) == 1 {
+		return nil, nil, nil
 	}
-	return k.grant, nil
+	if renewed := m.checkLease(); renewed != nil {
+		return nil, renewed, identity.ErrKeysUnconfirmed
+	}
+	if k, known := m.keys[digest]; known {
+		return k.grant, nil, nil
+	}
+	return nil, nil, identity.ErrUnknownKey
 }
 
 // Loaded reports whether the meter has heard from the log.
@@ -46,22 +68,6 @@ func (m *Meter) Loaded() bool {
 	}
 }
 
-// revokeAhead answers protocol.RevokeKeys. A gateway that is cut off from the log may still hear the operator.
-func (m *Meter) revokeAhead(r *protocol.Revocation) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if r.Version <= m.version {
-		return
-	}
-	for _, digest := range r.Keys {
-		m.revokedAt[digest] = max(m.revokedAt[digest], r.Version)
-		if k, known := m.keys[digest]; known {
-			k.revoke()
-			delete(m.keys, digest)
-		}
-	}
-}
-
 // configure puts a team's settings in force, for connections that are open too.
 func (m *Meter) configure(settings protocol.Team) *team {
 	t := m.teams[settings.Name]
@@ -71,14 +77,8 @@ func (m *Meter) configure(settings protocol.Team) *team {
 	}
 	for _, digest := range t.Keys {
 		if k, known := m.keys[digest]; known && !slices.Contains(settings.Keys, digest) {
-			k.revoke()
+			k.end(identity.ErrRevoked)
 			delete(m.keys, digest)
-		}
-	}
-	for _, digest := range settings.Keys {
-		if _, known := m.keys[digest]; !known && m.revokedAt[digest] == 0 {
-			valid, revoke := context.WithCancel(context.Background())
-			m.keys[digest] = key{&identity.Grant{Team: settings.Name, Calls: t.calls, Valid: valid}, revoke}
 		}
 	}
 	if calls := settings.CallsPerSecond; calls > 0 {
@@ -89,6 +89,11 @@ func (m *Meter) configure(settings protocol.Team) *team {
 	}
 	m.setSponsored(t, settings.Sponsored, settings.Tentative)
 	t.Team = settings
+	for _, digest := range settings.Keys {
+		if _, known := m.keys[digest]; !known {
+			m.keys[digest] = m.newKey(digest, t)
+		}
+	}
 	t.gas.reset(t.gas.debt, t.Quota, t.gas.drainedAt)
 	return t
 }

@@ -21,10 +21,10 @@
 package quota
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,6 +35,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/uptime"
 )
 
 // A Meter is safe for concurrent use. Admit never waits for the network.
@@ -42,6 +43,9 @@ type Meter struct {
 	now    func() time.Time
 	life   uint64        // of its reports
 	loaded chan struct{} // closed once the teams are known
+
+	uptime   func() time.Duration // counts suspension
+	leaseEnd atomic.Int64         // an uptime
 
 	mu       sync.Mutex
 	version  uint64
@@ -52,8 +56,8 @@ type Meter struct {
 	charges  []*charge                // that the accounts do not include
 	refusals map[*team]int64          // that have yet to be reported
 	credits  creditWaits
-	// revokedAt has the keys that the operator says were revoked at a version that the meter has yet to reach. None of them is in keys.
-	revokedAt map[common.Hash]uint64
+	// renewed is nil while the lease on the keys is known to hold. See lease.go.
+	renewed chan struct{}
 	// fellBack has the transactions whose latest admission the anonymous team gave, in place of a tentative sponsor.
 	fellBack map[*evm.Tx]bool
 }
@@ -76,11 +80,6 @@ type team struct {
 	stakes map[string]*stake // by payer.ip
 }
 
-type key struct {
-	grant  *identity.Grant
-	revoke context.CancelFunc
-}
-
 // A payer is the team that a transaction is charged to, and who sent it.
 type payer struct {
 	*team
@@ -90,9 +89,9 @@ type payer struct {
 // NewMeter returns a meter that knows only the anonymous team until it is Run.
 func NewMeter(anonymous cluster.Quota) *Meter {
 	m := &Meter{
-		now: time.Now, life: rand.Uint64(), loaded: make(chan struct{}), gateways: 1,
+		now: time.Now, uptime: uptime.Now, life: rand.Uint64(), loaded: make(chan struct{}), gateways: 1,
 		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
-		revokedAt: map[common.Hash]uint64{}, fellBack: map[*evm.Tx]bool{}, refusals: map[*team]int64{},
+		fellBack: map[*evm.Tx]bool{}, refusals: map[*team]int64{},
 		credits: creditWaits{map[payer]time.Time{}, map[common.Hash]time.Time{}},
 	}
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})

@@ -2,10 +2,7 @@ package quota
 
 import (
 	"context"
-	"maps"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -20,13 +17,10 @@ const (
 )
 
 // Run reports the meter's refusals to the log and reads the teams and their accounts, until the
-// context ends. While no sequencer leads, the meter goes by what it has.
+// context ends. While no sequencer leads, the meter goes by what it has, but its keys lapse.
 func (m *Meter) Run(ctx context.Context, env *node.Env) {
 	env.OnHealth(func(health *protocol.HealthReply) { health.TeamsVersion = m.knownVersion() })
-	protocol.RevokeKeys.Handle(env.Server, func(_ context.Context, r *protocol.Revocation) (*protocol.None, error) {
-		m.revokeAhead(r)
-		return new(protocol.None), nil
-	})
+	go m.watchLease(ctx)
 	r := reporter{meter: m, report: protocol.RefusalReport{Gateway: env.Self.Name, Life: m.life}}
 	r.deliver = func(ctx context.Context, report *protocol.RefusalReport) error {
 		_, _, err := peers.AskLeader(ctx, env.Network, protocol.ReportRefusals, report)
@@ -37,8 +31,10 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 		err := r.send(ctx)
 		if err == nil {
 			var reply *protocol.TeamsReply
+			askedAt := m.uptime()
 			if reply, _, err = peers.AskLeader(ctx, env.Network, protocol.Teams, &protocol.TeamsRequest{After: m.knownVersion()}); err == nil {
 				m.update(reply)
+				m.renew(askedAt)
 			}
 		}
 		if err != nil && ctx.Err() == nil {
@@ -70,7 +66,6 @@ func (m *Meter) knownVersion() uint64 {
 func (m *Meter) update(reply *protocol.TeamsReply) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.revokedAt, func(_ common.Hash, version uint64) bool { return version <= reply.Version })
 	for _, settings := range reply.Teams {
 		m.configure(settings)
 	}

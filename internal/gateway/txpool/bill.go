@@ -13,12 +13,13 @@ import (
 type bill struct {
 	charge   func(*entry.Outcome) // of its last admission, until that is settled
 	payer    protocol.Payer       // likewise
+	key      protocol.APIKeyID    // under which it is submitted: that of one of its client's requests
 	admitted *protocol.Addition   // see protocol.Offered
 	needs    protocol.Addition    // the most that a lane has returned it for
 
 	postponedIn *step.FIFO[jobRef] // from then until it passes its turn on
 
-	overQuota *protocol.Refusal // the quota's last, which is for the job's own client alone
+	overQuota *protocol.Refusal // the last for its quota or its key, which is for the job's own client alone
 
 	author author
 	logEnd entry.Position // as the gateway knew it when the job arrived
@@ -52,6 +53,7 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	}
 	if p.config.Charged != nil {
 		j.payer = p.config.Charged(j.client.name, j.tx)
+		j.payer.Key = j.key
 	}
 	if p.config.Extend != nil && j.isForLane() {
 		own := protocol.AdditionOf(predicted.Growth())

@@ -80,9 +80,13 @@ type submission struct {
 func (g *gateway) take(tx *evm.Tx) *submission { return g.takeFrom("client", tx) }
 
 func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
+	return g.takeWithKey(client, 0, tx)
+}
+
+func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) *submission {
 	n := g.n
 	s := &submission{n: n, sentAt: n.now}
-	s.request = txpool.Request{Tx: tx, Client: client, Done: func(result txpool.Result, err error) {
+	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Done: func(result txpool.Result, err error) {
 		if s.answered {
 			n.Errorf("a second answer: %v", err)
 		}

@@ -190,6 +190,8 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 		} else {
 			p.tryAgain(j)
 		}
+	case protocol.Revoked:
+		p.keyRevoked(j)
 	case protocol.Full:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.UnknownCode:

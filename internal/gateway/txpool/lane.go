@@ -346,6 +346,8 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	case protocol.GroupAbsent:
 		p.checkGroup(r.Absent)
 		p.rest(j, forLaneGroup)
+	case protocol.KeyRevoked:
+		p.keyRevoked(j)
 	case protocol.LogFull:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.KeysMove:

@@ -17,6 +17,7 @@ type Request struct {
 	Tx      *evm.Tx
 	Checked bool
 	Client  string
+	Key     protocol.APIKeyID // that the client showed
 	// Patience, unless it is 0, is when the request ends with context.DeadlineExceeded. The transaction goes on.
 	Patience time.Duration
 	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
@@ -25,9 +26,10 @@ type Request struct {
 	// Missed, if set, is told of an outcome that no request gets, if this was the last to be abandoned. It must not block.
 	Missed func(*entry.Outcome)
 
-	job   *job
-	place int  // in its job's requests
-	asked bool // it was here when the log was asked whether its transaction may be refused
+	job     *job
+	place   int  // in its job's requests
+	asked   bool // it was here when the log was asked whether its transaction may be refused
+	revoked bool // the log has turned down an attempt under its Key
 	// Its place among the deadlines:
 	tick  time.Duration
 	index int
@@ -60,7 +62,7 @@ func (p *Pool) Receive(r *Request) {
 			p.answer(r, Result{Tx: r.Tx}, errFull)
 			return
 		}
-		if r.Checked {
+		if j.key = r.Key; r.Checked {
 			p.joinSender(j)
 		} else {
 			p.recallSigner(j)

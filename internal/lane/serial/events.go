@@ -90,6 +90,8 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 		l.giveBack(j, protocol.TryAgain, nil)
 	case protocol.Duplicate, protocol.NonceUsed:
 		l.giveBack(j, protocol.NonceTaken, nil)
+	case protocol.Revoked:
+		l.giveBack(j, protocol.KeyRevoked, nil)
 	case protocol.Full:
 		l.giveBack(j, protocol.LogFull, nil)
 	case protocol.UnknownCode:

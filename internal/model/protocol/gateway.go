@@ -25,6 +25,11 @@ func RefuseFull() *Refusal {
 	return &Refusal{Message: "the network takes no new transactions until it has room for them again", Retry: true}
 }
 
+// RefuseRevoked explains Revoked.
+func RefuseRevoked() *Refusal {
+	return &Refusal{Message: "the API key was revoked before this transaction was saved"}
+}
+
 // RefuseUsedNonce explains NonceUsed in go-ethereum's words, which clients match on.
 func RefuseUsedNonce(sender common.Address, nonce, next uint64) *Refusal {
 	if next == ContractNonce {

@@ -105,6 +105,7 @@ const (
 	KeysMove                   // it has held up the lane for too long
 	LogFull                    // the log takes no new transactions
 	NotAdmitted                // its run adds more than was Admitted
+	KeyRevoked                 // the log has turned it down as Revoked
 )
 
 // Returned says that the lane will make no further attempt at an offer.

@@ -11,6 +11,34 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z APIKeyID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *APIKeyID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = APIKeyID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z APIKeyID) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -32,9 +60,9 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendMapHeader(o, uint32(len(z.StateByIP)))
-	for za0050, za0051 := range z.StateByIP {
-		o = msgp.AppendString(o, za0050)
-		o = msgp.AppendInt64(o, za0051)
+	for za0001, za0002 := range z.StateByIP {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendInt64(o, za0002)
 	}
 	return
 }
@@ -85,20 +113,20 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	for zb0002 > 0 {
-		var za0051 int64
+		var za0002 int64
 		zb0002--
-		var za0050 string
-		za0050, bts, err = msgp.ReadStringBytes(bts)
+		var za0001 string
+		za0001, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "StateByIP")
 			return
 		}
-		za0051, bts, err = msgp.ReadInt64Bytes(bts)
+		za0002, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StateByIP", za0050)
+			err = msgp.WrapError(err, "StateByIP", za0001)
 			return
 		}
-		z.StateByIP[za0050] = za0051
+		z.StateByIP[za0001] = za0002
 	}
 	o = bts
 	return
@@ -108,9 +136,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Team) + z.Total.Msgsize() + z.Recent.Msgsize() + z.GasDebt.Msgsize() + msgp.MapHeaderSize
 	if z.StateByIP != nil {
-		for za0050, za0051 := range z.StateByIP {
-			_ = za0051
-			s += msgp.StringPrefixSize + len(za0050) + msgp.Int64Size
+		for za0001, za0002 := range z.StateByIP {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
 		}
 	}
 	return
@@ -8877,13 +8905,14 @@ func (z PastLog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Payer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Team)
 	o = msgp.AppendString(o, z.IP)
 	o = msgp.AppendInt64(o, z.GasPerSecond)
 	o = msgp.AppendBool(o, z.HasKey)
 	o = msgp.AppendBool(o, z.IsDirect)
+	o = msgp.AppendUint64(o, uint64(z.Key))
 	return
 }
 
@@ -8895,8 +8924,8 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Team, bts, err = msgp.ReadStringBytes(bts)
@@ -8924,13 +8953,22 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsDirect")
 		return
 	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = APIKeyID(zb0002)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Payer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Team) + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -11273,83 +11311,6 @@ func (z *Returned) Msgsize() (s int) {
 		s += z.Code[za0001].Msgsize()
 	}
 	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Version"
-	o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendBytes(o, (z.Keys[za0001])[:])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Version":
-			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version")
-				return
-			}
-		case "Keys":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Keys")
-				return
-			}
-			if cap(z.Keys) >= int(zb0002) {
-				z.Keys = (z.Keys)[:zb0002]
-			} else {
-				z.Keys = make([]common.Hash, zb0002)
-			}
-			for za0001 := range z.Keys {
-				bts, err = msgp.ReadExactBytes(bts, (z.Keys[za0001])[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0001)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Revocation) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize)))
 	return
 }
 

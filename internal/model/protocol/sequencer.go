@@ -155,6 +155,7 @@ const (
 	Inexact                       // only an exact attempt will do: the transaction has often been void or claims very many logs, or the log is crowded
 	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
 	Full                          // the log takes no new transactions until it has room again
+	Revoked                       // the transaction is not saved, and its Payer's key has been revoked
 )
 
 // ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).

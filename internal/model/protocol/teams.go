@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -27,14 +29,12 @@ var (
 	ChangeSponsorship = rpc.Define[Sponsorship, TeamChanged](28, "ChangeSponsorship", gateway)
 )
 
-// RevokeKeys has a gateway refuse keys that the log has revoked, until it has read that far itself. It can give nobody a right.
-var RevokeKeys = rpc.Define[Revocation, None](24, "RevokeKeys", operator)
-
-// A Revocation has the digests of keys that a TeamChange has revoked, and the version of its TeamChanged.
-type Revocation struct {
-	Version uint64
-	Keys    []common.Hash
-}
+const (
+	// KeyLease is how long a gateway honours API keys after it has last asked for Teams and been answered.
+	KeyLease = 10 * time.Second
+	// KeyLeaseMargin is what the operator waits beyond that: clocks differ in pace, and idle connections are closed a little later.
+	KeyLeaseMargin = 500 * time.Millisecond
+)
 
 // A Team is a client that the operator knows by name.
 type Team struct {
@@ -51,6 +51,12 @@ type Team struct {
 
 // KeyDigest is all that the network keeps of an API key.
 func KeyDigest(key string) common.Hash { return sha256.Sum256([]byte(key)) }
+
+// An APIKeyID tells one team's keys apart. 0 is no key.
+type APIKeyID uint64
+
+// APIKeyIDOf returns that of the key with a digest.
+func APIKeyIDOf(digest common.Hash) APIKeyID { return APIKeyID(binary.BigEndian.Uint64(digest[:]) | 1) }
 
 // A TeamChange adds a team or edits one. What is nil stays as it is.
 type TeamChange struct {
@@ -133,6 +139,7 @@ type Payer struct {
 	// IsDirect means that the transaction is a creation, and is valid only on this chain. So nobody else could have created its contract.
 	// For any other contract, as from a factory, anybody might have got there first.
 	IsDirect bool
+	Key      APIKeyID // of the key that the client showed, if any. The log saves no transaction under a key that the team no longer has
 }
 
 // BurstSeconds of its gas may be taken by a team at once. It is well above the

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // confirmWait is how long gateways get to learn of a change. They ask twice a second.
@@ -51,7 +52,7 @@ func Keys(ctx context.Context, n *peers.Network, team, id string) ([]common.Hash
 // Change puts a change in the log, and waits until it is in force at every gateway.
 // It returns the gateways that did not confirm that in time: each takes the change
 // up as soon as it reaches the leader, and one that starts accepts no key before then.
-// Even those refuse revoked keys at once, if this can reach them.
+// To revoke keys, use Revoke.
 func Change(ctx context.Context, n *peers.Network, change *protocol.TeamChange) (unconfirmed []string, err error) {
 	changed, _, err := peers.AskLeader(ctx, n, protocol.ChangeTeam, change)
 	if err != nil {
@@ -60,17 +61,40 @@ func Change(ctx context.Context, n *peers.Network, change *protocol.TeamChange) 
 	ctx, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
 	_ = n.UpdateNodes(ctx) // failing that, the cluster file's gateways are asked
+	return awaitGateways(ctx, n, changed.Version), nil
+}
+
+// ErrLeaseLeft means that keys are revoked in the log, but that Revoke was cut short.
+var ErrLeaseLeft = fmt.Errorf("the keys are revoked, but a gateway that is cut off may honour them for up to %v more", protocol.KeyLease)
+
+// Revoke revokes some of a team's keys. Once it has succeeded no gateway honours them, or any key that was
+// revoked before: each has confirmed that, or its lease has run out. It returns the gateways that were waited out.
+func Revoke(ctx context.Context, n *peers.Network, team string, keys []common.Hash) (lapsed []string, err error) {
+	changed, _, err := peers.AskLeader(ctx, n, protocol.ChangeTeam, &protocol.TeamChange{Name: team, RevokedKeys: keys})
+	if err != nil {
+		return nil, err
+	}
+	// A lease that rests on an earlier reading of the teams began before now.
+	leases, cancel := context.WithTimeout(ctx, protocol.KeyLease+protocol.KeyLeaseMargin)
+	defer cancel()
+	knowsAll := n.UpdateNodes(leases) == nil
+	if lapsed = awaitGateways(leases, n, changed.Version); knowsAll && lapsed == nil {
+		return nil, nil
+	}
+	if <-leases.Done(); ctx.Err() != nil {
+		return nil, ErrLeaseLeft
+	}
+	return lapsed, nil
+}
+
+// awaitGateways returns those that have not reached a version of the teams when the context ends.
+func awaitGateways(ctx context.Context, n *peers.Network, version uint64) (unconfirmed []string) {
 	gateways := n.WithRole(cluster.Gateway)
-	revoked := &protocol.Revocation{Version: changed.Version, Keys: change.RevokedKeys}
 	late := make(chan string, len(gateways))
 	for _, gateway := range gateways {
 		go func() {
-			for told := len(revoked.Keys) == 0; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-				if !told {
-					_, err := protocol.RevokeKeys.Call(ctx, gateway.Peer, revoked)
-					told = err == nil
-				}
-				if health, err := protocol.Health.Call(ctx, gateway.Peer, &protocol.None{}); err == nil && health.TeamsVersion >= changed.Version {
+			for ; ctx.Err() == nil; wait.For(ctx, 20*time.Millisecond) {
+				if health, err := protocol.Health.Call(ctx, gateway.Peer, &protocol.None{}); err == nil && health.TeamsVersion >= version {
 					late <- ""
 					return
 				}
@@ -84,5 +108,5 @@ func Change(ctx context.Context, n *peers.Network, change *protocol.TeamChange) 
 		}
 	}
 	slices.Sort(unconfirmed)
-	return unconfirmed, nil
+	return unconfirmed
 }

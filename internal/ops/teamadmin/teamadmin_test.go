@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/health"
 )
 
@@ -47,6 +48,29 @@ func TestARevokedKeyStopsWorkingEverywhere(t *testing.T) {
 		t.Error("a restarted gateway takes the revoked key")
 	}
 	n.runs(n.dial("http", 1, other), sign(newSender(), 0, nil, setter))
+}
+
+func TestATransactionThatWaitedUnderARevokedKeyNeverRuns(t *testing.T) {
+	n := start(t)
+	key, sender := n.addTeam(protocol.TeamChange{Name: "a"}), newSender()
+	team, stranger := n.dial("http", 0, key), n.dial("http", 0, "")
+	answer := make(chan error)
+	go func() {
+		_, err := send(team, sign(sender, 1, nil, setter))
+		answer <- err
+	}()
+	n.eventually("the transaction waits for the nonce before it", func() bool {
+		status, err := protocol.Health.Call(t.Context(), n.operator.Member("gateway-0").Peer, new(protocol.None))
+		return err == nil && status.States["nonce"] == 1
+	})
+	if _, err := teamadmin.Revoke(t.Context(), n.operator, "a", []common.Hash{protocol.KeyDigest(key)}); err != nil {
+		t.Fatal(err)
+	}
+	n.runs(stranger, sign(sender, 0, nil, setter))
+	if err := <-answer; !refused(err) || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("the answer is %v", err)
+	}
+	n.runs(stranger, sign(sender, 1, nil, append(setter, 0))) // the nonce is still free
 }
 
 func TestAQuotaRefusesForGoodButNeverADuplicate(t *testing.T) {

@@ -178,7 +178,9 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	}
 	m.findWriters(a.Claims)
 	switch {
-	case m.full && voids == 0: // a logged transaction must still run
+	case voids == 0 && m.teams.Revoked(&s.Payer): // a logged transaction must still run
+		answer.Status = protocol.Revoked
+	case m.full && voids == 0: // likewise
 		answer.Status = protocol.Full
 	case !m.senders.hasAll(s.After):
 		answer.Status = protocol.Spoiled

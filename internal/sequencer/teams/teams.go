@@ -2,7 +2,7 @@
 // teams: their API keys, their quotas, the contracts that they sponsor, and what they have used.
 //
 // It only keeps the books. Gateways enforce the quotas before they submit, so
-// nothing here has a say in a transaction's position or outcome.
+// nothing here has a say in a transaction's position or outcome, except that a revoked key gets none saved.
 //
 // A transaction is charged when it is settled, and so exactly once: see charges.go. Only hosts know who paid for
 // a key that is cleared, so they report the credits: see credits.go.

@@ -13,18 +13,10 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/teamadmin"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
-func TestAGatewayThatIsCutOffFromTheLogRefusesARevokedKey(t *testing.T) { revokeBesideACut(t, false) }
-
 func TestAGatewayThatHearsNeitherTheLogNorTheOperatorRefusesARevokedKey(t *testing.T) {
-	known.Bug(t, 173)
-	revokeBesideACut(t, true)
-}
-
-func revokeBesideACut(t *testing.T, missesTheCommand bool) {
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 1, Replicas: 1}}, testnet.WithLinks)
 	key := teamadmin.NewKey()
 	digests := []common.Hash{protocol.KeyDigest(key)}
@@ -38,16 +30,13 @@ func revokeBesideACut(t *testing.T, missesTheCommand bool) {
 
 	mend := n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Sequencer))
 	operator := n.Dial()
-	if missesTheCommand {
-		n.Do(launch.Pause, "gateway-1")
-	}
-	unconfirmed, err := teamadmin.Change(t.Context(), operator, &protocol.TeamChange{Name: "a", RevokedKeys: digests})
+	n.Do(launch.Pause, "gateway-1")
+	unconfirmed, err := teamadmin.Revoke(t.Context(), operator, "a", digests)
 	if n.Must(err); !slices.Contains(unconfirmed, "gateway-1") {
 		t.Fatalf("the operator is told of %v", unconfirmed)
 	}
-	if operator.Close(); missesTheCommand {
-		n.Do(launch.Resume, "gateway-1")
-	}
+	operator.Close()
+	n.Do(launch.Resume, "gateway-1")
 	if served() {
 		t.Error("the gateway serves the revoked key")
 	}
