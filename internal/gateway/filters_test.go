@@ -16,7 +16,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
-	"weft.dev/weft/lab/known"
 )
 
 // at returns the user as a client of one gateway, over HTTP. It shares no nonce with u.
@@ -75,15 +74,17 @@ func TestConcurrentPollsGiveEachEventOnce(t *testing.T) {
 	u.equal("the filter's logs", polled, sent)
 }
 
-// The gateways see the same as if the client had got the first reply.
-func TestTheEventsOfAReplyThatWasLostOnItsWayComeAgain(t *testing.T) {
-	known.Bug(t, 86)
+// The gateways see the same as if the client had got the first reply. So only that reply's events are skipped, and a search still has them.
+func TestAReplyThatIsLostOnItsWayCostsOnlyItsOwnEvents(t *testing.T) {
 	u := newUser(t)
 	coin := u.deployToken()
 	filter := u.call("eth_newFilter", object{"address": coin}).Str
-	u.send(coin, transfer(1))
+	lost := u.send(coin, transfer(1))
 	u.call("eth_getFilterChanges", filter) // a proxy drops this one
-	u.equal("the events of the next poll", u.call("eth_getFilterChanges", filter).Get("#"), 1)
+	next := u.send(coin, transfer(2))
+	u.equal("the events of the next poll", u.call("eth_getFilterChanges", filter), next.Get("logs"))
+	found := u.call("eth_getLogs", object{"address": coin, "fromBlock": lost.Get("blockNumber").Str})
+	u.equal("the events of a search", found.Array(), []gjson.Result{lost.Get("logs.0"), next.Get("logs.0")})
 }
 
 // emitter returns a contract, and a way to have it emit some events in one transaction.

@@ -68,8 +68,6 @@ func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter, instal
 	for ctx.Err() == nil {
 		if _, err := env.Network.Latest(ctx); err == nil && meter.Loaded() {
 			go installed.Announce(ctx)
-			env.SetNotReady("copying filters from the other gateways")
-			installed.Restore(ctx)
 			env.SetReady()
 			env.ReadyWhileLed(ctx)
 			return

@@ -93,7 +93,7 @@ func TestLargeLogsComeInPages(t *testing.T) {
 	u := newUser(t)
 	// go-ethereum's client takes no WebSocket message as large as a full reply.
 	u.reads, _ = rpc.Dial(network().URLs()[1])
-	filter := u.call("eth_newFilter", object{}).Str
+	filter := u.call("eth_newFilter", entriesLogs).Str
 	const count = limits.EventBytes>>20 + 6
 	var hashes, blocks []string
 	for range count {
@@ -141,7 +141,7 @@ func TestAFilterKeepsTheEventsThatItsReplyHasNoRoomFor(t *testing.T) {
 	const filters, events = 10, 4 // together more than one request may get back
 	polls := make([]rpc.BatchElem, filters)
 	for i := range polls {
-		polls[i] = rpc.BatchElem{Method: "eth_getFilterChanges", Args: []any{u.call("eth_newFilter", object{}).Str}, Result: new([]struct{})}
+		polls[i] = rpc.BatchElem{Method: "eth_getFilterChanges", Args: []any{u.call("eth_newFilter", entriesLogs).Str}, Result: new([]struct{})}
 	}
 	for range events {
 		u.succeed(nil, hostile.Log(1, 1<<20))
@@ -159,7 +159,7 @@ func TestAFilterKeepsItsEventsIfOtherCallsFillTheReply(t *testing.T) {
 	u := newUser(t)
 	u.reads, _ = rpc.Dial(network().URLs()[1])
 	const events = 4
-	filter, first := u.call("eth_newFilter", object{}).Str, u.succeed(nil, hostile.Log(1, 1<<20))
+	filter, first := u.call("eth_newFilter", entriesLogs).Str, u.succeed(nil, hostile.Log(1, 1<<20))
 	for range events - 1 {
 		u.succeed(nil, hostile.Log(1, 1<<20))
 	}
@@ -177,7 +177,7 @@ func TestAFilterKeepsItsEventsIfOtherCallsFillTheReply(t *testing.T) {
 func TestNoPollGivesMoreThanTenMiB(t *testing.T) {
 	u := newUser(t)
 	u.reads, _ = rpc.Dial(network().URLs()[1])
-	filter := u.call("eth_newFilter", object{}).Str
+	filter := u.call("eth_newFilter", entriesLogs).Str
 	var sent, polled []string
 	note := func(events gjson.Result, list *[]string) {
 		for _, e := range events.Array() {
@@ -204,7 +204,7 @@ func TestNoBatchOfPollsGivesMoreThanTenMiB(t *testing.T) {
 	const filters, events = 3, 12_000
 	var ids [filters]string
 	for i := range ids {
-		ids[i] = u.call("eth_newFilter", object{}).Str
+		ids[i] = u.call("eth_newFilter", entriesLogs).Str
 	}
 	first := number(u.succeed(nil, hostile.Log(events, 0)).Get("logs.0.logIndex"))
 	var given [filters]uint64
@@ -232,3 +232,6 @@ func TestNoBatchOfPollsGivesMoreThanTenMiB(t *testing.T) {
 	}
 	u.equal("the events of each filter", given, [filters]uint64{events, events, events})
 }
+
+// entriesLogs selects every log but those of the blocks' opening transactions, which have no position.
+var entriesLogs = object{"fromBlock": object{"position": 1}}

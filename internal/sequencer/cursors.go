@@ -8,14 +8,18 @@ import (
 )
 
 func (s *sequencer) serveCursors() {
+	serveRead(s, protocol.ReadFilter, (*order.Machine).Filter)
 	serveRead(s, protocol.ReadCursor, (*order.Machine).Cursor)
-	protocol.ChangeCursor.HandleInline(s.env.Server, func(_ context.Context, change *protocol.CursorChange, reply func(*protocol.FilterCursor, error)) {
-		s.submit(&protocol.SubmitRequest{Cursor: change}, func(applied *protocol.SubmitReply, err error) {
-			if err != nil {
-				reply(nil, err)
-			} else {
-				reply(applied.Cursor, nil)
-			}
-		})
+	protocol.InstallFilter.HandleInline(s.env.Server, s.changeCursor)
+	protocol.ChangeCursor.HandleInline(s.env.Server, s.changeCursor)
+}
+
+func (s *sequencer) changeCursor(_ context.Context, change *protocol.CursorChange, reply func(*protocol.FilterCursor, error)) {
+	s.submit(&protocol.SubmitRequest{Cursor: change}, func(applied *protocol.SubmitReply, err error) {
+		if err != nil {
+			reply(nil, err)
+		} else {
+			reply(applied.Cursor, nil)
+		}
 	})
 }

@@ -150,9 +150,6 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 	}
 	if err == nil && c.leaving != nil {
 		overtaken := !request.Force && request.Known != nil && request.Known.Version < now.roster.Version
-		if overtaken && c.leaving.Role == cluster.Gateway {
-			return nil, rpc.Errorf(rpc.Outdated, "the list of nodes has changed since the filters of %s were handed over", c.leaving.Name)
-		}
 		if overtaken && c.leaving.Archive && request.Keeper != "" { // which may have gone to another machine, under its own name
 			return nil, rpc.Errorf(rpc.Outdated, "the list of nodes has changed since %s was found to keep the old state of %s", request.Keeper, c.leaving.Name)
 		}

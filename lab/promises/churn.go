@@ -83,7 +83,6 @@ func standstill(s *stage) {
 	senders := Fault{Class: severe, Nodes: s.role(cluster.Gateway, cluster.Lane)}
 	s.strike(senders, pick(s.r, []mishap{paused, cutOff}), 25)
 	s.rest(8)
-	senders.LosesFilters = true
 	s.strike(senders, killed, 25)
 	s.rest(8)
 }

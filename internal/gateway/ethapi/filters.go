@@ -26,10 +26,16 @@ const (
 	// pollBytes bounds the Size of the events and hashes of all a request's polls, whose JSON is up to twice that. viem hangs up on a reply of over 10 MiB.
 	// It would be offered the same events for ever or, behind a proxy that has taken them, miss them.
 	pollBytes = 9 << 19
+	// A poll reads opening logs for one part in openingsShare of its room, which still fits in a reply beside the entries' events.
+	openingsShare = 4
 	// pollPatience is less than viem's time-out of 10 s. The events of a later reply might go to nobody.
 	pollPatience = 9 * time.Second
 	// maxIDBytes is longer than any ID that a gateway gives out.
 	maxIDBytes = 66
+	// A query's bytes are charged far above the time that they take, since they load the log's leader, which everybody needs.
+	// So a client can have 1 MB a second saved, or 10 MB read.
+	savedByteCost = time.Microsecond
+	readByteCost  = 100 * time.Nanosecond
 )
 
 // NewFilter installs a filter for the events that are saved from now on.
@@ -41,7 +47,7 @@ func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return e.install(ctx, c.query(), cursorAfter(head.Position))
+	return e.install(ctx, c.query(), endOf(head))
 }
 
 func (e eth) NewBlockFilter(ctx context.Context) (string, error) {
@@ -49,11 +55,14 @@ func (e eth) NewBlockFilter(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return e.install(ctx, nil, head.LastSealed())
+	return e.install(ctx, nil, protocol.Watermark{Block: head.LastSealed()})
 }
 
-func (b *backend) install(ctx context.Context, logs *protocol.LogQuery, cursor uint64) (string, error) {
-	f := &protocol.InstalledFilter{ID: jsonrpc.NewID(), Client: identity.Of(ctx), Logs: logs, Cursor: cursor}
+func (b *backend) install(ctx context.Context, logs *protocol.LogQuery, cursor protocol.Watermark) (string, error) {
+	f := &filters.Filter{ID: jsonrpc.NewID(), Query: &protocol.FilterQuery{Client: identity.Of(ctx), Logs: logs}, Cursor: cursor}
+	if err := b.work.Pay(ctx, f.Query.Client, chain.RequestCost+time.Duration(f.Query.Bytes())*savedByteCost); err != nil {
+		return "", filterError(err)
+	}
 	return f.ID, filterError(b.filters.Install(ctx, f))
 }
 
@@ -70,10 +79,10 @@ func (e eth) GetFilterLogs(ctx context.Context, id filterID) (events, error) {
 	if err != nil {
 		return nil, filterError(err)
 	}
-	if f.Logs == nil {
+	if f.Query.Logs == nil {
 		return nil, filters.ErrNotFound
 	}
-	return e.GetLogs(ctx, criteriaOf(f.Logs))
+	return e.GetLogs(ctx, criteriaOf(f.Query.Logs))
 }
 
 // GetFilterChanges gives logs or block hashes.
@@ -91,30 +100,31 @@ func (b *backend) poll(ctx context.Context, id string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.Logs != nil {
+	if f.Query.Logs != nil {
 		return b.nextEvents(ctx, f, head)
 	}
 	return b.nextBlocks(ctx, f, head)
 }
 
-// findFilter charges for the copies that the filter's keepers send. They may be a thousand times as large as the poll.
-func (b *backend) findFilter(ctx context.Context, id string) (*protocol.InstalledFilter, error) {
+// findFilter charges for the query that the leader sends, which may be a thousand times as large as the poll.
+func (b *backend) findFilter(ctx context.Context, id string) (*filters.Filter, error) {
 	end, err := b.work.Begin(ctx, identity.Of(ctx), b.filters)
 	if err != nil {
 		return nil, err
 	}
 	f, err := b.filters.Find(ctx, id)
 	cost := chain.RequestCost
-	if err == nil && f.Logs != nil {
-		cost = chain.FilterCost(&f.Logs.Filter)
+	if err == nil {
+		cost += time.Duration(f.Query.Bytes()) * readByteCost
 	}
-	end(filters.Copies * cost)
+	end(cost)
 	return f, err
 }
 
 // nextBlocks moves a filter on once its reply has been written.
-func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) ([]common.Hash, error) {
-	wanted := min(max(head.Number(), f.Cursor)-f.Cursor, maxBlockChanges)
+func (b *backend) nextBlocks(ctx context.Context, f *filters.Filter, head chain.Head) ([]common.Hash, error) {
+	after := f.Cursor.Block
+	wanted := min(max(head.Number(), after)-after, maxBlockChanges)
 	if wanted > 0 {
 		if wanted = fittingBlocks(ctx, wanted, b.pollRoom()); wanted == 0 {
 			return nil, share.LimitError{}
@@ -125,7 +135,7 @@ func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, h
 	}
 	hashes := []common.Hash{}
 	for uint64(len(hashes)) < wanted {
-		more, err := b.chain.Hashes(ctx, head, f.Cursor+1+uint64(len(hashes)))
+		more, err := b.chain.Hashes(ctx, head, after+1+uint64(len(hashes)))
 		if err != nil {
 			return nil, err
 		}
@@ -134,26 +144,43 @@ func (b *backend) nextBlocks(ctx context.Context, f *protocol.InstalledFilter, h
 	if wanted == 0 {
 		return hashes, nil
 	}
-	lease, err := b.filters.Lease(ctx, f, f.Cursor+wanted)
+	lease, err := b.filters.Lease(ctx, f, protocol.Watermark{Block: after + wanted})
 	if lease == nil {
 		return hashes[:0], err
 	}
+	lease.BeginAt(protocol.Watermark{Block: lease.From.Block + 1})
 	jsonrpc.OnReply(ctx, lease)
-	return hashes[lease.From-f.Cursor : wanted], nil
+	return hashes[lease.From.Block-after : wanted], nil
 }
 
-// The cursor of a filter for logs names an event, since a poll may end within a transaction. None has the gas for 2¹⁶.
+// A watermark's Event names an event, since a poll may end within a transaction. None has the gas for 2¹⁶.
 func cursorAt(e *protocol.Event) uint64   { return uint64(e.Record.Position)<<16 | uint64(e.Index) }
 func cursorAfter(p entry.Position) uint64 { return uint64(p+1)<<16 - 1 }
 
 // wholeThrough returns the last position that has no event after a cursor.
 func wholeThrough(cursor uint64) entry.Position { return entry.Position((cursor+1)>>16 - 1) }
 
+// markOf returns the least watermark that covers an event.
+func markOf(e *protocol.Event) protocol.Watermark {
+	if e.IsOpening() {
+		return protocol.Watermark{Block: e.Record.Block}
+	}
+	return protocol.Watermark{Event: cursorAt(e)}
+}
+
+// endOf returns the watermark that covers all the logs up to a head.
+func endOf(head chain.Head) protocol.Watermark {
+	return protocol.Watermark{Block: head.Number(), Event: cursorAfter(head.Position)}
+}
+
+func withoutCovered(found events, given protocol.Watermark) events {
+	return slices.DeleteFunc(found, func(e protocol.Event) bool { return given.Covers(markOf(&e)) })
+}
+
 // nextEvents moves a filter on once its reply has been written.
-func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, head chain.Head) (events, error) {
-	c := criteriaOf(f.Logs)
+func (b *backend) nextEvents(ctx context.Context, f *filters.Filter, head chain.Head) (events, error) {
 	room := b.pollRoom()
-	found, through, err := b.eventsAfterCursor(ctx, f, &c, head.Position, room)
+	found, to, err := b.nextPage(ctx, f, head, room)
 	if err == nil {
 		err = share.Reserve(ctx, envelopeBytes)
 	}
@@ -163,12 +190,8 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 	if err != nil {
 		return nil, err
 	}
-	to := cursorAfter(through)
-	found = slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= f.Cursor || !c.covers(&e.Record) })
 	if len(found) == 0 {
-		if to > f.Cursor {
-			b.filters.Pass(f.ID, to)
-		}
+		b.filters.Pass(f.ID, to)
 		return found, nil
 	}
 	n, taken := fitting(ctx, found, room)
@@ -176,34 +199,73 @@ func (b *backend) nextEvents(ctx context.Context, f *protocol.InstalledFilter, h
 	case n == 0:
 		return nil, share.LimitError{}
 	case n < len(found):
-		found, to = found[:n], cursorAt(&found[n-1])
+		found, to = found[:n], f.Cursor
+		for i := range found {
+			to = to.Join(markOf(&found[i]))
+		}
 	}
 	lease, err := b.filters.Lease(ctx, f, to)
 	if err != nil {
 		return nil, err
 	}
 	if lease != nil {
-		if found = slices.DeleteFunc(found, func(e protocol.Event) bool { return cursorAt(&e) <= lease.From }); len(found) > 0 {
-			lease.BeginAt(cursorAt(&found[0]))
+		if found = withoutCovered(found, lease.From); len(found) > 0 {
+			lease.BeginAt(markOf(&found[0]))
 			jsonrpc.OnReply(ctx, lease)
 			return found, nil
 		}
 		lease.Settle(false)
 	}
 	// Other polls have given them. If more had no room, an empty reply would say that there are none.
-	if to >= cursorAfter(head.Position) {
+	if to.Covers(endOf(head)) {
 		return found[:0], nil
 	}
 	share.Paged(ctx).Add(-taken)
-	f.Cursor = to
+	share.Unreserve(ctx)
+	f.Cursor = f.Cursor.Join(to)
 	return b.nextEvents(ctx, f, head)
 }
 
-// eventsAfterCursor lets no event before the filter's range use up the room. It passes those, and moves f's cursor.
+// nextPage returns all of a filter's logs after its cursor and up to a watermark, in the chain's order. The page ends before the head if room is short.
+func (b *backend) nextPage(ctx context.Context, f *filters.Filter, head chain.Head, room int) (found events, to protocol.Watermark, err error) {
+	c := criteriaOf(f.Query.Logs)
+	found, through, err := b.eventsAfterCursor(ctx, f, &c, head.Position, room)
+	if err != nil {
+		return nil, to, err
+	}
+	to = protocol.Watermark{Block: head.Number(), Event: cursorAfter(through)}
+	if through < head.Position { // the openings of later blocks may follow events that have not been read
+		if to.Block = f.Cursor.Block; len(found) > 0 {
+			to.Block = found[len(found)-1].Record.Block
+		}
+	}
+	found = slices.DeleteFunc(withoutCovered(found, f.Cursor), func(e protocol.Event) bool { return !c.covers(&e.Record) })
+	if !c.hasOpenings() || !chain.WantsOpenings(&c.filter) {
+		return found, to, nil
+	}
+	first, last := f.Cursor.Block+1, to.Block
+	if c.from.kind == byNumber {
+		first = max(first, c.from.value)
+	}
+	if c.to.kind == byNumber {
+		last = min(last, c.to.value)
+	}
+	if most := uint64(max(room/openingsShare/new(entry.OpeningLog(first)).Size(), 1)); last >= first+most {
+		last = first + most - 1
+		to.Block = last
+		if later := slices.IndexFunc(found, func(e protocol.Event) bool { return e.Record.Block > last }); later >= 0 {
+			found, to.Event = found[:later], cursorAt(&found[later])-1
+		}
+	}
+	openings, err := b.openings(ctx, head, c.filter, first, last)
+	return withOpenings(found, openings), to, err
+}
+
+// eventsAfterCursor returns entries' events. It lets none before the filter's range use up the room: it passes those, and moves f's cursor.
 // So if there are too many for one poll, that fails, and the next goes on from there.
-func (b *backend) eventsAfterCursor(ctx context.Context, f *protocol.InstalledFilter, c *criteria, last entry.Position, room int) (events, entry.Position, error) {
+func (b *backend) eventsAfterCursor(ctx context.Context, f *filters.Filter, c *criteria, last entry.Position, room int) (events, entry.Position, error) {
 	for {
-		found, through, err := b.chain.EventsFrom(chain.ForFilter(ctx, f.ID), c.filter, wholeThrough(f.Cursor), uint32(uint16(f.Cursor+1)), last, room)
+		found, through, err := b.chain.EventsFrom(chain.ForFilter(ctx, f.ID), c.filter, wholeThrough(f.Cursor.Event), uint32(uint16(f.Cursor.Event+1)), last, room)
 		early := 0
 		for early < len(found) && c.from.compare(&found[early].Record) > 0 {
 			early++
@@ -211,7 +273,7 @@ func (b *backend) eventsAfterCursor(ctx context.Context, f *protocol.InstalledFi
 		if err != nil || early == 0 || through >= last {
 			return found, through, err
 		}
-		f.Cursor = cursorAfter(found[early-1].Record.Position)
+		f.Cursor.Event = cursorAfter(found[early-1].Record.Position)
 		b.filters.Pass(f.ID, f.Cursor)
 	}
 }
@@ -252,7 +314,7 @@ func filterError(err error) error {
 	return jsonrpc.Errorf(jsonrpc.Internal, "%v", err)
 }
 
-// A filterID is cut short, since it is passed on to other gateways.
+// A filterID is cut short, since it is passed on to the leader.
 type filterID string
 
 // UnmarshalText implements encoding.TextUnmarshaler.
@@ -261,7 +323,7 @@ func (id *filterID) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// query returns criteria in the form that gateways exchange. Their hashes must have been resolved.
+// query returns criteria in the form that the log keeps. Their hashes must have been resolved.
 func (c *criteria) query() *protocol.LogQuery {
 	end := func(r blockRef) protocol.RangeEnd { return protocol.RangeEnd{Kind: uint8(r.kind), Value: r.value} }
 	return &protocol.LogQuery{Filter: c.filter, From: end(c.from), To: end(c.to)}

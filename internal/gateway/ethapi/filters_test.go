@@ -11,7 +11,7 @@ import (
 )
 
 func TestOnlyALostFilterHasTheDefaultCode(t *testing.T) {
-	for _, err := range []error{filters.ErrNotFound, filters.ErrUnreachable, filters.ErrNoRoom, context.DeadlineExceeded, share.LimitError{}} {
+	for _, err := range []error{filters.ErrNotFound, filters.ErrBusy, filters.ErrNoRoom, context.DeadlineExceeded, share.LimitError{}} {
 		coded, ok := errors.AsType[*jsonrpc.Error](filterError(err))
 		if hasDefault := !ok || coded.Code == jsonrpc.Failed; hasDefault != errors.Is(err, filters.ErrNotFound) {
 			t.Errorf("%v became %#v", err, coded)

@@ -3,7 +3,7 @@ package filters
 import (
 	"context"
 	"errors"
-	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,18 +15,28 @@ import (
 	"weft.dev/weft/lab/known"
 )
 
-// apart returns two gateways that have a filter and reach the sequencer, but not each other.
-func apart(t *testing.T) (c *nodetest.Cluster, a, b *Registry) {
+func at(event uint64) protocol.Watermark { return protocol.Watermark{Event: event} }
+
+// installed is the tests' filter, as a poll finds it before any other has given something.
+func installed() *Filter { return &Filter{ID: "f", Query: new(protocol.FilterQuery), Cursor: at(10)} }
+
+// several returns gateways that have a filter and reach the sequencer, but don't serve each other yet.
+func several(t *testing.T, gateways int) (c *nodetest.Cluster, all []*Registry) {
 	t.Parallel()
-	c = nodetest.New(t, cluster.Shape{Gateways: 2})
+	c = nodetest.New(t, cluster.Shape{Gateways: gateways})
 	c.Start("sequencer-0", sequencer.Run)
-	a, b = New("gateway-0", c.Dial("gateway-0"), 8), New("gateway-1", c.Dial("gateway-1"), 8)
-	for _, r := range []*Registry{a, b} {
-		if err := r.Install(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}); err != nil {
-			t.Fatal(err)
-		}
+	for _, m := range c.Dial("gateway-0").WithRole(cluster.Gateway) {
+		all = append(all, New(m.Name, c.Dial(m.Name), 8))
 	}
-	return c, a, b
+	if err := all[0].Install(t.Context(), installed()); err != nil {
+		t.Fatal(err)
+	}
+	return c, all
+}
+
+func apart(t *testing.T) (c *nodetest.Cluster, a, b *Registry) {
+	c, all := several(t, 2)
+	return c, all[0], all[1]
 }
 
 func poll(t *testing.T, r *Registry, to, wantFrom uint64) *Lease {
@@ -35,10 +45,11 @@ func poll(t *testing.T, r *Registry, to, wantFrom uint64) *Lease {
 	if err != nil {
 		t.Fatal(err)
 	}
-	lease, err := r.Lease(t.Context(), f, to)
-	if err != nil || lease == nil || lease.From != wantFrom {
+	lease, err := r.Lease(t.Context(), f, at(to))
+	if err != nil || lease == nil || lease.From != at(wantFrom) {
 		t.Fatalf("got %+v and %v, want a lease from %d", lease, err, wantFrom)
 	}
+	lease.BeginAt(at(wantFrom + 1))
 	return lease
 }
 
@@ -47,7 +58,7 @@ func TestGatewaysThatAreApartAgreeOnTheCursor(t *testing.T) {
 	poll(t, a, 20, 10).Settle(true)
 	poll(t, b, 30, 20).Settle(false)
 	poll(t, a, 40, 20).Settle(true)
-	if lease, err := b.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 20}, 35); lease != nil || err != nil {
+	if lease, err := b.Lease(t.Context(), installed(), at(35)); lease != nil || err != nil {
 		t.Errorf("a poll that others had overtaken got %+v and %v", lease, err)
 	}
 }
@@ -73,16 +84,17 @@ func TestAGatewayThatCannotReachTheLogFinishesNoReply(t *testing.T) {
 	}
 }
 
-// The other nodes see the same as in TestALeaseEndsIfItsHolderIsKnownToBeDead.
-func TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite(t *testing.T) {
-	known.Bug(t, 86)
+// The other nodes can't know whether the reply was written. They give its events again, and so skip none.
+func TestOnlyTheLastReplyComesAgainIfItsGatewayDiesJustAfterItsWrite(t *testing.T) {
 	_, a, b := apart(t)
-	written := poll(t, a, 20, 10)
+	poll(t, a, 20, 10).Settle(true)
+	written := poll(t, a, 30, 20)
 	if err := written.Finish(); err != nil {
 		t.Fatal(err)
 	}
 	written.stopRenewing()
-	poll(t, b, 30, 20).Settle(true)
+	pollAgain(t, b, 40, 20)
+	poll(t, b, 50, 40).Settle(true)
 }
 
 // finishing returns a lease whose gateway may be writing the last bytes, and no longer reaches the log.
@@ -107,11 +119,11 @@ func serve(c *nodetest.Cluster, r *Registry) {
 func pollAgain(t *testing.T, r *Registry, to, wantFrom uint64) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		lease, err := r.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, to)
+		lease, err := r.Lease(t.Context(), installed(), at(to))
 		if errors.Is(err, errSilent) && time.Now().Before(deadline) {
 			continue
 		}
-		if err != nil || lease == nil || lease.From != wantFrom {
+		if err != nil || lease == nil || lease.From != at(wantFrom) {
 			t.Fatalf("got %+v and %v, want a lease from %d", lease, err, wantFrom)
 		}
 		lease.Settle(true)
@@ -128,14 +140,14 @@ func TestNoPollOvertakesAHolderThatMayHaveWritten(t *testing.T) {
 				return nil
 			})
 			held := finishing(t, a)
-			if lease, err := b.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 30); !errors.Is(err, errSilent) {
+			if lease, err := b.Lease(t.Context(), installed(), at(30)); !errors.Is(err, errSilent) {
 				t.Fatalf("got %+v and %v", lease, err)
 			}
-			// It comes back for the other gateway, but neither for the log nor as a keeper.
+			// It comes back for the other gateway, but not for the log, and has only its lease to go by.
 			c.Stop("gateway-0")
 			a.network.Close()
 			held.Settle(written)
-			a.own = newTable(8)
+			a.news = newNews()
 			serve(c, a)
 			pollAgain(t, b, 30, map[bool]uint64{true: 20, false: 10}[written])
 		})
@@ -171,9 +183,9 @@ func TestALeaseHoldsUntilTheCursorReachesItsFirstEvent(t *testing.T) {
 	_, a, b := apart(t)
 	held := poll(t, a, 20, 10)
 	defer held.Settle(false)
-	held.BeginAt(15)
+	held.BeginAt(at(15))
 	for _, given := range []uint64{14, 15} {
-		if _, err := b.change(t.Context(), protocol.CursorChange{ID: "f", Given: given}); err != nil {
+		if _, err := b.change(t.Context(), protocol.CursorChange{ID: "f", Given: at(given)}); err != nil {
 			t.Fatal(err)
 		}
 		if err := held.Finish(); (err == nil) != (given < 15) {
@@ -185,7 +197,7 @@ func TestALeaseHoldsUntilTheCursorReachesItsFirstEvent(t *testing.T) {
 func TestALeaseEndsIfItsHolderIsNoMember(t *testing.T) {
 	c, _, b := apart(t)
 	removed := New("gateway-9", c.Dial("gateway-0"), 8)
-	held, err := removed.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 20)
+	held, err := removed.Lease(t.Context(), installed(), at(20))
 	if err != nil || held.Finish() != nil {
 		t.Fatal("setting up: ", err)
 	}
@@ -196,7 +208,7 @@ func TestALeaseEndsIfItsHolderIsNoMember(t *testing.T) {
 func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {
 	_, a, b := apart(t)
 	slow := poll(t, a, 20, 10)
-	if lease, err := b.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 30); !errors.Is(err, ErrBusy) {
+	if lease, err := b.Lease(t.Context(), installed(), at(30)); !errors.Is(err, ErrBusy) {
 		t.Fatalf("got %+v and %v", lease, err)
 	}
 	slow.Settle(true)
@@ -210,87 +222,38 @@ func TestAPollWaitsForOneThatHasRenewedItsLease(t *testing.T) {
 	poll(t, b, 30, 20).Settle(true)
 }
 
-func TestAFilterIsGoneOnlyIfNobodyCanHaveIt(t *testing.T) {
-	c, _, b := apart(t)
-	restarted := New("gateway-0", c.Dial("gateway-0"), 8)
-	if _, err := restarted.Find(t.Context(), "f"); !errors.Is(err, ErrUnreachable) {
-		t.Errorf("while its other keeper is silent, got %v", err)
-	}
-	if _, err := restarted.Find(t.Context(), "never made"); !errors.Is(err, ErrNotFound) {
-		t.Errorf("a filter that never was gave %v", err)
-	}
-
-	// The other answers at last, and a poll is not what has to bring the copy.
-	restarted.Restore(t.Context())
-	c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
-		b.Serve(env.Server)
-		<-ctx.Done()
-		return nil
-	})
-	for deadline := time.Now().Add(time.Minute); len(restarted.own.pageAfter("")) == 0; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the gateway never took its copy")
-		}
-	}
-
-	c.Stop("gateway-1")
-	if err := restarted.Remove(t.Context(), "f"); err != nil {
+func TestAFilterNeedsNoGatewayThatHasSeenIt(t *testing.T) {
+	c, a, b := apart(t)
+	silence(c, b.self)
+	f := &Filter{ID: "logs", Query: &protocol.FilterQuery{Client: "c", Logs: &protocol.LogQuery{From: protocol.RangeEnd{Kind: 2, Value: 7}}}, Cursor: protocol.Watermark{Block: 3, Event: 4}}
+	if err := a.Install(t.Context(), f); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := b.Find(t.Context(), "f"); !errors.Is(err, ErrNotFound) {
-		t.Errorf("a keeper that missed the removal gave %v", err)
+	restarted := New(a.self, c.Dial(a.self), 8)
+	if found, err := restarted.Find(t.Context(), f.ID); err != nil || found.Cursor != f.Cursor || found.Query.Logs.From != f.Query.Logs.From {
+		t.Fatalf("got %+v and %v", found, err)
 	}
-}
-
-// together returns a network in which gateway-1 serves the others, and a registry for gateway-0.
-func together(t *testing.T) (c *nodetest.Cluster, a, b *Registry) {
-	t.Parallel()
-	c = nodetest.New(t, cluster.Shape{Gateways: 2})
-	c.Start("sequencer-0", sequencer.Run)
-	a, b = New("gateway-0", c.Dial("gateway-0"), 8), New("gateway-1", c.Dial("gateway-1"), 8)
-	c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
-		b.Serve(env.Server)
-		<-ctx.Done()
-		return nil
-	})
-	for a.ask(a.network.Others(a.keepersOf("")), &protocol.KeepFilterRequest{})[0] == nil {
-		time.Sleep(10 * time.Millisecond)
+	if err := restarted.Remove(t.Context(), f.ID); err != nil {
+		t.Fatal(err)
 	}
-	return c, a, b
-}
-
-// The copies come back in the order of their IDs, in which the first client is over its share.
-func TestAKeeperTakesBackEveryFilterThatWasGranted(t *testing.T) {
-	c, a, b := together(t)
-	ids := []string{"z0", "z1", "z2", "z3", "z4", "a0", "a1"}
-	for _, id := range ids {
-		if err := b.Install(t.Context(), &protocol.InstalledFilter{ID: id, Client: id[:1]}); err != nil {
-			t.Fatal(err)
+	for _, id := range []string{f.ID, "never made"} {
+		if _, err := a.Find(t.Context(), id); !errors.Is(err, ErrNotFound) {
+			t.Errorf("%s: got %v", id, err)
 		}
 	}
-	a.Restore(t.Context())
-	if copies := len(a.own.pageAfter("")); copies != len(ids) {
-		t.Errorf("a gateway that starts takes %d of %d copies", copies, len(ids))
-	}
-	if err := a.Install(t.Context(), &protocol.InstalledFilter{ID: "z5", Client: "z"}); !errors.Is(err, ErrNoRoom) {
-		t.Errorf("a new filter beyond the client's share got %v", err)
-	}
-
-	lacking := New("gateway-0", c.Dial("gateway-0"), 8)
-	for _, id := range slices.Backward(ids) {
-		if _, err := lacking.Find(t.Context(), id); err != nil {
-			t.Fatal(err)
+	for _, r := range []*Registry{a, restarted} {
+		if _, waited := r.suspected.Load(b.self); waited {
+			t.Error("a call has waited for the silent gateway")
 		}
-	}
-	if copies := len(lacking.own.pageAfter("")); copies != len(ids) {
-		t.Errorf("polls give a keeper %d of %d copies", copies, len(ids))
 	}
 }
 
-func TestAFilterNeedsRoomAtEveryKeeperThatAnswers(t *testing.T) {
-	c, _, _ := together(t)
-	full := New("gateway-0", c.Dial("gateway-0"), 0)
-	if err := full.Install(t.Context(), &protocol.InstalledFilter{ID: "f"}); !errors.Is(err, ErrNoRoom) {
-		t.Errorf("got %v", err)
+func TestAClientsFiltersAreCountedAcrossGateways(t *testing.T) {
+	_, all := several(t, 2)
+	for i := range 5 {
+		err := all[i%2].Install(t.Context(), &Filter{ID: strconv.Itoa(i), Query: &protocol.FilterQuery{Client: "c"}})
+		if wantRoom := i < 4; wantRoom && err != nil || !wantRoom && !errors.Is(err, ErrNoRoom) {
+			t.Errorf("filter %d got %v", i, err)
+		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	renewTime = leaseTime / 5
 	// settleWait is how long the end of a lease holds up its connection. After that it goes on in the background.
 	settleWait = time.Second
+	// insistTime is how long it goes on.
+	insistTime = 5 * time.Minute
 	// busyBlocks is how long a poll waits for another whose lease lives. That may be waiting in a batch for this very poll,
 	// and must still be in time for its client afterwards.
 	busyBlocks = 50
@@ -44,22 +46,22 @@ var (
 
 // A Lease is one poll's right to give what lies after From, up to the end that it asked for. It is renewed until it is settled.
 type Lease struct {
-	From uint64
+	From protocol.Watermark
 
 	registry     *Registry
 	claim        protocol.CursorChange
 	stopRenewing context.CancelFunc
 
 	mu        sync.Mutex
-	grantedAt time.Time // of the last grant
-	first     uint64    // its reply has nothing before this
+	grantedAt time.Time          // of the last grant
+	first     protocol.Watermark // its reply has nothing before this
 	settled   bool
-	given     uint64 // if its reply was written
+	given     protocol.Watermark // if its reply was written
 }
 
 // Lease waits until no other poll has one on a filter that Find returned. It returns nil
 // if other polls have given everything up to the end. Otherwise the caller must settle it.
-func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to uint64) (*Lease, error) {
+func (r *Registry) Lease(ctx context.Context, f *Filter, to protocol.Watermark) (*Lease, error) {
 	if _, err := r.firstBlock(ctx); err != nil {
 		return nil, err
 	}
@@ -72,7 +74,7 @@ func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to ui
 			return nil, err
 		case !cursor.Found:
 			return nil, ErrNotFound
-		case cursor.Given >= to:
+		case cursor.Given.Covers(to):
 			return nil, nil
 		case cursor.Lease != l.claim.Lease:
 			if err := r.awaitLease(ctx, cursor, &l.claim); err != nil {
@@ -81,7 +83,7 @@ func (r *Registry) Lease(ctx context.Context, f *protocol.InstalledFilter, to ui
 		default:
 			var renewing context.Context
 			renewing, l.stopRenewing = context.WithCancel(context.Background())
-			l.From, l.first, l.grantedAt = cursor.Given, cursor.Given+1, time.Now()
+			l.From, l.first, l.grantedAt = cursor.Given, to, time.Now()
 			r.leases.Store(l.claim.Lease, l)
 			go l.keepRenewing(renewing)
 			return l, nil
@@ -122,52 +124,46 @@ func (r *Registry) inquire(ctx context.Context, held *protocol.FilterCursor, cla
 	}
 	// The log often hears the holder before a slow gateway's answer comes. The inquiry then decides nothing.
 	ended := false
-	hasEnded := func([]*protocol.KeepFilterReply) bool {
-		ended = r.after(ctx, claim.ID, held) != nil
+	hasEnded := func() bool {
+		now, err := r.read(ctx, claim.ID)
+		ended = err == nil && now.Found && now.Lease != held.Lease
 		return ended
 	}
-	word := new(protocol.KeepFilterReply)
+	word := new(protocol.FilterNewsReply) // nil if it is not known whether the reply was written
 	if holder := r.network.Member(held.Holder); holder != nil && !r.hasRestarted(ctx, held) {
-		words, _ := r.askUntil([]*peers.Member{holder}, &protocol.KeepFilterRequest{ID: claim.ID, Lease: held.Lease}, hasEnded)
-		if word = words[0]; word == nil && !ended && isDead(ctx, holder) {
-			word = new(protocol.KeepFilterReply)
+		word = r.ask([]*peers.Member{holder}, &protocol.FilterNewsRequest{ID: claim.ID, Lease: held.Lease}, hasEnded)[0]
+		if word == nil && !ended && isDead(ctx, holder) {
+			word = new(protocol.FilterNewsReply)
 		}
 	}
-	if ended || isFound(word) {
+	if ended || word != nil && word.IsUnderWay {
 		return false, nil
 	}
-	if word == nil || word.Cursor < held.LeaseTo {
-		// The holder may have reached only one keeper with the news of its write. So a lease is taken for unwritten only if each has answered, or is dead.
-		// Any gateway may have been a keeper then, before others were added.
-		keepers := r.network.WithRole(cluster.Gateway)
-		replies, _ := r.askUntil(keepers, &protocol.KeepFilterRequest{ID: claim.ID}, hasEnded)
+	if word != nil {
+		claim.Given = claim.Given.Join(word.Given)
+	}
+	if !claim.Given.Covers(held.LeaseTo) {
+		// The holder may have reached only one gateway with the news of its write. So a lease is taken for unwritten only if each has answered, or is dead.
+		gateways := r.network.WithRole(cluster.Gateway)
+		replies := r.ask(gateways, &protocol.FilterNewsRequest{ID: claim.ID}, hasEnded)
 		if ended {
 			return false, nil
 		}
-		if f := furthest(replies); f != nil {
-			claim.Given = max(claim.Given, f.Cursor)
-		}
-		for i, keeper := range keepers {
-			if word != nil && claim.Given < held.LeaseTo && replies[i] == nil && keeper.Name != held.Holder && !isDead(ctx, keeper) {
+		for i, gateway := range gateways {
+			if replies[i] != nil {
+				claim.Given = claim.Given.Join(replies[i].Given)
+			} else if word != nil && gateway.Name != held.Holder && !isDead(ctx, gateway) {
 				word = nil
 			}
 		}
 	}
 	if word != nil {
-		claim.Given, claim.Release = max(claim.Given, word.Cursor), held.Lease
+		claim.Release = held.Lease
 	}
-	if over = word != nil || claim.Given >= held.LeaseTo; !over && held.Expired() && !hasEnded(nil) {
+	if over = word != nil || claim.Given.Covers(held.LeaseTo); !over && held.Expired() && !hasEnded() {
 		return false, errSilent
 	}
 	return over, nil
-}
-
-// after returns the cursor if the log has ended the lease that it had, and otherwise nil.
-func (r *Registry) after(ctx context.Context, id string, held *protocol.FilterCursor) *protocol.FilterCursor {
-	if now, err := r.read(ctx, id); err == nil && now.Found && now.Lease != held.Lease {
-		return now
-	}
-	return nil
 }
 
 func isDead(ctx context.Context, gateway *peers.Member) bool {
@@ -176,8 +172,8 @@ func isDead(ctx context.Context, gateway *peers.Member) bool {
 	return gateway.Peer.Refuses(knock)
 }
 
-// BeginAt says that nothing lies between From and first. Polls that find nothing may pass that stretch, and the lease still holds.
-func (l *Lease) BeginAt(first uint64) {
+// BeginAt names the reply's first item, and must be called before Check. Polls that find nothing may pass what lies before that, and the lease still holds.
+func (l *Lease) BeginAt(first protocol.Watermark) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.first = first
@@ -198,7 +194,7 @@ func (l *Lease) renew(ctx context.Context, finish bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// The lease may have been broken and granted again. It is then as good, unless some of its reply was given in between.
-	if cursor.Lease != l.claim.Lease || cursor.Given >= l.first {
+	if cursor.Lease != l.claim.Lease || cursor.Given.Covers(l.first) {
 		return errOvertaken
 	}
 	l.grantedAt = time.Now()
@@ -228,10 +224,10 @@ func (l *Lease) confirm(finish bool) error {
 	return nil
 }
 
-func (l *Lease) state() *protocol.KeepFilterReply {
+func (l *Lease) state() *protocol.FilterNewsReply {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &protocol.KeepFilterReply{Found: !l.settled, Cursor: l.given}
+	return &protocol.FilterNewsReply{IsUnderWay: !l.settled, Given: l.given}
 }
 
 // Settle ends the lease. The cursor moves only if the reply has been written.
@@ -239,7 +235,7 @@ func (l *Lease) Settle(written bool) {
 	r, change := l.registry, protocol.CursorChange{ID: l.claim.ID, Release: l.claim.Lease}
 	if written {
 		change.Given = l.claim.LeaseTo
-		r.Pass(change.ID, change.Given)
+		r.tellAll(change.ID, change.Given)
 	}
 	l.mu.Lock()
 	l.settled, l.given = true, change.Given
@@ -260,7 +256,7 @@ func (l *Lease) Settle(written bool) {
 
 // insist makes a change that nobody waits for, as soon as the sequencers can be reached.
 func (r *Registry) insist(change protocol.CursorChange) (saved bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), life)
+	ctx, cancel := context.WithTimeout(context.Background(), insistTime)
 	defer cancel()
 	_, err := r.change(ctx, change)
 	return err == nil // if not, the next poll ends the lease

@@ -2,18 +2,19 @@ package filters
 
 import (
 	"context"
-	"strings"
+	"time"
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 // A gateway that has started again says so through the log, since it may not reach the other gateways.
-// It keeps a cursor named startPrefix and its own name, whose Given is its first block.
+// It keeps a cursor without a query, named startPrefix and its own name, whose Given is its first block.
 // A lease in that name which was last renewed in an earlier block belongs to a process that has ended.
 const startPrefix = "start of "
 
-func isStart(id string) bool { return strings.HasPrefix(id, startPrefix) }
+// announcePause is the time between two tries to tell the log.
+const announcePause = time.Second
 
 // firstBlock returns a block that had begun before this process asked for any lease.
 func (r *Registry) firstBlock(ctx context.Context) (uint64, error) {
@@ -32,9 +33,9 @@ func (r *Registry) Announce(ctx context.Context) {
 	for {
 		block, err := r.firstBlock(ctx)
 		if err == nil {
-			_, err = r.change(ctx, protocol.CursorChange{ID: startPrefix + r.self, Open: true, Given: block})
+			_, err = r.change(ctx, protocol.CursorChange{ID: startPrefix + r.self, Open: true, Given: protocol.Watermark{Block: block}})
 		}
-		if err == nil || !wait.For(ctx, restorePause) {
+		if err == nil || !wait.For(ctx, announcePause) {
 			return
 		}
 	}
@@ -43,5 +44,5 @@ func (r *Registry) Announce(ctx context.Context) {
 // hasRestarted reports whether the log knows that the process which took a lease has ended.
 func (r *Registry) hasRestarted(ctx context.Context, held *protocol.FilterCursor) bool {
 	start, err := r.read(ctx, startPrefix+held.Holder)
-	return err == nil && held.LeasedAt < start.Given
+	return err == nil && held.LeasedAt < start.Given.Block
 }

@@ -39,7 +39,7 @@ func startAgain(t *testing.T, c *nodetest.Cluster, old *Registry) *Registry {
 
 func wantSilence(t *testing.T, r *Registry) {
 	t.Helper()
-	if lease, err := r.Lease(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}, 30); !errors.Is(err, errSilent) {
+	if lease, err := r.Lease(t.Context(), installed(), at(30)); !errors.Is(err, errSilent) {
 		t.Fatalf("got %+v and %v", lease, err)
 	}
 }
@@ -70,24 +70,19 @@ func TestAGatewaysStartEndsNoLeaseOfItsOwnProcess(t *testing.T) {
 	}
 }
 
-// The old process wrote its reply, and told only one keeper.
-func TestAStartRepeatsNoReplyThatASilentKeeperKnowsOf(t *testing.T) {
-	c, all := several(t, 3, 8)
-	dead, keeper, b := all[0], all[1], all[2]
-	for _, r := range all {
-		if err := r.Install(t.Context(), &protocol.InstalledFilter{ID: "f", Cursor: 10}); err != nil {
-			t.Fatal(err)
-		}
-	}
+// The old process wrote its reply, and told only one gateway.
+func TestAStartRepeatsNoReplyThatASilentGatewayKnowsOf(t *testing.T) {
+	c, all := several(t, 3)
+	dead, told, b := all[0], all[1], all[2]
 	silence(c, dead.self)
-	silence(c, keeper.self)
+	silence(c, told.self)
 	finishing(t, dead)
-	keeper.own.apply(&protocol.KeepFilterRequest{ID: "f", AdvanceTo: 20})
+	told.news.note("f", at(20))
 	startAgain(t, c, dead)
 	wantSilence(t, b)
-	c.Stop(keeper.self)
-	serve(c, keeper)
-	eventually(t, "the keeper answered", func() bool { return b.askOther(b.network.Member(keeper.self), &protocol.KeepFilterRequest{}) != nil })
+	c.Stop(told.self)
+	serve(c, told)
+	eventually(t, "it answered", func() bool { return b.askOne(b.network.Member(told.self), &protocol.FilterNewsRequest{}) != nil })
 	pollAgain(t, b, 30, 20)
 }
 

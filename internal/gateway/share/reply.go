@@ -126,3 +126,10 @@ func Reserve(ctx context.Context, bytes int) error {
 	defer r.Budget.mu.Unlock()
 	return r.grow(bytes)
 }
+
+// Unreserve gives back all that the context's reply has reserved, for a call that drops what it has built and begins again.
+func Unreserve(ctx context.Context) {
+	if r, ok := ctx.Value(replyKey{}).(*Reply); ok {
+		_ = r.Resize(0) // shrinking never fails
+	}
+}

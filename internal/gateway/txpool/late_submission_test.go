@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // refusedAfterUnknown leaves a transaction with a paused gateway, and has another refuse it.
@@ -22,12 +21,16 @@ func refusedAfterUnknown(t *testing.T) (n *network, a account, first *submission
 	return n, a, first
 }
 
-func TestARefusalCancelsAnEarlierSubmissionToo(t *testing.T) {
-	known.Bug(t, 29)
+// No node can tell a copy that was held up from one that is sent again after the refusal, and that must run.
+func TestARefusalIsOfOneSubmissionAndAnEarlierCopyRunsOnce(t *testing.T) {
 	n, _, first := refusedAfterUnknown(t)
+	if n.pass(10 * time.Second); len(first.attempts()) > 0 {
+		t.Fatal("the refused submission has run")
+	}
 	n.gateways[0].paused = false
-	if first.await(time.Second); len(first.attempts()) > 0 {
-		t.Error("the transaction has run, after its client was told of a refusal")
+	ranAt := first.runs(time.Second)
+	if again := n.gateways[1].take(first.request.Tx).runs(time.Second); again != ranAt || len(first.attempts()) != 1 {
+		t.Errorf("it ran at %d, a resend says %d, and it has %d attempts", ranAt, again, len(first.attempts()))
 	}
 }
 

@@ -5,23 +5,32 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/lab/known"
 )
 
-// These tests read the promises as strictly as their words allow. Each has a page in the journal that says why it fails.
-
-func TestATransactionRunsAtTheFirstPositionThatItHolds(t *testing.T) {
-	known.Bug(t, 147)
+func TestATransactionWhoseFirstAttemptIsVoidRunsOnceAtItsReceiptsPosition(t *testing.T) {
 	n, g, spring := startSnare(t, cluster.NoQuota)
 	n.perGas, g.holdQuestions[submissions] = time.Nanosecond, true
 	s := g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil))
 	n.pass(promptly)
 	spring()
 	g.holdQuestions[submissions] = false
-	if ranAt, first := s.runs(10*time.Second), s.attempts()[0].Position; ranAt != first {
-		t.Errorf("it was saved at %d, and ran at %d", first, ranAt)
+	ranAt, attempts := s.runs(10*time.Second), s.attempts()
+	if len(attempts) < 2 {
+		t.Fatal("no attempt was void")
+	}
+	for i, a := range attempts {
+		if isLast := i == len(attempts)-1; isLast != (a.Position == ranAt) || isLast == (a.outcome.Verdict == entry.Void) {
+			t.Errorf("its receipt says %d, and its attempt at %d is %v", ranAt, a.Position, a.outcome.Verdict)
+		}
+	}
+	if again := g.takeFrom(keyless, s.request.Tx).runs(time.Second); again != ranAt || len(s.attempts()) != len(attempts) {
+		t.Errorf("it ran at %d, and a resend says %d", ranAt, again)
 	}
 }
+
+// The marked tests read the promises as strictly as their words allow. Each has a page in the journal that says why it fails.
 
 func TestWhatNeedsAGroupThatIsDownIsOnlyDelayed(t *testing.T) {
 	known.Bug(t, 148)

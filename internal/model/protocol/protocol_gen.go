@@ -1906,158 +1906,6 @@ func (z *ContractSize) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z CopyFiltersReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Kept"
-	o = append(o, 0x81, 0xa4, 0x4b, 0x65, 0x70, 0x74)
-	o = msgp.AppendInt(o, z.Kept)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CopyFiltersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Kept":
-			z.Kept, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Kept")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CopyFiltersReply) Msgsize() (s int) {
-	s = 1 + 5 + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *CopyFiltersRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "From"
-	o = append(o, 0x82, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.From)))
-	for za0001 := range z.From {
-		o = msgp.AppendString(o, z.From[za0001])
-	}
-	// string "Among"
-	o = append(o, 0xa5, 0x41, 0x6d, 0x6f, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Among)))
-	for za0002 := range z.Among {
-		o = msgp.AppendString(o, z.Among[za0002])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CopyFiltersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "From":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From")
-				return
-			}
-			if cap(z.From) >= int(zb0002) {
-				z.From = (z.From)[:zb0002]
-			} else {
-				z.From = make([]string, zb0002)
-			}
-			for za0001 := range z.From {
-				z.From[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "From", za0001)
-					return
-				}
-			}
-		case "Among":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Among")
-				return
-			}
-			if cap(z.Among) >= int(zb0003) {
-				z.Among = (z.Among)[:zb0003]
-			} else {
-				z.Among = make([]string, zb0003)
-			}
-			for za0002 := range z.Among {
-				z.Among[za0002], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Among", za0002)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CopyFiltersRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.ArrayHeaderSize
-	for za0001 := range z.From {
-		s += msgp.StringPrefixSize + len(z.From[za0001])
-	}
-	s += 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Among {
-		s += msgp.StringPrefixSize + len(z.Among[za0002])
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *CreditReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -2311,16 +2159,32 @@ func (z Cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CursorChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.ID)
-	o = msgp.AppendBool(o, z.Open)
 	o = msgp.AppendBool(o, z.Remove)
-	o = msgp.AppendUint64(o, z.Given)
+	if z.Install == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Install.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Install")
+			return
+		}
+	}
+	o = msgp.AppendInt(o, z.Room)
+	o = msgp.AppendBool(o, z.Open)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Given.Block)
+	o = msgp.AppendUint64(o, z.Given.Event)
 	o = msgp.AppendUint64(o, z.Release)
 	o = msgp.AppendUint64(o, z.Break)
 	o = msgp.AppendUint64(o, z.Lease)
-	o = msgp.AppendUint64(o, z.LeaseTo)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.LeaseTo.Block)
+	o = msgp.AppendUint64(o, z.LeaseTo.Event)
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendBool(o, z.Finish)
 	return
@@ -2334,8 +2198,8 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.ID, bts, err = msgp.ReadStringBytes(bts)
@@ -2343,19 +2207,55 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ID")
 		return
 	}
-	z.Open, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Open")
-		return
-	}
 	z.Remove, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Remove")
 		return
 	}
-	z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Install = nil
+	} else {
+		if z.Install == nil {
+			z.Install = new(FilterQuery)
+		}
+		bts, err = z.Install.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Install")
+			return
+		}
+	}
+	z.Room, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Room")
+		return
+	}
+	z.Open, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Open")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Given")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Given.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given", "Block")
+		return
+	}
+	z.Given.Event, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given", "Event")
 		return
 	}
 	z.Release, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2373,9 +2273,24 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lease")
 		return
 	}
-	z.LeaseTo, bts, err = msgp.ReadUint64Bytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "LeaseTo")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.LeaseTo.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseTo", "Block")
+		return
+	}
+	z.LeaseTo.Event, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseTo", "Event")
 		return
 	}
 	z.Holder, bts, err = msgp.ReadStringBytes(bts)
@@ -2394,7 +2309,13 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CursorChange) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.BoolSize
+	if z.Install == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Install.Msgsize()
+	}
+	s += msgp.IntSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
 	return
 }
 
@@ -3008,9 +2929,15 @@ func (z *FilterCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 9
 	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Found)
-	o = msgp.AppendUint64(o, z.Given)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Given.Block)
+	o = msgp.AppendUint64(o, z.Given.Event)
 	o = msgp.AppendUint64(o, z.Lease)
-	o = msgp.AppendUint64(o, z.LeaseTo)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.LeaseTo.Block)
+	o = msgp.AppendUint64(o, z.LeaseTo.Event)
 	o = msgp.AppendUint64(o, z.LeasedAt)
 	o = msgp.AppendUint64(o, z.UsedAt)
 	o = msgp.AppendUint64(o, z.Now)
@@ -3036,9 +2963,24 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Found")
 		return
 	}
-	z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Given")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Given.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given", "Block")
+		return
+	}
+	z.Given.Event, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Given", "Event")
 		return
 	}
 	z.Lease, bts, err = msgp.ReadUint64Bytes(bts)
@@ -3046,9 +2988,24 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lease")
 		return
 	}
-	z.LeaseTo, bts, err = msgp.ReadUint64Bytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "LeaseTo")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.LeaseTo.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseTo", "Block")
+		return
+	}
+	z.LeaseTo.Event, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseTo", "Event")
 		return
 	}
 	z.LeasedAt, bts, err = msgp.ReadUint64Bytes(bts)
@@ -3082,7 +3039,373 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FilterCursor) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
+	s = 1 + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FilterNewsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Given"
+	o = append(o, 0x82, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Given.Block)
+	o = msgp.AppendUint64(o, z.Given.Event)
+	// string "IsUnderWay"
+	o = append(o, 0xaa, 0x49, 0x73, 0x55, 0x6e, 0x64, 0x65, 0x72, 0x57, 0x61, 0x79)
+	o = msgp.AppendBool(o, z.IsUnderWay)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FilterNewsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Given":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given")
+				return
+			}
+			if zb0002 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+				return
+			}
+			z.Given.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given", "Block")
+				return
+			}
+			z.Given.Event, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given", "Event")
+				return
+			}
+		case "IsUnderWay":
+			z.IsUnderWay, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnderWay")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FilterNewsReply) Msgsize() (s int) {
+	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FilterNewsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Given"
+	o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Given.Block)
+	o = msgp.AppendUint64(o, z.Given.Event)
+	// string "Lease"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	o = msgp.AppendUint64(o, z.Lease)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FilterNewsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Given":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given")
+				return
+			}
+			if zb0002 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+				return
+			}
+			z.Given.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given", "Block")
+				return
+			}
+			z.Given.Event, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given", "Event")
+				return
+			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FilterNewsRequest) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FilterQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Client"
+	o = append(o, 0x82, 0xa6, 0x43, 0x6c, 0x69, 0x65, 0x6e, 0x74)
+	o = msgp.AppendString(o, z.Client)
+	// string "Logs"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x67, 0x73)
+	if z.Logs == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 3
+		// string "Filter"
+		o = append(o, 0x83, 0xa6, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72)
+		o, err = z.Logs.Filter.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs", "Filter")
+			return
+		}
+		// string "From"
+		o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+		// map header, size 2
+		// string "Kind"
+		o = append(o, 0x82, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+		o = msgp.AppendUint8(o, z.Logs.From.Kind)
+		// string "Value"
+		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+		o = msgp.AppendUint64(o, z.Logs.From.Value)
+		// string "To"
+		o = append(o, 0xa2, 0x54, 0x6f)
+		// map header, size 2
+		// string "Kind"
+		o = append(o, 0x82, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+		o = msgp.AppendUint8(o, z.Logs.To.Kind)
+		// string "Value"
+		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+		o = msgp.AppendUint64(o, z.Logs.To.Value)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FilterQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Client":
+			z.Client, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Client")
+				return
+			}
+		case "Logs":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Logs = nil
+			} else {
+				if z.Logs == nil {
+					z.Logs = new(LogQuery)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Logs")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Logs")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Filter":
+						bts, err = z.Logs.Filter.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Logs", "Filter")
+							return
+						}
+					case "From":
+						var zb0003 uint32
+						zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Logs", "From")
+							return
+						}
+						for zb0003 > 0 {
+							zb0003--
+							field, bts, err = msgp.ReadMapKeyZC(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Logs", "From")
+								return
+							}
+							switch msgp.UnsafeString(field) {
+							case "Kind":
+								z.Logs.From.Kind, bts, err = msgp.ReadUint8Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Logs", "From", "Kind")
+									return
+								}
+							case "Value":
+								z.Logs.From.Value, bts, err = msgp.ReadUint64Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Logs", "From", "Value")
+									return
+								}
+							default:
+								bts, err = msgp.Skip(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Logs", "From")
+									return
+								}
+							}
+						}
+					case "To":
+						var zb0004 uint32
+						zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Logs", "To")
+							return
+						}
+						for zb0004 > 0 {
+							zb0004--
+							field, bts, err = msgp.ReadMapKeyZC(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Logs", "To")
+								return
+							}
+							switch msgp.UnsafeString(field) {
+							case "Kind":
+								z.Logs.To.Kind, bts, err = msgp.ReadUint8Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Logs", "To", "Kind")
+									return
+								}
+							case "Value":
+								z.Logs.To.Value, bts, err = msgp.ReadUint64Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Logs", "To", "Value")
+									return
+								}
+							default:
+								bts, err = msgp.Skip(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Logs", "To")
+									return
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Logs")
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FilterQuery) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Client) + 5
+	if z.Logs == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + z.Logs.Filter.Msgsize() + 5 + 1 + 5 + msgp.Uint8Size + 6 + msgp.Uint64Size + 3 + 1 + 5 + msgp.Uint8Size + 6 + msgp.Uint64Size
+	}
 	return
 }
 
@@ -5102,27 +5425,25 @@ func (z *InputsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InstalledFilter) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "Client"
-	o = append(o, 0xa6, 0x43, 0x6c, 0x69, 0x65, 0x6e, 0x74)
-	o = msgp.AppendString(o, z.Client)
-	// string "Logs"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x67, 0x73)
-	if z.Logs == nil {
+	// map header, size 2
+	// string "Query"
+	o = append(o, 0x82, 0xa5, 0x51, 0x75, 0x65, 0x72, 0x79)
+	if z.Query == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Logs.MarshalMsg(o)
+		o, err = z.Query.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Logs")
+			err = msgp.WrapError(err, "Query")
 			return
 		}
 	}
 	// string "Cursor"
 	o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
-	o = msgp.AppendUint64(o, z.Cursor)
+	o, err = z.Cursor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
+		return
+	}
 	return
 }
 
@@ -5144,37 +5465,25 @@ func (z *InstalledFilter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "ID":
-			z.ID, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "Client":
-			z.Client, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Client")
-				return
-			}
-		case "Logs":
+		case "Query":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
 					return
 				}
-				z.Logs = nil
+				z.Query = nil
 			} else {
-				if z.Logs == nil {
-					z.Logs = new(LogQuery)
+				if z.Query == nil {
+					z.Query = new(FilterQuery)
 				}
-				bts, err = z.Logs.UnmarshalMsg(bts)
+				bts, err = z.Query.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Logs")
+					err = msgp.WrapError(err, "Query")
 					return
 				}
 			}
 		case "Cursor":
-			z.Cursor, bts, err = msgp.ReadUint64Bytes(bts)
+			bts, err = z.Cursor.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cursor")
 				return
@@ -5193,229 +5502,13 @@ func (z *InstalledFilter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InstalledFilter) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 7 + msgp.StringPrefixSize + len(z.Client) + 5
-	if z.Logs == nil {
+	s = 1 + 6
+	if z.Query == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Logs.Msgsize()
+		s += z.Query.Msgsize()
 	}
-	s += 7 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *KeepFilterReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Found"
-	o = append(o, 0x83, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendBool(o, z.Found)
-	// string "Cursor"
-	o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
-	o = msgp.AppendUint64(o, z.Cursor)
-	// string "Filter"
-	o = append(o, 0xa6, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72)
-	if z.Filter == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Filter.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Filter")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KeepFilterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Found":
-			z.Found, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Found")
-				return
-			}
-		case "Cursor":
-			z.Cursor, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor")
-				return
-			}
-		case "Filter":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Filter = nil
-			} else {
-				if z.Filter == nil {
-					z.Filter = new(InstalledFilter)
-				}
-				bts, err = z.Filter.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Filter")
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *KeepFilterReply) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 7 + msgp.Uint64Size + 7
-	if z.Filter == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Filter.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *KeepFilterRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "Install"
-	o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x74, 0x61, 0x6c, 0x6c)
-	if z.Install == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Install.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Install")
-			return
-		}
-	}
-	// string "AdvanceTo"
-	o = append(o, 0xa9, 0x41, 0x64, 0x76, 0x61, 0x6e, 0x63, 0x65, 0x54, 0x6f)
-	o = msgp.AppendUint64(o, z.AdvanceTo)
-	// string "Remove"
-	o = append(o, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
-	o = msgp.AppendBool(o, z.Remove)
-	// string "Granted"
-	o = append(o, 0xa7, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Granted)
-	// string "Lease"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendUint64(o, z.Lease)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KeepFilterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			z.ID, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "Install":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Install = nil
-			} else {
-				if z.Install == nil {
-					z.Install = new(InstalledFilter)
-				}
-				bts, err = z.Install.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Install")
-					return
-				}
-			}
-		case "AdvanceTo":
-			z.AdvanceTo, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AdvanceTo")
-				return
-			}
-		case "Remove":
-			z.Remove, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Remove")
-				return
-			}
-		case "Granted":
-			z.Granted, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Granted")
-				return
-			}
-		case "Lease":
-			z.Lease, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lease")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *KeepFilterRequest) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 8
-	if z.Install == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Install.Msgsize()
-	}
-	s += 10 + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.Uint64Size
+	s += 7 + z.Cursor.Msgsize()
 	return
 }
 
@@ -6000,133 +6093,6 @@ func (z *LedgerExport) Msgsize() (s int) {
 	for za0003 := range z.Moves {
 		s += z.Moves[za0003].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ListFiltersReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Filters"
-	o = append(o, 0x81, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Filters)))
-	for za0001 := range z.Filters {
-		o, err = z.Filters[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Filters", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ListFiltersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Filters":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Filters")
-				return
-			}
-			if cap(z.Filters) >= int(zb0002) {
-				z.Filters = (z.Filters)[:zb0002]
-			} else {
-				z.Filters = make([]InstalledFilter, zb0002)
-			}
-			for za0001 := range z.Filters {
-				bts, err = z.Filters[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Filters", za0001)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ListFiltersReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Filters {
-		s += z.Filters[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ListFiltersRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "After"
-	o = append(o, 0x81, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o = msgp.AppendString(o, z.After)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ListFiltersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "After":
-			z.After, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ListFiltersRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.StringPrefixSize + len(z.After)
 	return
 }
 
@@ -17209,6 +17175,48 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Watermark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.Event)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	z.Event, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Event")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Watermark) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -86,8 +86,7 @@ func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, 
 
 // Remove takes a node off the list, unless the network needs it.
 func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
-	leaving, err := e.File.Node(name)
-	if err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
+	if _, err := e.File.Node(name); err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
 		return err
 	}
 	if err := e.change(ctx, &protocol.ChangeRequest{Remove: name, Force: force}); err != nil {
@@ -99,11 +98,6 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 	}
 	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.Version >= e.File.Version }); len(late) > 0 {
 		fmt.Fprintf(e.out, "These nodes did not confirm that, and may accept its certificate until they hear from the others: %s.\n", strings.Join(late, ", "))
-	}
-	if force && leaving.Role == cluster.Gateway { // afterwards, so that it does not delay shutting out a stolen key
-		if _, err := e.copyFilters(ctx, name); err != nil {
-			fmt.Fprintf(e.out, "Some of the clients' filters may have a copy fewer until they are polled: %v\n", err)
-		}
 	}
 	return nil
 }
@@ -223,9 +217,6 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 		}
 		if err := e.checkArchive(ctx, request); err != nil {
 			return err
-		}
-		if err := e.handOverFilters(ctx, request); err != nil {
-			return e.repeatIfOvertaken(ctx, request, err)
 		}
 	}
 	request.Known = &protocol.Roster{Version: e.File.Version, Nodes: e.File.Nodes}

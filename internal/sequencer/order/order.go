@@ -55,7 +55,7 @@ type Machine struct {
 	gateways  map[string]gateway
 	lane      protocol.Lane
 	teams     *teams.Registry
-	cursors   map[string]protocol.FilterCursor // by the filter's ID
+	filters   *filters
 
 	lastWriters []writer // of the claims of the attempt at hand
 }
@@ -68,7 +68,7 @@ func New(file *cluster.File) *Machine {
 		senders:   senders{pending: map[common.Address][]*attempt{}, tags: map[uint64]struct{}{}, unsettled: map[entry.Position]bool{}},
 		gateways:  map[string]gateway{},
 		teams:     teams.New(file.AnonymousQuota()),
-		cursors:   map[string]protocol.FilterCursor{},
+		filters:   newFilters(nil, 0),
 	}
 	m.setTable(memory{})
 	for address, nonce := range file.GenesisNonces() {
@@ -122,7 +122,6 @@ func (m *Machine) tick(wallMs int64) {
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
 		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time, m.seed.Mix(m.head.Block))
 		m.head.Sealed, m.claimedLogs = m.head.Position, 0
-		m.sweepCursors()
 	}
 	m.wallMs = wallMs
 }

@@ -37,7 +37,8 @@ type image struct {
 	Placements      []entry.Placement
 	Moves           []protocol.MoveState
 	Teams           teams.State
-	Cursors         map[string]protocol.FilterCursor
+	Filters         map[string]protocol.InstalledFilter
+	FiltersSweptAt  uint64
 }
 
 type writerImage struct {
@@ -82,7 +83,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		Head: m.head, Seed: m.seed, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane, ClaimedLogs: m.claimedLogs,
 		Gateways:   map[string]gatewayImage{},
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
-		Cursors: maps.Clone(m.cursors),
+		Filters: maps.Clone(m.filters.byID), FiltersSweptAt: m.filters.sweptAt,
 	}
 	for _, pending := range m.senders.pending {
 		for _, a := range pending {
@@ -134,7 +135,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		m.gateways[name] = gateway(g)
 	}
 	m.teams = teams.Restore(im.Teams)
-	maps.Copy(m.cursors, im.Cursors)
+	m.filters = newFilters(im.Filters, im.FiltersSweptAt)
 	m.placement, m.moves = m.placement.With(im.Placements...), im.Moves
 	return m, nil
 }

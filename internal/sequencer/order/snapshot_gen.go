@@ -176,9 +176,9 @@ func (z *gatewayImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 16
 	// string "Head"
-	o = append(o, 0x8f, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -273,17 +273,20 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Teams")
 		return
 	}
-	// string "Cursors"
-	o = append(o, 0xa7, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Cursors)))
-	for za0010, za0011 := range z.Cursors {
+	// string "Filters"
+	o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
+	for za0010, za0011 := range z.Filters {
 		o = msgp.AppendString(o, za0010)
 		o, err = za0011.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Cursors", za0010)
+			err = msgp.WrapError(err, "Filters", za0010)
 			return
 		}
 	}
+	// string "FiltersSweptAt"
+	o = append(o, 0xae, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
+	o = msgp.AppendUint64(o, z.FiltersSweptAt)
 	return
 }
 
@@ -495,33 +498,39 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Teams")
 				return
 			}
-		case "Cursors":
+		case "Filters":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Cursors")
+				err = msgp.WrapError(err, "Filters")
 				return
 			}
-			if z.Cursors == nil {
-				z.Cursors = make(map[string]protocol.FilterCursor, zb0010)
-			} else if len(z.Cursors) > 0 {
-				clear(z.Cursors)
+			if z.Filters == nil {
+				z.Filters = make(map[string]protocol.InstalledFilter, zb0010)
+			} else if len(z.Filters) > 0 {
+				clear(z.Filters)
 			}
 			for zb0010 > 0 {
-				var za0011 protocol.FilterCursor
+				var za0011 protocol.InstalledFilter
 				zb0010--
 				var za0010 string
 				za0010, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Cursors")
+					err = msgp.WrapError(err, "Filters")
 					return
 				}
 				bts, err = za0011.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Cursors", za0010)
+					err = msgp.WrapError(err, "Filters", za0010)
 					return
 				}
-				z.Cursors[za0010] = za0011
+				z.Filters[za0010] = za0011
+			}
+		case "FiltersSweptAt":
+			z.FiltersSweptAt, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FiltersSweptAt")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -537,7 +546,7 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *image) Msgsize() (s int) {
-	s = 1 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Writers {
 		s += z.Writers[za0002].Msgsize()
 	}
@@ -561,12 +570,13 @@ func (z *image) Msgsize() (s int) {
 		s += z.Moves[za0009].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
-	if z.Cursors != nil {
-		for za0010, za0011 := range z.Cursors {
+	if z.Filters != nil {
+		for za0010, za0011 := range z.Filters {
 			_ = za0011
 			s += msgp.StringPrefixSize + len(za0010) + za0011.Msgsize()
 		}
 	}
+	s += 15 + msgp.Uint64Size
 	return
 }
 

@@ -3,13 +3,11 @@
 package reads_test
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -20,19 +18,6 @@ import (
 
 func startGateways(t *testing.T, count int) *network {
 	return start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Lanes: 1, Gateways: count}}, testnet.WithLinks)
-}
-
-// filterLedBy returns a new filter of the emitter's events, whose first keeper is the given gateway.
-func filterLedBy(n *network, c *client, gateway string) string {
-	for {
-		id := c.Call("eth_newFilter", object{"address": emitter}).Str
-		first := slices.MinFunc(n.Role(cluster.Gateway), func(a, b string) int {
-			return cmp.Compare(xxhash.Sum64String(id+a), xxhash.Sum64String(id+b))
-		})
-		if first == gateway {
-			return id
-		}
-	}
 }
 
 type pollAnswer struct {
@@ -49,11 +34,11 @@ func (c *client) startPoll(filter string) <-chan pollAnswer {
 	return answer
 }
 
-// Two polls overlap, and the first keeper's answer to one of them is lost. Both succeed, and neither has the event.
-func TestOverlappingPollsSkipNoEventWhenAKeepersAnswerIsLost(t *testing.T) {
+// Two polls overlap, and the gateway of one of them is cut off from another.
+func TestOverlappingPollsSkipNoEventWhenGatewaysAreCutApart(t *testing.T) {
 	n := startGateways(t, 3)
 	one, two, from := n.client(1), n.client(2), newAccount()
-	filter := filterLedBy(n, two, "gateway-0")
+	filter := two.Call("eth_newFilter", object{"address": emitter}).Str
 	two.emit(from, 1)
 
 	// This cut only holds the first poll for a moment, so that the other begins in the middle of it.
@@ -78,11 +63,11 @@ func TestOverlappingPollsSkipNoEventWhenAKeepersAnswerIsLost(t *testing.T) {
 	}
 }
 
-// No polls overlap. A gateway is cut off from the hosts for 29 s, and a keeper is frozen. The poll fails, but the filter has moved.
+// No polls overlap. A gateway is cut off from the hosts for 29 s, and the other is frozen.
 func TestAPollThatTimesOutSkipsNoEvent(t *testing.T) {
 	n := startGateways(t, 2)
 	c, from := n.client(1), newAccount()
-	filter := filterLedBy(n, c, "gateway-0")
+	filter := c.Call("eth_newFilter", object{"address": emitter}).Str
 	c.emit(from, 1)
 
 	mend := n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Host))
@@ -106,10 +91,10 @@ func TestAPollThatTimesOutSkipsNoEvent(t *testing.T) {
 func TestAGatewayThatDiesInAPollSkipsNoEvent(t *testing.T) {
 	n := startGateways(t, 2)
 	other, c, from := n.client(0), n.client(1), newAccount()
-	filter := filterLedBy(n, other, "gateway-0")
+	filter := other.Call("eth_newFilter", object{"address": emitter}).Str
 	other.emit(from, 1)
 
-	// The cuts only hold the poll where it waits for the first keeper's answer.
+	// The cuts only hold the poll up.
 	release := n.Links.Cut([]string{"gateway-1"}, n.Role(cluster.Host))
 	waiting := c.startPoll(filter)
 	time.Sleep(300 * time.Millisecond)
@@ -127,27 +112,36 @@ func TestAGatewayThatDiesInAPollSkipsNoEvent(t *testing.T) {
 	}
 }
 
-// One of two gateways restarts while it can't reach the other, which runs and has the filter all along.
-func TestAFilterThatARunningGatewayKeepsIsNotCalledGone(t *testing.T) {
-	n := startGateways(t, 2)
+// The filter also has the opening log of every block, of which most have no entry, and some pass while no gateway runs.
+func TestAFilterOutlivesTheRestartOfEveryNode(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Gateways: 1}})
 	c, from := n.client(0), newAccount()
-	filter := c.Call("eth_newFilter", object{"address": emitter}).Str
-	c.emit(from, 1)
-
-	mend := n.Links.Part([]string{"gateway-0"}, []string{"gateway-1"})
-	n.Do(launch.Kill, "gateway-0")
-	n.Do(launch.Start, "gateway-0")
-	time.Sleep(5 * time.Second) // it need not become ready
-	// Any error that tells the client to try again would do.
-	if _, err := n.client(0).Try("eth_getFilterChanges", filter); testnet.CodeOf(err) == -32000 {
-		mend()
-		t.Errorf("the poll got error -32000, %q, on which clients install a new filter; the other gateway then gave %v from the same filter",
-			err, numbersOf(n.client(1).Call("eth_getFilterChanges", filter)))
+	filter := c.Call("eth_newFilter", object{}).Str
+	var polled []string
+	for i, killed := range [][]string{n.Role(cluster.Gateway), slices.Concat(n.Role(cluster.Gateway), n.Role(cluster.Sequencer), n.Role(cluster.Host))} {
+		c.emit(from, 1+i)
+		n.Do(launch.Kill, killed...)
+		n.Do(launch.Start, killed...)
+		for _, name := range killed {
+			n.AwaitReady(name)
+		}
+		c = n.client(0)
+		c.emit(from, 10+i)
+		for _, event := range c.Call("eth_getFilterChanges", filter).Array() {
+			polled = append(polled, event.Raw)
+		}
+	}
+	var want []string
+	for _, event := range c.Call("eth_getLogs", object{"fromBlock": gjson.Get(polled[0], "blockNumber").Str}).Array() {
+		want = append(want, event.Raw)
+	}
+	if len(polled) < 4 || len(want) < len(polled) || !slices.Equal(polled, want[:len(polled)]) {
+		t.Errorf("the polls gave %v, but the chain has %v", polled, want)
 	}
 }
 
 // Two gateways run, and serve clients, but can't reach each other. A client's polls go to one and then the other.
-func TestAFilterGivesAnEventOnceWhileItsKeepersAreApart(t *testing.T) {
+func TestAFilterGivesAnEventOnceWhileItsGatewaysAreApart(t *testing.T) {
 	n := startGateways(t, 2)
 	gateways, from := []*client{n.client(0), n.client(1)}, newAccount()
 	filter := gateways[0].Call("eth_newFilter", object{"address": emitter}).Str
