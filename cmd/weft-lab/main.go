@@ -1,4 +1,4 @@
-// Command weft-lab has the tools that test Weft itself: fault injection, the simulation and a second checker.
+// Command weft-lab has the tools that test Weft itself: the simulation, and a node that takes faults. lab/promises breaks and judges real networks.
 package main
 
 import (
@@ -13,29 +13,16 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/fault"
-	"weft.dev/weft/lab/review"
 )
 
 func main() {
-	root := &cobra.Command{Use: "weft-lab", Short: "Break, simulate and check Weft", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(chaosCommand(), simCommand(), reviewCommand(), runCommand())
+	root := &cobra.Command{Use: "weft-lab", Short: "Simulate Weft, or run a node that takes faults", SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(simCommand(), runCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "weft-lab:", err)
 		os.Exit(1)
-	}
-}
-
-func reviewCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:                "review load|check RECORD",
-		Short:              "Load a network and judge its answers, with code that shares nothing with chaos",
-		DisableFlagParsing: true,
-		RunE: func(_ *cobra.Command, args []string) error {
-			signal.Reset() // it takes no context, so Ctrl-C has to end the process
-			return review.Main(args)
-		},
 	}
 }
 

@@ -68,11 +68,6 @@ type Machine struct {
 	clockError        atomic.Int64
 }
 
-// Connect returns the machine of the node that has this name and folder.
-func Connect(switchboard, name, dir string) (*Machine, error) {
-	return connect(switchboard, name, dir, "")
-}
-
 func connect(switchboard, name, dir, memo string) (*Machine, error) {
 	d, err := newDisk(dir)
 	if err != nil {

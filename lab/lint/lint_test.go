@@ -103,7 +103,7 @@ func TestANormalBuildTakesNoFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, tool := range []string{"fault", "chaos", "sim", "review"} {
+	for _, tool := range []string{"fault", "testnet", "sim"} {
 		if slices.Contains(strings.Fields(string(linked)), "weft.dev/weft/lab/"+tool) {
 			t.Errorf("weft links lab/%s, which belongs in weft-lab", tool)
 		}

@@ -1,11 +1,10 @@
 // Package plant builds weft-lab with bugs put in on purpose, for the tests of a package directly under lab.
-// They reach the compiler as an overlay, and never the tree.
+// They reach the compiler as an overlay, and never the tree. Such tests show that a check can fail: see journal/chaos.md.
 package plant
 
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,18 +14,6 @@ import (
 
 // An Edit replaces some text in a file under internal.
 type Edit = struct{ File, Old, New string }
-
-// SkipUnlessAsked skips a test that builds and runs such binaries, unless WEFT_PLANTED is set. Such tests show that a check can fail:
-// four of twelve planted bugs were at some time not caught. They are off because they take minutes. Run them after a change
-// to a checker or to its load. See journal/chaos.md.
-func SkipUnlessAsked(t *testing.T) {
-	if os.Getenv("WEFT_PLANTED") == "" {
-		t.Skip("it takes minutes: set WEFT_PLANTED=1")
-	}
-	if _, err := devnet.BuildLab(t.Context(), t.TempDir()); err != nil { // so that the result depends on all of weft's sources
-		t.Fatal(err)
-	}
-}
 
 // Apply writes edited copies of files into dir, and returns their paths by those of the originals.
 func Apply(t *testing.T, dir string, edits []Edit) (replaced map[string]string) {
@@ -50,10 +37,11 @@ func Apply(t *testing.T, dir string, edits []Edit) (replaced map[string]string) 
 // Build builds weft-lab in dir, with the edits.
 func Build(t *testing.T, dir string, edits []Edit) (binary string) {
 	overlay, _ := json.Marshal(map[string]any{"Replace": Apply(t, dir, edits)})
-	binary, overlayFile := filepath.Join(dir, "weft"), filepath.Join(dir, "overlay.json")
+	overlayFile := filepath.Join(dir, "overlay.json")
 	write(t, overlayFile, overlay)
-	if output, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", binary, "weft.dev/weft/cmd/weft-lab").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
+	binary, err := devnet.BuildPackage(t.Context(), dir, "weft.dev/weft/cmd/weft-lab", "-overlay", overlayFile, "-ldflags=-s -w") // debug data would double the time
+	if err != nil {
+		t.Fatal(err)
 	}
 	return binary
 }

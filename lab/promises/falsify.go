@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/tidwall/gjson"
 )
 
@@ -114,6 +117,35 @@ func heldUp(f Fault, client string) func(*Record) bool {
 	}
 }
 
+// turnedAway has a transaction that needs no group 1 refused at first, while a made-up fault is in force.
+func turnedAway(f Fault, why string) func(*Record) bool {
+	return func(r *Record) bool {
+		return once(func(c *Call) bool {
+			return sentOnce(c) && !c.Needs.Any && len(c.Needs.Accounts) == 1 && groupOf(c.Needs.Accounts[0]) != 1 && isFirstNonce(c)
+		}, func(c *Call) {
+			refused := *c
+			fails(codeRefused, why+": try again later")(&refused)
+			f.Began, f.Ended = c.Began-time.Millisecond, c.Ended+time.Millisecond
+			r.Calls, r.Faults = append(r.Calls, &refused), []*Fault{&f}
+		})(r)
+	}
+}
+
+func isFirstNonce(c *Call) bool {
+	var tx types.Transaction
+	return tx.UnmarshalBinary(common.FromHex(c.param(0).Str)) == nil && tx.Nonce() == 0
+}
+
+// inLog changes one of the blocks that the judge takes for the log.
+func inLog(change func(*Call)) func(*Record) bool {
+	return func(r *Record) bool {
+		change(r.Calls[slices.IndexFunc(r.Calls, func(c *Call) bool { return c.Client == historian && answered("eth_getBlockByNumber", `["0x9"`)(c) })])
+		return true
+	}
+}
+
+func isLastDigests(c *Call) bool { return c.Client == "auditor" && c.Method == "weft_digests" }
+
 func sentOnce(c *Call) bool { return c.Client == "once" && c.found() }
 
 var lies = []lie{
@@ -184,6 +216,34 @@ var lies = []lie{
 	{"L1", "a send waits for a relay", heldUp(Fault{Class: tolerated, Nodes: []string{"relay-0"}}, "once")},
 	{"L3", "a send waits for the lane", heldUp(Fault{Class: tolerated, Nodes: []string{"lane-0"}, Lane: true}, "once")},
 	{"L4", "a send waits for another client's flood", heldUp(Fault{Class: flood}, "once")},
+	{"P1", "a transaction runs before what was known when it was sent", once(sentOnce, func(c *Call) { c.Began, c.Ended = c.Began+time.Second, c.Ended+time.Second })},
+	{"P1", "all replicas change their digest", func(r *Record) bool {
+		return once(isLastDigests, func(c *Call) {
+			r.Calls = append(r.Calls, new(*c))
+			c.Result = bytes.ReplaceAll(c.Result, []byte(`"digest":"0x`), []byte(`"digest":"0x0`))
+		})(r)
+	}},
+	{"L6", "a host is behind at the end", once(isLastDigests, func(c *Call) { c.Result = bytes.Replace(c.Result, []byte(`"digest"`), []byte(`"error"`), 1) })},
+	{"L6", "no digests come at the end", once(isLastDigests, fails(-32000, "no"))},
+	{"R1", "the block number goes back", once(answered("eth_blockNumber"), gives(`"0x1"`))},
+	{"R1", "a receipt's position is not known", once(answered("eth_getBalance", "position"), fails(-32000, "beyond the end of the log"))},
+	{"B1", "a block's hash is not its header's", inLog(altered(`"gasLimit":`))},
+	{"B1", "a block names another parent", inLog(altered(`"parentHash":`))},
+	{"B2", "a block lacks its transactions", inLog(func(c *Call) { c.Result = bytes.Replace(c.Result, []byte(`"transactions"`), []byte(`"lost"`), 1) })},
+	{"H3", "a receipt is pruned", once(answered("eth_getTransactionReceipt"), fails(-32000, "pruned"))},
+	{"H3", "the latest state is pruned", once(answered("eth_getBalance", "latest"), fails(-32000, "pruned"))},
+	{"T1", "a quota refuses another team", turnedAway(Fault{Class: severe}, "quota exceeded")},
+	{"P5", "a refusal blames a group that is not needed", turnedAway(Fault{Class: severe}, "group 1 is not answering in time")},
+	{"P5", "a bystander is refused while a group is down", turnedAway(Fault{Class: outage, Group: 1}, "the gateway is full")},
+	{"P5", "a refusal does not name the group that is down", turnedAway(Fault{Class: outage, Group: 1, Notice: time.Hour, Grace: time.Hour}, "the gateway is full")},
+	{"L4", "a flood fills nothing", func(r *Record) bool {
+		r.Faults = []*Fault{{Class: tolerated, Fills: true, Ended: time.Hour}}
+		return true
+	}},
+	{"L1", "a read fails while a disk hangs", func(r *Record) bool {
+		r.Faults = []*Fault{{Class: tolerated, Ended: time.Hour}}
+		return once(answered("eth_getBalance"), fails(-32000, "timed out"))(r)
+	}},
 	{"L7", "a send is confirmed without a quorum", func(r *Record) bool {
 		r.Faults = append(r.Faults, &Fault{Class: severe, NoQuorum: true, Ended: time.Hour})
 		return true
@@ -193,26 +253,24 @@ var lies = []lie{
 // falsify tells each lie in a copy of a record, and demands that its promise then fails more often than before.
 func falsify(r *Record, out io.Writer) error {
 	before := judgeRecord(r, 0)
-	var missed []error
-	for _, l := range lies {
-		forged := r.clone()
-		result := "noticed"
+	missed := make([]error, len(lies))
+	inParallel(min(runtime.GOMAXPROCS(0), 4), len(lies), func(i int) {
+		l, forged, result := lies[i], r.clone(), "noticed"
 		if !l.tell(forged) {
 			result = "UNTOLD"
 		} else if judgeRecord(forged, 0).of[l.promise].broken <= before.of[l.promise].broken {
 			result = "MISSED"
 		}
-		fmt.Fprintf(out, "%-4s%-8s %s\n", l.promise, result, l.what)
-		if result != "noticed" {
-			missed = append(missed, fmt.Errorf("%s %s: %s", l.promise, result, l.what))
+		if fmt.Fprintf(out, "%-4s%-8s %s\n", l.promise, result, l.what); result != "noticed" {
+			missed[i] = fmt.Errorf("%s %s: %s", l.promise, result, l.what)
 		}
-	}
+	})
 	return errors.Join(missed...)
 }
 
 // clone copies all that a lie may change in place.
 func (r *Record) clone() *Record {
-	c := &Record{Start: r.Start, ChainID: r.ChainID, Retention: r.Retention, Genesis: r.Genesis, Faults: slices.Clone(r.Faults), Notes: r.Notes}
+	c := &Record{Start: r.Start, ChainID: r.ChainID, Retention: r.Retention, Genesis: r.Genesis, Shared: r.Shared, Faults: slices.Clone(r.Faults), Notes: r.Notes}
 	for _, call := range r.Calls {
 		c.Calls = append(c.Calls, new(*call))
 	}

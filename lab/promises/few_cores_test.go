@@ -30,7 +30,7 @@ func TestTheBoundsOnWaitsHoldOnOneCore(t *testing.T) {
 		}
 		confine(s, all)
 	}}
-	r, err := perform(t.Context(), sc, 5, options{scale: 1}, t.TempDir(), t.Output())
+	r, err := perform(t.Context(), sc, 5, options{clients: clients{scale: 1}}, t.TempDir(), t.Output())
 	if err != nil {
 		t.Fatal("setting up:", err)
 	}

@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/hostile"
 )
 
@@ -94,45 +95,66 @@ func attacks(s *stage) {
 	})
 }
 
-func quotas(s *stage) {
-	const (
-		gasPerSecond, lasts = 1_000_000, 24
-		// teams.md allows the burst, half a second at each gateway and for each that is killed, and what is unfinished.
-		ahead = 10 * time.Second
-	)
-	operator, err := node.Dial(s.network.ClusterFile)
-	if s.check(err); err != nil {
-		return
-	}
-	defer operator.Close()
-	key := teamadmin.NewKey()
-	digests := []common.Hash{protocol.KeyDigest(key)}
-	adding, cancel := context.WithTimeout(s.ctx, patience)
+// operate does what a command of the operator's would.
+func (s *stage) operate(promise, what string, within time.Duration, do func(context.Context, *peers.Network) error) {
+	ctx, cancel := context.WithTimeout(s.ctx, within)
 	defer cancel()
-	_, err = teamadmin.Change(adding, operator, &protocol.TeamChange{Name: tenant, Add: true, NewKeys: digests, GasPerSecond: new(int64(gasPerSecond)), Deploy: new(false)})
-	s.operated("T2", err, "a change of the team")
-	s.rest(1)
+	operator, err := node.Dial(s.network.ClusterFile)
+	if err == nil {
+		defer operator.Close()
+		err = do(ctx, operator)
+	}
+	s.operated(promise, err, what)
+}
 
+// addTenant returns the new team's key.
+func (s *stage) addTenant(gasPerSecond int64, mayDeploy bool) string {
+	key := teamadmin.NewKey()
+	s.operate("T2", "a new team", patience, func(ctx context.Context, operator *peers.Network) error {
+		_, err := teamadmin.Change(ctx, operator, &protocol.TeamChange{Name: tenant, Add: true, NewKeys: []common.Hash{protocol.KeyDigest(key)}, GasPerSecond: &gasPerSecond, Deploy: &mayDeploy})
+		return err
+	})
+	return key
+}
+
+func (g gateway) with(key string) gateway { return gateway{g.name, g.addr + "/?key=" + key} }
+
+// overspend has a team ask for more gas than its quota for some seconds, and send others' transactions again.
+func (s *stage) overspend(key string, gasPerSecond, lasts float64, mayDeploy bool) {
+	// teams.md allows the burst, half a second at each gateway and for each that is killed, and what is unfinished.
+	const ahead = 10 * time.Second
 	c, began := s.client(tenant, true), time.Now()
-	keyed := func(g gateway) gateway { return gateway{g.name, g.addr + "/?key=" + key} }
-	var gas atomic.Uint64
-	send := func(r *rand.Rand) {
+	var gas, refusals atomic.Uint64
+	s.repeat(60, lasts, func(r *rand.Rand) {
 		a := s.fresh()
 		i := s.draw(r, a.address)
 		if i.value != 0 { // in place of a payment, a duplicate
-			s.submit(c, keyed(pick(r, s.gateways)), s.earlier(r).signed)
+			s.submit(c, pick(r, s.gateways).with(key), s.earlier(r).signed)
 			return
 		}
 		tx := a.sign(r, i)
-		if answer := s.submit(c, keyed(pick(r, s.gateways)), tx); answer.found() {
+		if answer := s.submit(c, pick(r, s.gateways).with(key), tx); answer.found() {
 			s.learn(r, tx, answer)
 			gas.Add(number(answer.answer().Get("gasUsed")))
 			deploys := i.to == nil || bytes.HasPrefix(i.data, compiled.Selectors["make"])
-			s.record.note("T2", !deploys || number(answer.answer().Get("status")) == 0, "the team may not deploy: %v", answer)
+			s.record.note("T2", mayDeploy || !deploys || number(answer.answer().Get("status")) == 0, "the team may not deploy: %v", answer)
+		} else if answer.says("quota exceeded") {
+			refusals.Add(1)
 		}
+	})
+	if took := time.Since(began); s.ctx.Err() == nil {
+		text := fmt.Sprintf("the team used %d gas in %s, with a quota of %.0f a second, and was refused %d times", gas.Load(), seconds(took), gasPerSecond, refusals.Load())
+		s.record.note("T2", gas.Load() > 0 && refusals.Load() > 0 && float64(gas.Load()) <= gasPerSecond*(took+ahead).Seconds(), "%s", text)
+		fmt.Fprintf(s.out, "%8s  %s\n", seconds(s.record.now()), text)
 	}
+}
+
+func quotas(s *stage) {
+	const gasPerSecond = 1_000_000
+	key := s.addTenant(gasPerSecond, false)
+	s.rest(1)
 	together(
-		func() { s.repeat(60, lasts, send) },
+		func() { s.overspend(key, gasPerSecond, 24, false) },
 		func() {
 			s.rest(5)
 			s.strike(minor(s.leader()...), killed, 1)
@@ -145,16 +167,13 @@ func quotas(s *stage) {
 	if s.ctx.Err() != nil {
 		return
 	}
-	took := time.Since(began)
-	s.record.note("T2", gas.Load() > 0 && float64(gas.Load()) <= gasPerSecond*(took+ahead).Seconds(), "the team used %d gas in %s, with a quota of %d a second", gas.Load(), seconds(took), gasPerSecond)
-	fmt.Fprintf(s.out, "%8s  the team has used %d gas in %s\n", seconds(s.record.now()), gas.Load(), seconds(took))
-
-	revoking, cancel := context.WithTimeout(s.ctx, patience+protocol.KeyLease)
-	defer cancel()
-	_, err = teamadmin.Revoke(revoking, operator, tenant, digests)
-	s.operated("X3", err, "a revocation")
+	s.operate("X3", "a revocation", patience+protocol.KeyLease, func(ctx context.Context, operator *peers.Network) error {
+		_, err := teamadmin.Revoke(ctx, operator, tenant, []common.Hash{protocol.KeyDigest(key)})
+		return err
+	})
+	c := s.client(tenant, true)
 	for _, g := range s.gateways {
-		answer := c.call(keyed(g), Needs{}, "weft_position")
+		answer := c.call(g.with(key), Needs{}, "weft_position")
 		s.record.note("X3", !answer.found(), "the key had been revoked: %v", answer)
 	}
 }

@@ -171,11 +171,14 @@ func goneBack(s *stage) {
 }
 
 func hanging(reads bool) mishap {
-	what := map[bool]string{false: "disk hangs on writes", true: "disk hangs on reads and writes"}[reads]
-	return mishap{what: what, silent: true, do: func(s *stage, names []string, d time.Duration) {
-		s.board.set(names, func(c *fault.Condition) { c.WritesHang, c.ReadsHang = true, reads })
+	return hangingOn(map[bool]string{false: "writes", true: "reads and writes"}[reads], true, reads)
+}
+
+func hangingOn(what string, writes, reads bool) mishap {
+	return mishap{what: "disk hangs on " + what, silent: true, do: func(s *stage, names []string, d time.Duration) {
+		s.board.Set(names, func(c *fault.Condition) { c.WritesHang, c.ReadsHang = writes, reads })
 		s.wait(d)
-		s.board.set(names, func(c *fault.Condition) { c.WritesHang, c.ReadsHang = false, false })
+		s.board.Set(names, func(c *fault.Condition) { c.WritesHang, c.ReadsHang = false, false })
 	}}
 }
 
@@ -194,39 +197,49 @@ func hangingDisks(s *stage) {
 	}
 }
 
-func restores(s *stage) {
+func (s *stage) backup() *backup.Backup {
+	return &backup.Backup{FS: vfs.Default, Dir: filepath.Join(s.dir, "backup"), Cluster: must(cluster.Load(s.network.ClusterFile)), Log: slog.New(slog.DiscardHandler)}
+}
+
+func (s *stage) backUp(ctx context.Context, schedule backup.Schedule) error {
 	operator, err := node.Dial(s.network.ClusterFile)
-	if s.check(err); err != nil {
-		return
+	if err != nil {
+		return err
 	}
 	defer operator.Close()
-	open := func() *backup.Backup {
-		return &backup.Backup{FS: vfs.Default, Dir: filepath.Join(s.dir, "backup"), Cluster: s.network.File, Log: slog.New(slog.DiscardHandler)}
-	}
+	return s.backup().Keep(ctx, operator, schedule)
+}
+
+func restores(s *stage) {
 	once, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
-	s.operated("K1", open().Keep(once, operator, backup.Schedule{}), "one round of the backup")
+	s.operated("K1", s.backUp(once, backup.Schedule{}), "one round of the backup")
 
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	running, stop := context.WithCancel(s.ctx)
 	defer stop()
 	keeping.Go(func() {
-		if err := open().Keep(running, operator, backup.Schedule{Every: time.Hour}); running.Err() == nil {
+		if err := s.backUp(running, backup.Schedule{Every: time.Hour}); running.Err() == nil {
 			s.operated("K1", errors.Join(errors.New("it ended"), err), "the backup")
 		}
 	})
 	s.rest(12) // so that the snapshots are older than the retention
 	for i, g := range s.r.Perm(groups)[:3] {
-		f, restored := s.down(g), pick(s.r, s.group(g))
-		f.What, f.Forgets = fmt.Sprintf("group %d loses every disk, and %s is restored from the backup", g, restored), true
-		s.during(f, func() {
-			s.do(launch.Wipe, f.Nodes...)
-			s.rest([]float64{1, 13, 4}[i])
-			_, err := open().Restore(s.ctx, entry.Group(g), vfs.Default, s.disk(restored))
-			s.operated("K1", err, f.What)
-			s.start(f.Nodes...)
-		}, f.Nodes...)
+		s.restore(g, []float64{1, 13, 4}[i])
 		s.rest(6)
 	}
+}
+
+// restore has a group lose every disk, and restores one host from the backup some seconds later.
+func (s *stage) restore(g int, seconds float64) {
+	f, restored := s.down(g), pick(s.r, s.group(g))
+	f.What, f.Forgets = fmt.Sprintf("group %d loses every disk, and %s is restored from the backup", g, restored), true
+	s.during(f, func() {
+		s.do(launch.Wipe, f.Nodes...)
+		s.rest(seconds)
+		_, err := s.backup().Restore(s.ctx, entry.Group(g), vfs.Default, s.disk(restored))
+		s.operated("K1", err, f.What)
+		s.start(f.Nodes...)
+	}, f.Nodes...)
 }

@@ -23,7 +23,7 @@ func rangeMoves(s *stage) {
 	s.copyDisks(s.names(nil)...)
 	var added []cluster.Node
 	for i := range 2 {
-		added = append(added, cluster.Node{Name: fmt.Sprint("host-4-", i), Role: cluster.Host, Group: groups})
+		added = append(added, cluster.Node{Name: fmt.Sprint("host-4-", i), Role: cluster.Host, Group: entry.Group(groups)})
 	}
 	s.edit(Fault{What: "a group is added", Class: tolerated}, func(ctx context.Context, e *membership.Editor) error { return e.Add(ctx, added, "", true) })
 	s.copyDisks(s.group(groups)...)

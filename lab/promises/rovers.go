@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ import (
 
 // addRovers must come before the deployments.
 func (c *contracts) addRovers() {
-	for g := range groups {
+	for g := range spread {
 		c.rovers = append(c.rovers, c.place("Rover", g))
 	}
 }
@@ -73,8 +74,10 @@ func (l *load) startRovers() {
 	})
 	l.every(&l.sending, l.stopped, 1.5*l.scale, func(r *rand.Rand) { send(large, r, func(bool) intent { return l.large(r) }, 1) })
 	l.every(&l.reading, l.stopped, 20*l.scale, func(r *rand.Rand) { l.rehearse(reader, r) })
+}
 
-	// Its calls are not recorded. So if one of them ran, the log would have a transaction that was never sent.
+// startOutlaw adds a client whose calls are not recorded. So if one of them ran, the log would have a transaction that was never sent.
+func (l *load) startOutlaw() {
 	outlaw := newClient(l.ctx, new(Record), "outlaw", int(l.clients.Add(1)), false)
 	l.every(&l.sending, l.stopped, 1, func(r *rand.Rand) { l.trespass(outlaw, r) })
 }
@@ -101,15 +104,17 @@ func (l *load) rehearse(c *client, r *rand.Rand) {
 func (l *load) trespass(c *client, r *rand.Rand) {
 	a, to := l.fresh(), l.cells[0]
 	beyond := map[string]types.TxData{
-		"too much gas":      &types.DynamicFeeTx{To: &to, Gas: params.MaxTxGas + 1},
-		"too little gas":    &types.DynamicFeeTx{To: &to, Gas: params.TxGas - 1},
-		"too many bytes":    &types.DynamicFeeTx{To: &to, Gas: params.MaxTxGas, Data: make([]byte, 128<<10)},
-		"too much initcode": &types.DynamicFeeTx{Gas: params.MaxTxGas, Data: make([]byte, params.MaxInitCodeSize+1)},
-		"blobs":             &types.BlobTx{To: to, Gas: 100_000, BlobHashes: []common.Hash{{1}}},
-		"delegations":       &types.SetCodeTx{To: to, Gas: 100_000, AuthList: []types.SetCodeAuthorization{{ChainID: *uint256.NewInt(1)}}},
+		"too much gas":       &types.DynamicFeeTx{To: &to, Gas: params.MaxTxGas + 1},
+		"too little gas":     &types.DynamicFeeTx{To: &to, Gas: params.TxGas - 1},
+		"too many bytes":     &types.DynamicFeeTx{To: &to, Gas: params.MaxTxGas, Data: make([]byte, 128<<10)},
+		"too much initcode":  &types.DynamicFeeTx{Gas: params.MaxTxGas, Data: make([]byte, params.MaxInitCodeSize+1)},
+		"another chain's ID": &types.DynamicFeeTx{To: &to, Gas: 100_000, ChainID: new(big.Int).SetUint64(l.record.ChainID + 1)},
+		"blobs":              &types.BlobTx{To: to, Gas: 100_000, BlobHashes: []common.Hash{{1}}},
+		"delegations":        &types.SetCodeTx{To: to, Gas: 100_000, AuthList: []types.SetCodeAuthorization{{ChainID: *uint256.NewInt(1)}}},
 	}
 	for what, inner := range beyond {
-		raw := hexutil.Bytes(must(types.MustSignNewTx(a.key, signer, inner).MarshalBinary()))
+		chain := new(big.Int).SetUint64(cmp.Or(types.NewTx(inner).ChainId().Uint64(), l.record.ChainID))
+		raw := hexutil.Bytes(must(types.MustSignNewTx(a.key, types.LatestSignerForChainID(chain), inner).MarshalBinary()))
 		if answer := c.call(pick(r, l.gateways), Needs{}, "eth_sendRawTransactionSync", raw, forEver); answer.Lost == "" {
 			l.record.note("S7", isRefusal(answer), "it has %s: %v", what, answer)
 		}

@@ -7,39 +7,10 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 )
 
-// A line is a node's narrow connection to all others. Its links share the rate, in each direction.
-type line struct {
-	bytesPerSecond int
-	busyUntil      [2]time.Time
-}
-
-// crossing returns how long some bytes of a link take over the lines of its two nodes.
-func (b *switchboard) crossing(caller, addr string, back bool, bytes int) time.Duration {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	from, to := caller, b.names[addr]
-	if back {
-		from, to = to, from
-	}
-	now, took := time.Now(), time.Duration(0)
-	for direction, name := range []string{from, to} {
-		if l := b.lines[name]; l != nil {
-			took = max(took, l.busyUntil[direction].Sub(now)) + time.Duration(bytes)*time.Second/time.Duration(l.bytesPerSecond)
-			l.busyUntil[direction] = now.Add(took)
-		}
-	}
-	return took
-}
-
 func narrow(bytesPerSecond int) mishap {
 	return mishap{what: fmt.Sprint("held to ", bytesPerSecond, " bytes a second"), silent: true, do: func(s *stage, names []string, d time.Duration) {
-		s.board.update(func() {
-			for _, name := range names {
-				s.board.lines[name] = &line{bytesPerSecond: bytesPerSecond}
-			}
-		})
+		defer s.board.Throttle(names, bytesPerSecond)()
 		s.wait(d)
-		s.board.update(func() { clear(s.board.lines) })
 	}}
 }
 

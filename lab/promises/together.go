@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
 )
 
 // In these scripts a fault that is harmless alone meets another.
@@ -48,7 +49,7 @@ func zones(s *stage) {
 				restart.do(s, host, 0)
 				isReady := false
 				for _, p := range s.do(launch.Status, host...) {
-					s.keepOn(4, func() { isReady = isReady || whyNotReady(p.Ops) == ""; s.rest(0.05) })
+					s.keepOn(4, func() { isReady = isReady || testnet.WhyNotReady(p.Ops) == ""; s.rest(0.05) })
 				}
 				s.record.note("O2", !isReady, "%v said that it was ready, though it had been cut off with %v for over 6 s", host, source)
 			}
@@ -73,7 +74,7 @@ func stutters(s *stage) {
 func moveApart(s *stage) {
 	leader, hosts := s.leader(), s.role(cluster.Host)
 	s.during(Fault{What: fmt.Sprint(leader, " is cut off from the hosts"), Class: tolerated, Nodes: leader, Silent: true}, func() {
-		defer s.board.add(&cut{from: leader, to: hosts}, &cut{from: hosts, to: leader})()
+		defer s.board.Part(leader, hosts)()
 		s.rest(2)
 		s.move(s.pool, (s.homes[s.pool]+1)%groups, false)
 	}, leader...)

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/node"
 )
 
 // The next release differs only in knowing one more version of the log's rules. Package upgrade has one in which a rule differs too.
@@ -19,6 +20,13 @@ var nextRules = compat.Rules.Newest + 1
 // releaseFile exists if a node is to start as the next release.
 func releaseFile(clusterFile, name string) string {
 	return filepath.Join(filepath.Dir(clusterFile), name+".next")
+}
+
+// takeRelease makes this node one of the next release, if it is to be.
+func takeRelease(config *node.Config) {
+	if _, err := os.Stat(releaseFile(config.Certs, config.Self.Name)); err == nil { // the certificates are beside the cluster file
+		compat.Rules.Newest = nextRules
+	}
 }
 
 // install restarts nodes one after another, as the next release or as this one.

@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"bufio"
-	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 
 	"weft.dev/weft/lab/plant"
@@ -49,27 +46,6 @@ var planted = []struct {
 	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "c.users--", ""}}},
 	{"the leader keeps counting what a restarted follower once acknowledged", "which it knows only", edits{
 		{"sequencer/consensus/recovery.go", "if f, ok := n.follower(peer); ok {", "if f, ok := n.follower(peer); ok && false {"}}},
-}
-
-func TestPlantedBugs(t *testing.T) {
-	plant.SkipUnlessAsked(t)
-	for _, bug := range planted {
-		t.Run(bug.name, func(t *testing.T) {
-			sweep := exec.CommandContext(t.Context(), plant.Build(t, t.TempDir(), bug.edits), "sim", "--seeds", "500")
-			output, _ := sweep.StdoutPipe()
-			if err := sweep.Start(); err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(func() { _ = sweep.Wait() }) // the context has ended it by then
-			for lines := bufio.NewScanner(output); lines.Scan(); {
-				if line := lines.Text(); strings.HasPrefix(line, "FAILED") && strings.Contains(line, bug.failure) {
-					t.Logf("%.150s", line)
-					return
-				}
-			}
-			t.Errorf("no seed reported %q", bug.failure)
-		})
-	}
 }
 
 func TestEveryPlantedBugStillApplies(t *testing.T) {

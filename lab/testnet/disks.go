@@ -1,13 +1,9 @@
 package testnet
 
 import (
-	"context"
 	"encoding/json"
-	"flag"
-	"fmt"
 	"io/fs"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -17,9 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/fault"
 )
 
 const (
@@ -46,26 +40,12 @@ func WithDisks(n *Net) {
 
 // Main runs the tests, or a node if this process was started as one.
 func Main(m *testing.M) {
-	if len(os.Args) < 2 || os.Args[1] != "run" {
-		os.Exit(m.Run())
-	}
-	flags := flag.NewFlagSet("run", flag.ExitOnError)
-	file, name, dir := flags.String("cluster", "", ""), flags.String("name", "", ""), flags.String("dir", "", "")
-	_ = flags.Parse(os.Args[2:])
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	config, err := node.Prepare(ctx, *file, *name, *dir)
-	if err == nil {
-		err = fault.Attach(&config) // for its links
-	}
-	if err == nil {
-		config.FS = newDisk(filepath.Join(os.Getenv(disksVariable), *name), *dir)
-		err = roles.Serve(ctx, config)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "weft:", err)
-		os.Exit(1)
-	}
+	ServeIfNode(func(config *node.Config) {
+		if dir := os.Getenv(disksVariable); dir != "" {
+			config.FS = newDisk(filepath.Join(dir, config.Self.Name), config.Dir)
+		}
+	})
+	os.Exit(m.Run())
 }
 
 // Set gives some nodes' disks a condition, which they notice within 50 ms.

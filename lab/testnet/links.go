@@ -5,49 +5,100 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/lab/fault"
 )
 
-// Links is a switchboard (see package fault). A cut holds up bytes until it is mended, as lost packets do.
+// Links is the switchboard: it carries every link between two nodes, and tells each node's machine its condition. Package fault has the protocol.
+// A cut holds up bytes, and the end of a connection, until it is mended, as lost packets do.
 type Links struct {
 	listener net.Listener
 
-	mu      sync.Mutex
-	changed *sync.Cond
-	names   map[string]string // by address
-	cuts    map[link]int      // by sender and receiver
-	blocks  map[link]int      // by caller and callee
-	delays  map[string]time.Duration
-	rates   map[link]int // in bytes a second, by caller and callee
-	closed  bool
+	mu         sync.Mutex
+	changed    *sync.Cond
+	names      map[string]string // by address
+	cuts       map[link]int      // by sender and receiver
+	resets     map[link]int      // likewise
+	blocks     map[link]int      // by caller and callee
+	delays     map[string]time.Duration
+	rates      map[link]int // in bytes a second, by caller and callee
+	lines      map[string]*line
+	conditions map[string]fault.Condition // has every node that has called
+	closed     bool
 }
 
 type link struct{ from, to string }
 
-func newLinks(t *testing.T) *Links {
+// A line is a node's narrow connection to all others. Its links share the rate, in each direction.
+type line struct {
+	bytesPerSecond int
+	busyUntil      [2]time.Time
+}
+
+// NewLinks returns a switchboard on loopback, which the caller closes.
+func NewLinks() (*Links, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
-	l := &Links{listener: listener, names: map[string]string{}, cuts: map[link]int{}, blocks: map[link]int{}, delays: map[string]time.Duration{}, rates: map[link]int{}}
+	l := &Links{
+		listener: listener, names: map[string]string{}, cuts: map[link]int{}, resets: map[link]int{}, blocks: map[link]int{},
+		delays: map[string]time.Duration{}, rates: map[link]int{}, lines: map[string]*line{}, conditions: map[string]fault.Condition{},
+	}
 	l.changed = sync.NewCond(&l.mu)
-	t.Cleanup(func() {
-		listener.Close()
-		l.change(func() { l.closed = true })
-	})
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go l.serve(conn)
 		}
 	}()
-	return l
+	return l, nil
+}
+
+// Close lets nothing more pass.
+func (l *Links) Close() {
+	l.listener.Close()
+	l.change(func() { l.closed = true })
+}
+
+// Set changes the condition of some nodes' machines.
+func (l *Links) Set(names []string, change func(*fault.Condition)) {
+	l.change(func() {
+		for _, name := range names {
+			condition := l.conditions[name]
+			change(&condition)
+			l.conditions[name] = condition
+		}
+	})
+}
+
+// WasCalled reports whether a node has called. Those of a plain weft never do, and so take no faults.
+func (l *Links) WasCalled() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.conditions) > 0
+}
+
+// Reset ends each connection on which some nodes send anything to others.
+func (l *Links) Reset(from, to []string) (mend func()) { return l.hold(l.resets, from, to) }
+
+// Throttle gives each of some nodes one narrow line for all its links.
+func (l *Links) Throttle(names []string, bytesPerSecond int) (mend func()) {
+	l.change(func() {
+		for _, name := range names {
+			l.lines[name] = &line{bytesPerSecond: bytesPerSecond}
+		}
+	})
+	return func() {
+		l.change(func() {
+			maps.DeleteFunc(l.lines, func(name string, _ *line) bool { return slices.Contains(names, name) })
+		})
+	}
 }
 
 // Cut holds up what some nodes send to others, whoever made the connection.
@@ -110,7 +161,8 @@ func (l *Links) hold(counts map[link]int, from, to []string) (mend func()) {
 	return sync.OnceFunc(func() { add(-1) })
 }
 
-func (l *Links) introduce(nodes []cluster.Node) {
+// Introduce says whose each address is.
+func (l *Links) Introduce(nodes []cluster.Node) {
 	l.change(func() {
 		for _, n := range nodes {
 			l.names[n.Addr] = n.Name
@@ -125,7 +177,7 @@ func (l *Links) change(f func()) {
 	l.changed.Broadcast()
 }
 
-// await returns false if the test has ended first. It calls holds with the lock.
+// await returns false if the switchboard is closed first. It calls holds with the lock.
 func (l *Links) await(holds func() bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -143,40 +195,92 @@ func (l *Links) serve(conn net.Conn) {
 		return
 	}
 	if target == fault.Control {
-		_ = json.NewEncoder(conn).Encode(fault.Condition{})
-		_, _ = io.Copy(io.Discard, reader)
+		l.tellCondition(conn, caller)
 		return
 	}
 	// The callee's name is looked up each time, since nodes connect before they are introduced.
-	unblocked := func() bool { return l.blocks[link{caller, l.names[target]}] == 0 }
-	there := func() bool { return unblocked() && l.cuts[link{caller, l.names[target]}] == 0 }
-	back := func() bool { return unblocked() && l.cuts[link{l.names[target], caller}] == 0 }
-	var delay time.Duration
-	if !l.await(func() bool { delay = l.delays[caller]; return there() && back() }) {
+	there := func() link { return link{caller, l.names[target]} }
+	back := func() link { return link{l.names[target], caller} }
+	if !l.admits(there, there) || !l.admits(back, there) {
 		return
 	}
 	callee, err := net.Dial("tcp", target)
 	if err != nil {
 		return
 	}
-	go l.pass(callee, conn, delay, back)
+	l.mu.Lock()
+	delay := l.delays[caller]
+	l.mu.Unlock()
+	go l.pass(callee, conn, delay, back, there)
 	l.pass(narrowed{reader, func() int {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return l.rates[link{caller, l.names[target]}]
-	}}, callee, delay, there)
+		return l.rates[there()]
+	}}, callee, delay, there, there)
 }
 
-func (l *Links) pass(from io.Reader, to net.Conn, delay time.Duration, open func() bool) {
+func (l *Links) tellCondition(conn net.Conn, name string) {
+	var told fault.Condition
+	l.Set([]string{name}, func(c *fault.Condition) { told = *c })
+	hasChanged := func() bool {
+		before := told
+		told = l.conditions[name]
+		return told != before
+	}
+	for json.NewEncoder(conn).Encode(told) == nil && l.await(hasChanged) {
+	}
+}
+
+// admits waits until bytes may go one way of a call, and reports false if the connection must end. It calls both with the lock.
+func (l *Links) admits(way, call func() link) bool {
+	var isReset bool
+	return l.await(func() bool {
+		isReset = l.resets[way()] > 0
+		return isReset || l.cuts[way()] == 0 && l.blocks[call()] == 0
+	}) && !isReset
+}
+
+// crossing returns how long some bytes take over the lines of their two nodes.
+func (l *Links) crossing(way func() link, bytes int) (took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for direction, name := range []string{way().from, way().to} {
+		if line := l.lines[name]; line != nil {
+			took = max(took, line.busyUntil[direction].Sub(now)) + time.Duration(bytes)*time.Second/time.Duration(line.bytesPerSecond)
+			line.busyUntil[direction] = now.Add(took)
+		}
+	}
+	return took
+}
+
+// pass carries one way of a call.
+func (l *Links) pass(from io.Reader, to net.Conn, delay time.Duration, way, call func() link) {
+	defer to.Close()
+	if delay > 0 {
+		late := delayed(from, delay)
+		defer late.Close()
+		from = late
+	}
+	for buffer := make([]byte, 32<<10); ; {
+		size, err := from.Read(buffer)
+		time.Sleep(l.crossing(way, size))
+		if !l.admits(way, call) || err != nil {
+			return
+		}
+		if _, err := to.Write(buffer[:size]); err != nil {
+			return
+		}
+	}
+}
+
+// delayed gives each piece of a stream some time after it came, with many on the way at once.
+func delayed(from io.Reader, delay time.Duration) io.ReadCloser {
 	type packet struct {
 		due  time.Time
 		data []byte
 	}
-	onTheWay := 0
-	if delay > 0 {
-		onTheWay = 1024
-	}
-	packets := make(chan packet, onTheWay)
+	packets := make(chan packet, 1024)
 	go func() {
 		defer close(packets)
 		for buffer := make([]byte, 32<<10); ; {
@@ -187,11 +291,13 @@ func (l *Links) pass(from io.Reader, to net.Conn, delay time.Duration, open func
 			packets <- packet{time.Now().Add(delay), slices.Clone(buffer[:size])}
 		}
 	}()
-	for p := range packets {
-		if time.Sleep(time.Until(p.due)); l.await(open) {
-			_, _ = to.Write(p.data) // the other direction notices an error
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		for p := range packets {
+			time.Sleep(time.Until(p.due))
+			_, _ = writer.Write(p.data) // it fails only once the reader has gone
 		}
-	}
-	l.await(open) // the end of a connection is held up too
-	to.Close()
+	}()
+	return reader
 }

@@ -59,8 +59,9 @@ func (n *Net) Operate(args ...string) string {
 	return output
 }
 
-func page(ops, path string, within time.Duration) (text string, ok bool) {
-	reply, err := (&http.Client{Timeout: within}).Get("http://" + ops + path)
+// Page returns a page of a node's ops port, or why there is none.
+func Page(ops, path string, within time.Duration) (text string, ok bool) {
+	reply, err := (&http.Client{Timeout: within, Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + ops + path)
 	if err != nil {
 		return err.Error(), false
 	}
@@ -69,25 +70,26 @@ func page(ops, path string, within time.Duration) (text string, ok bool) {
 	return string(body), reply.StatusCode == http.StatusOK
 }
 
-func notReady(ops string) string {
-	if text, ok := page(ops, "/readyz", 2*time.Second); !ok {
+// WhyNotReady returns why /readyz fails at an address, or nothing if it succeeds.
+func WhyNotReady(ops string) string {
+	if text, ok := Page(ops, "/readyz", 2*time.Second); !ok {
 		return strings.TrimSpace(text)
 	}
 	return ""
 }
 
 // NotReady returns why a node's /readyz fails, or nothing if it is ready.
-func (n *Net) NotReady(name string) string { return notReady(n.Process(name).Ops) }
+func (n *Net) NotReady(name string) string { return WhyNotReady(n.Process(name).Ops) }
 
 // Ready reports whether a node becomes ready in time. It returns at once then, as a script would go on.
 func (n *Net) Ready(name string, within time.Duration) bool {
 	ops := n.Process(name).Ops
-	return poll(within, 10*time.Millisecond, func() bool { return notReady(ops) == "" })
+	return poll(within, 10*time.Millisecond, func() bool { return WhyNotReady(ops) == "" })
 }
 
 // Metrics returns those of a node's metrics that are not zero and have one of the words, or why there are none to be had.
 func (n *Net) Metrics(name string, words ...string) string {
-	text, ok := page(n.Process(name).Ops, "/metrics", 3*time.Second)
+	text, ok := Page(n.Process(name).Ops, "/metrics", 3*time.Second)
 	if !ok {
 		return text
 	}
@@ -102,8 +104,13 @@ func (n *Net) Metrics(name string, words ...string) string {
 
 // Metric returns the value of one metric, with its labels if it has any. It is 0 if the node does not give it.
 func (n *Net) Metric(name, metric string) float64 {
-	text, _ := page(n.Process(name).Ops, "/metrics", 15*time.Second)
-	return numberAfter(text, "\n"+metric+" ")
+	text, _ := Page(n.Process(name).Ops, "/metrics", 15*time.Second)
+	return MetricIn(text, metric)
+}
+
+// MetricIn is Metric for a page of metrics.
+func MetricIn(page, metric string) float64 {
+	return numberAfter(page, "\n"+metric+" ")
 }
 
 func numberAfter(text, label string) float64 {

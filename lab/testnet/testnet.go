@@ -6,9 +6,11 @@
 //
 // A step that goes wrong while a test sets its scene ends the test. Methods named Try return the error instead.
 // Everything that is started here ends with the test. The tests that use it are in lab/cases.
+// A program that is no test, such as lab/promises, uses Launch, Links and ServeIfNode.
 package testnet
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -24,7 +26,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/lab/fault"
 )
 
 // Patience bounds the waits that are not what a test is about.
@@ -55,15 +56,16 @@ func WithLinks(n *Net) {
 	var err error
 	n.nodes, err = devnet.BuildLab(n.T.Context(), n.T.TempDir())
 	n.Must(err)
-	n.Links = newLinks(n.T)
-	n.env = append(n.env, fault.Variable+"="+n.Links.listener.Addr().String())
+	n.Links, err = NewLinks()
+	n.Must(err)
+	n.T.Cleanup(n.Links.Close)
 }
 
 // Distant is WithLinks, and delays each way of the connections that one node makes.
 func Distant(name string, delay time.Duration) Option {
 	return func(n *Net) {
 		WithLinks(n)
-		n.Links.change(func() { n.Links.delays[name] = delay })
+		n.Links.Delay(name, delay)
 	}
 }
 
@@ -87,7 +89,7 @@ func Start(t *testing.T, config devnet.Config, options ...Option) *Net {
 	for _, option := range options {
 		option(n)
 	}
-	if n.nodes == "" {
+	if n.nodes = cmp.Or(n.nodes, config.Binary); n.nodes == "" {
 		n.nodes = n.Binary()
 	}
 	if config.Dir == "" {
@@ -109,7 +111,7 @@ func (n *Net) Launch(config devnet.Config) {
 			n.T.Errorf("%s crashed (%s):\n%s", p.Name, p.Exit, p.LogTail(30))
 		}
 	}
-	network, err := devnet.Launch(config)
+	network, err := Launch(config, n.Links)
 	n.Must(err)
 	n.T.Cleanup(func() {
 		if n.T.Failed() && n.Network == network {
@@ -119,9 +121,6 @@ func (n *Net) Launch(config devnet.Config) {
 		network.Stop()
 	})
 	n.Network, n.Dir = network, config.Dir
-	if n.Links != nil {
-		n.Links.introduce(network.File.Nodes)
-	}
 	n.Operator = n.Dial()
 }
 
@@ -129,7 +128,7 @@ func (n *Net) Launch(config devnet.Config) {
 func (n *Net) describe() {
 	processes, _ := n.Network.Do(context.Background(), launch.Status, launch.All)
 	for _, p := range processes {
-		if why := notReady(p.Ops); why != "" {
+		if why := WhyNotReady(p.Ops); why != "" {
 			n.T.Logf("  %-12s %s: %.200s", p.Name, p.State, why)
 		}
 	}
@@ -176,7 +175,7 @@ func (n *Net) Restart(target string) {
 func (n *Net) AwaitReady(target string) {
 	n.T.Helper()
 	if n.machines != nil {
-		n.Until(target+" is ready", func() bool { return notReady(n.Node(target).Ops) == "" })
+		n.Until(target+" is ready", func() bool { return WhyNotReady(n.Node(target).Ops) == "" })
 		return
 	}
 	ctx, cancel := context.WithTimeout(n.T.Context(), Patience)

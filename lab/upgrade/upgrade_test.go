@@ -23,8 +23,7 @@ import (
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/lab/chaos"
-	"weft.dev/weft/lab/checker"
+	"weft.dev/weft/lab/testnet"
 )
 
 const patience = 2 * time.Minute
@@ -55,7 +54,7 @@ var nextRelease = []struct{ file, old, new string }{
 
 func TestAnUpgradeUnderLoad(t *testing.T) {
 	r := start(t)
-	record, err := chaos.Record(r.ctx, chaos.Load{Seed: 1, Rate: 100}, r.URLs(), time.Second, func() {
+	testnet.UnderLoad(t, r.ClusterFile, func() {
 		// Half of the nodes get the new release, a sequencer of each leads, and they go back.
 		var half []string
 		for i := 0; i < len(r.File.Nodes); i += 2 {
@@ -98,11 +97,7 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 		}
 		r.awaitReady(launch.All)
 		r.advance()
-	})
-	r.must(err)
-	report, err := checker.Check(record)
-	r.must(err)
-	r.must((&chaos.Result{Report: report}).Err())
+	}, "-scale", "0.3", "-probes", "-workload", "hot-pool", "-rate", "100")
 	if len(r.crashes) > 0 {
 		t.Errorf("nodes crashed:\n%s", strings.Join(r.crashes, "\n"))
 	}

@@ -19,20 +19,22 @@ const commands = "weft.dev/weft/cmd/"
 // go test reuses a result until a file changes that the test's own process looked at
 // while its tests ran. So Build looks at weft's sources, and TestMain may not call it.
 func Build(ctx context.Context, dir string, flags ...string) (string, error) {
-	return build(ctx, dir, "weft", flags...)
+	return BuildPackage(ctx, dir, commands+"weft", flags...)
 }
 
 // BuildLab is Build for weft-lab, whose nodes take faults from a switchboard.
-func BuildLab(ctx context.Context, dir string) (string, error) { return build(ctx, dir, "weft-lab") }
+func BuildLab(ctx context.Context, dir string) (string, error) {
+	return BuildPackage(ctx, dir, commands+"weft-lab")
+}
 
-func build(ctx context.Context, dir, command string, flags ...string) (string, error) {
-	mainPackage := commands + command
+// BuildPackage is Build for any main package of this module.
+func BuildPackage(ctx context.Context, dir, mainPackage string, flags ...string) (string, error) {
 	if !flag.Parsed() { // as m.Run does first
 		return "", errors.New("build weft from a test, not from TestMain: go test would reuse the result after weft has changed")
 	}
 	looked := make(chan error, 1)
 	go func() { looked <- lookAtSources(ctx, mainPackage) }()
-	binary := filepath.Join(dir, command)
+	binary := filepath.Join(dir, filepath.Base(mainPackage))
 	if output, err := exec.CommandContext(ctx, "go", slices.Concat([]string{"build", "-o", binary}, flags, []string{mainPackage})...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}

@@ -25,7 +25,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// The test plays a gateway that calls a void attempt committed. lab/chaos plants a wrong run in a real one.
+// The test plays a gateway that calls a void attempt committed. lab/promises plants a wrong run in a real one.
 func TestAWrongSettlementStopsItsSourceUntilItIsCleared(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1, Replicas: 3})

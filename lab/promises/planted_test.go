@@ -1,0 +1,79 @@
+package main
+
+import (
+	"testing"
+
+	"weft.dev/weft/lab/plant"
+)
+
+type edit = plant.Edit
+
+// A plantedBug is put in on purpose, to show that the check of a promise can fail.
+type plantedBug struct {
+	name, breaks string
+	needs        string // a fault of the random scenario, or "abuser", or "hot-pool", or nothing
+	edits        []edit
+}
+
+var planted = []plantedBug{
+	{"the log is acknowledged before it is synced", "P1", "blackout", []edit{
+		{"sequencer/raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<17 { return nil }; return l.file.SyncData()"}}},
+	{"nobody adopts a dead gateway's void attempts", "S1", "gateway-void", []edit{
+		{"gateway/submit/submit.go", "go p.adoptOrphans(ctx)", ""}}},
+	{"a witness that is slightly out of date is believed", "P2", "", []edit{
+		{"sequencer/order/order.go", "w.position > c.AsOf {", "w.position > c.AsOf+2 || w.position > c.AsOf && c.Kind != entry.Storage {"}}},
+	{"latest is a little old", "R1", "", []edit{
+		{"gateway/ethapi/ref.go", "at = head.Point()", "at = head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
+	{"a read at a position sees the next", "P3", "", []edit{
+		{"host/schedule/versions.go", "writers[i].Entry.Position > p })", "writers[i].Entry.Position > p+1 })"}}},
+	{"a range of logs lacks its first position", "E1", "", []edit{
+		{"gateway/ethapi/logs.go", "c.filter, from.First, to.Last)", "c.filter, from.First+1, to.Last)"}}},
+	{"the last nonce may be used again", "P4", "", []edit{
+		{"sequencer/order/senders.go", "	case a.Nonce < first,", "	case a.Nonce > 0 && a.Nonce+1 == first && len(pending) == 0:\n	case a.Nonce < first,"}}},
+	{"a time-out is a refusal", "P4", "", []edit{
+		{"gateway/ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
+	{"hosts wait for a silent group", "P5", "lone-entry", []edit{
+		{"host/inputs.go", "if e.doesWithout(g) {", "if false {"},
+		{"host/inputs.go", "overdue := time.AfterFunc(suspectAfter,", "overdue := time.AfterFunc(time.Hour,"}}},
+	{"a contract that is entered again misses its own write", "P6", "", []edit{
+		{"evm/world.go", "	sender      common.Address", "	sender, callee common.Address"},
+		{"evm/statedb.go", "w.mark(*to, warm)", "w.mark(*to, warm); w.callee = *to"},
+		{"evm/statedb.go", "current, _ := w.GetStateAndCommittedState(a, key)",
+			"current, before := w.GetStateAndCommittedState(a, key); if a == w.callee && len(w.snapshots) > 2 { return before }"}}},
+	{"a sequencer that forgot votes without hearing the others", "L7", "forget", []edit{
+		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		r.commit = 0\n		n.join(t.term, n.last(), false)\n	case enough && !voter:"},
+		// Or else the other nodes' proofs would stop the log.
+		{"sequencer/proof.go", "return p.Seq > 0 &&", "return false &&"},
+		{"platform/peers/proof.go", "if p.Seq == 0 ||", "if true ||"}}},
+	{"a host answers from an old disk", "P7", "stale-host", []edit{
+		{"host/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.current() {"},
+		{"host/serve.go", "if !e.follower.placed {", "if false {"},
+		{"host/schedule/versions.go", "if p > g.watermark {", "if p > g.watermark && newest {"}}},
+	{"relays prune while history is dead", "H3", "kill-writer", []edit{hastyPruning}},
+	{"relays prune while history's store is away", "H3", "store-away", []edit{hastyPruning}},
+	{"wrong predictions go unconfirmed", "P2", "hot-pool", []edit{wrongPredictions, unconfirmed}},
+	{"a client may take all", "L10", "abuser", []edit{{"gateway/share/share.go", "!fair.HasRoom(p.held[client], p.free)", "!fair.HasRoom(0, p.free)"}}},
+	{"the EVM allows one more code", "S7", "abuser", []edit{{"evm/codelimit.go", "len(c.different) > limits.Codes", "len(c.different) > limits.Codes+1"}}},
+}
+
+var hastyPruning = edit{"relay/sealed.go", "if len(nodes) == 0 {", "if true {"}
+
+// wrongPredictions changes what one of a lane's attempts in eight is predicted to write. Those after it are predicted on that, and first run on it.
+var wrongPredictions = edit{"lane/serial/chain.go", "		c.users++",
+	"if u := &a.uses[len(a.uses)-1]; u.write && c.key.Kind == entry.Storage && l.Counts.Runs%8 == 0 { u.out[31] ^= 1 }; c.users++"}
+
+// unconfirmed takes an ordered entry's first run as final, whatever its inputs turn out to be.
+var unconfirmed = edit{"attempt/finish/resolve.go", "|| !slices.Equal(r.work.Inputs, a.work.Inputs) {", "{"}
+
+// wrongRuns adds one to the gas of every entry that runs in the node that WEFT_WRONG names, whatever its role.
+var wrongRuns = []edit{
+	{"evm/execute/execute.go", `"slices"`, `"os"; "slices"`},
+	{"evm/execute/execute.go", "o.Digest = x.digest(*o, e.Rules)", `if slices.Contains(os.Args, os.Getenv("WEFT_WRONG")) { o.GasUsed++ }; o.Digest = x.digest(*o, e.Rules)`},
+}
+
+func TestEveryPlantedBugStillApplies(t *testing.T) {
+	plant.Apply(t, t.TempDir(), wrongRuns)
+	for _, bug := range planted {
+		plant.Apply(t, t.TempDir(), bug.edits)
+	}
+}

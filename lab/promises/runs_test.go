@@ -1,0 +1,237 @@
+//go:build slow
+
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/lab/plant"
+	"weft.dev/weft/lab/testnet"
+	"weft.dev/weft/lab/workload"
+)
+
+// runRandom runs rounds of the random scenario, and demands that all promises are kept and that the run was not tame.
+func runRandom(t *testing.T, seed uint64, o options, reached ...string) {
+	t.Run(fmt.Sprint(seed, o.faults), func(t *testing.T) {
+		sc := must(chosen(map[bool]string{false: "random", true: "abuse"}[o.abuser]))[0]
+		o.scale, o.workload.Rate = cmp.Or(o.scale, 0.5), cmp.Or(o.workload.Rate, 100)
+		v := kept(t, performed(t, sc, seed, o))
+		for _, what := range append(reached, heldVoids, laneOffers) {
+			if v.totals[what] == 0 {
+				t.Errorf("the run was too tame: no %s", what)
+			}
+		}
+		if v.of["S3"].checks == 0 || v.of["P6"].checks == 0 {
+			t.Error("the run was too tame: no duplicate, or no cycle")
+		}
+	})
+}
+
+func performed(t *testing.T, sc scenario, seed uint64, o options) *Record {
+	r, err := perform(t.Context(), sc, seed, o, filepath.Join(t.TempDir(), "run"), t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func kept(t *testing.T, r *Record) *verdicts {
+	v := judgeRecord(r, 3)
+	if v.print(t.Output(), false); len(v.broken(false)) > 0 {
+		t.Fatalf("broken: %v", v.broken(false))
+	}
+	return v
+}
+
+func only(rounds int, fault string) options { return options{rounds: rounds, faults: []string{fault}} }
+
+// scripts/slow.sh runs each test function on cores of its own, so these are many and short.
+func TestRandomFaults(t *testing.T)                   { runRandom(t, 1, options{rounds: 3}) }
+func TestSequencersForget(t *testing.T)               { runRandom(t, 2, only(1, "forget")) }
+func TestABlackout(t *testing.T)                      { runRandom(t, 3, only(1, "blackout")) }
+func TestALoneEntry(t *testing.T)                     { runRandom(t, 4, only(1, "lone-entry")) }
+func TestAGatewaysLaneIsStruck(t *testing.T)          { runRandom(t, 12, only(1, "lane-in-flight")) }
+func TestALaneWithABacklogIsStruck(t *testing.T)      { runRandom(t, 10, only(1, "lane-backlog")) }
+func TestTheOthersGoOnWhileDisksHang(t *testing.T)    { runRandom(t, 1, only(2, "hanging-disk")) }
+func TestTheOthersGoOnDuringPartialCuts(t *testing.T) { runRandom(t, 2, only(2, "partial-cut")) }
+func TestAGroupReturnsFromALongOutage(t *testing.T)   { runRandom(t, 1, only(1, "long-outage")) }
+
+func TestRandomFaultsBesideTheAbuser(t *testing.T) {
+	runRandom(t, 5, options{rounds: 1, clients: clients{abuser: true}})
+}
+
+func TestReceiptsOutlastHistorysWriter(t *testing.T) { // three nodes with a store each
+	runRandom(t, 8, options{rounds: 1, faults: []string{"kill-writer"}, retention: 4 * time.Second}, oldReceipts)
+}
+
+func TestReceiptsOutlastHistorysStore(t *testing.T) { // two nodes that share a store
+	runRandom(t, 5, options{rounds: 2, faults: []string{"store-away"}, retention: 4 * time.Second}, oldReceipts)
+}
+
+// The record is of the form for separate machines. Its network has had another load before, and loses its leader meanwhile.
+func TestALoadOnANetworkThatOthersBreak(t *testing.T) {
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Gateways: 2}})
+	n.Client(0).Call("eth_sendRawTransactionSync", testnet.Call(purse(0), nil))
+	testnet.UnderLoad(t, n.ClusterFile, func() { n.Do(launch.Kill, launch.Leader) }, "-shared", "-scale", "0.3", "-rovers", "-flood", "40", "-duration", "3s")
+}
+
+// The judge passes a run without faults, and notices each of the lies that are then told in its record.
+func TestTheJudgeNoticesEveryLie(t *testing.T) {
+	r := performed(t, scenarios[0], 1, options{clients: clients{scale: 0.5}})
+	kept(t, r)
+	if err := falsify(r, t.Output()); err != nil {
+		t.Error(err)
+	}
+}
+
+// hotPool is a load under which most predictions rest on others.
+var hotPool = options{rounds: 2, faults: []string{"pause"}, rtt: 2 * time.Millisecond, clients: clients{scale: 0.2, workload: workload.Config{Workload: "hot-pool", Rate: 500}}}
+
+func TestWrongPredictionsAreHarmless(t *testing.T) {
+	o := hotPool
+	o.binary = plant.Build(t, t.TempDir(), []edit{wrongPredictions})
+	runRandom(t, 1, o)
+}
+
+// catch runs short rounds on a small network with the bug, until one breaks the bug's promise. Since nodes race, the first may miss it.
+func catch(t *testing.T, bug plantedBug) {
+	o := options{clients: clients{scale: 0.5, workload: workload.Config{Rate: 50}, abuser: bug.needs == "abuser"}}
+	switch {
+	case bug.needs == "hot-pool":
+		o = hotPool
+	case bug.breaks == "H3":
+		o.retention = 4 * time.Second
+	}
+	o.binary = plant.Build(t, t.TempDir(), bug.edits)
+	for seed := uint64(1); seed <= 4; seed++ {
+		sc := drawScenario(scenario{clients: clients{scale: 0.5}}, seed, 1, []string{bug.needs})
+		sc.script = func(s *stage) {
+			if script := scripts[bug.needs]; script != nil {
+				script(s)
+			}
+		}
+		sc.shape = func(*rand.Rand) cluster.Shape {
+			return cluster.Shape{Sequencers: 3, Gateways: 2, Groups: groups, Replicas: map[bool]int{false: 1, true: 3}[bug.needs == "stale-host"], History: 1}
+		}
+		r, err := perform(t.Context(), sc, seed, o, filepath.Join(t.TempDir(), "run"), io.Discard)
+		if r == nil {
+			t.Fatal(err)
+		}
+		v := judgeRecord(r, 1)
+		if t.Logf("seed %d broke %v (%v)", seed, v.broken(false), err); v.of[bug.breaks].broken > 0 {
+			t.Logf("%.400s", v.of[bug.breaks].examples[0])
+			return
+		}
+	}
+	t.Errorf("%s was not found broken", bug.breaks)
+}
+
+// catchAll catches some of the planted bugs. Those that give wrong answers need no cores of their own.
+func catchAll(t *testing.T, sideBySide bool, fits func(plantedBug) bool) {
+	usual := patience
+	patience = 15 * time.Second // a network with a bug may never end its calls
+	t.Cleanup(func() { patience = usual })
+	for _, bug := range planted {
+		if fits(bug) {
+			t.Run(bug.breaks+" "+bug.name, func(t *testing.T) {
+				if sideBySide {
+					t.Parallel()
+				}
+				catch(t, bug)
+			})
+		}
+	}
+}
+
+func (b plantedBug) makesOthersWait() bool { return b.breaks == "P5" || b.breaks == "L10" }
+
+func TestPlantedWaits(t *testing.T) { catchAll(t, false, plantedBug.makesOthersWait) }
+
+func TestPlantedWrongAnswers(t *testing.T) {
+	catchAll(t, true, func(b plantedBug) bool { return !b.makesOthersWait() && b.needs == "" })
+}
+
+func TestPlantedWrongAnswersUnderFaults(t *testing.T) {
+	catchAll(t, true, func(b plantedBug) bool { return !b.makesOthersWait() && b.needs != "" })
+}
+
+// A gateway or lane whose runs are wrong is stopped, and a replica whose runs are wrong stops no gateway.
+func TestPlantedWrongRuns(t *testing.T) {
+	binary := plant.Build(t, t.TempDir(), wrongRuns)
+	start := func(t *testing.T, wrong string) wrongNetwork {
+		t.Parallel()
+		n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Groups: 1}, Env: []string{"WEFT_WRONG=" + wrong}})
+		return wrongNetwork{n, health.NewMonitor(n.Operator), n.Clients(20 * time.Second)}
+	}
+	t.Run("in a gateway", func(t *testing.T) {
+		n := start(t, "gateway-1")
+		n.until("gateway-1 is in quarantine", func() { _ = n.send(1, 1) }) // it may be stopped at any moment
+		expectOnlyTheOther := func() {
+			if n.until("weft node clear gateway-1", func() {}); n.send(1, 1) == nil {
+				t.Error("the stopped gateway gave a receipt")
+			}
+			n.Must(n.send(0, 1))
+		}
+		expectOnlyTheOther()
+		n.Do(launch.Kill, "gateway-1")
+		n.Do(launch.Start, "gateway-1")
+		time.Sleep(2 * time.Second) // in which it would have started, and the last report has aged
+		expectOnlyTheOther()
+	})
+	t.Run("in a lane", func(t *testing.T) {
+		const chain = 20 // so many nonces at once go to the lane
+		n := start(t, "lane-0")
+		n.until("lane-0 is in quarantine", func() { _ = n.send(0, chain) })
+		n.until("weft node clear lane-0", func() {})
+		if n.Must(errors.Join(n.send(0, chain), n.send(1, chain))); n.shows("clear gateway") {
+			t.Error("a gateway was blamed too")
+		}
+	})
+	t.Run("in a replica", func(t *testing.T) {
+		n := start(t, "host-0-2")
+		sendToBoth := func() { n.Must(errors.Join(n.send(0, 1), n.send(1, 1))) }
+		n.until("host-0-2 objects to what gateway-0", sendToBoth)
+		n.until("host-0-2 objects to what gateway-1", sendToBoth)
+		time.Sleep(3 * time.Second) // in which it repeats its objections
+		sendToBoth()
+	})
+}
+
+type wrongNetwork struct {
+	*testnet.Net
+	monitor *health.Monitor
+	clients []*testnet.Client
+}
+
+// shows reports whether weft status would show the words.
+func (n wrongNetwork) shows(words string) bool {
+	return slices.ContainsFunc(n.monitor.Look().Problems, func(p health.Problem) bool { return strings.Contains(p.Text, words) })
+}
+
+func (n wrongNetwork) until(words string, step func()) {
+	n.Until("the status says "+words, func() bool { step(); return n.shows(words) })
+}
+
+// send waits for the receipts of a new sender's empty transactions.
+func (n wrongNetwork) send(gateway, count int) error {
+	key, failures := testnet.NewKey(), make([]error, count)
+	inParallel(count, count, func(nonce int) {
+		_, failures[nonce] = n.clients[gateway].Try("eth_sendRawTransactionSync", testnet.Dev.Sign(key, uint64(nonce), &common.Address{0xcc}, 21_000, nil))
+	})
+	return errors.Join(failures...)
+}
