@@ -151,4 +151,4 @@ Deleted: seams and their notes, a store's word for both ends of a gap, and the c
 **Only the tenures are compared** over a damaged object, between an index and the next object if that has lost its first segment, and for a snapshot or a ledger whose block is in a gap. They tell the sides of a log that has gone back apart, but not those of a release's fork.
 To go wrong there takes a release that computes wrongly, a fork that ends just at that place, and the loss of the segments beside it. An index that version 1 merged from two sides is not noticed either.
 
-The tests are in `catalog/links_test.go`, with `TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord` and `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer`. On real processes, `TestAReceiptBeforeAGapIsGivenOnlyOnTheOperatorsWord` takes the place of the two tests that joined one side across a long gap.
+The tests are in `catalog/links_test.go`, with `TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord` and `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer`. On real processes, `TestAReceiptBeforeAGapIsGivenOnlyOnTheOperatorsWord` takes the place of the two tests that joined one side across a long gap. `TestTwoSidesThatAreMergedByHandChangeNoReceipt` merges the two sides of a real log into a running node.

@@ -30,3 +30,4 @@ So a restore now asks the running network what its host will ask: a relay, then 
 If no relay answers, as after a recovery, or the host's certificate is not beside the cluster file, there is nobody to ask.
 
 `TestARestoreThatKeepsAnArchiveBringsItsGroupBack` no longer accepts a refusal, and passes. `TestARestoreSaysIfNothingLeadsOnFromTheBackup` takes the place of the refusal's test.
+`TestARestoredArchiveKeepsItsPastAndNeedsNoHistoryNode` has real processes.

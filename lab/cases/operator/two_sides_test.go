@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,6 +118,41 @@ func TestARecoveryDoesNotReplayOneSideOntoASnapshotOfTheOther(t *testing.T) {
 	n.Weft(command...)
 	n.restoreAndStart(backup, out)
 	n.hasOnly(first, second)
+}
+
+func TestTwoSidesThatAreMergedByHandChangeNoReceipt(t *testing.T) {
+	t.Parallel()
+	n, _, _, second := goneBack(t)
+	other := filepath.Join(t.TempDir(), "store")
+	n.Must(os.Rename(n.ownStore("history-0"), other))
+	n.Weft("node", "remove", "history-0", "--force", "--dir", n.Dir) // relays prune only what both nodes have
+	n.awaitPruned(second.run(n, 30))
+	var merged []string
+	for _, ref := range refsIn(other, segment.Segments) {
+		to := filepath.Join(n.ownStore("history-1"), ref.Name())
+		if os.Link(filepath.Join(other, ref.Name()), to) == nil { // it has the others already
+			merged = append(merged, to)
+		}
+	}
+	n.Until("the node has noticed", func() bool { return strings.Contains(n.NotReady("history-1"), "is of another side") })
+	var readers sync.WaitGroup // each waits for history for some seconds
+	for _, receipt := range second.receipts {
+		readers.Go(func() {
+			if now := n.differs(receipt); now != "" && !strings.HasPrefix(now, "the error") {
+				t.Errorf("the receipt at position %s is %s", receipt.Get("position"), now)
+			}
+		})
+	}
+	readers.Wait()
+	for _, path := range merged {
+		n.Must(os.Remove(path))
+	}
+	n.AwaitReady("history-1")
+	for _, receipt := range second.receipts {
+		if now := n.differs(receipt); now != "" {
+			t.Errorf("with one side, the receipt at position %s is %s", receipt.Get("position"), now)
+		}
+	}
 }
 
 func TestAHistoryNodeDoesNotCopyTheOtherSide(t *testing.T) {
