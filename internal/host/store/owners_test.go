@@ -201,6 +201,7 @@ func BenchmarkOwners(b *testing.B) {
 			s, err := store.Open(vfs.Default, b.TempDir(), store.Options{})
 			must(b, err)
 			defer s.Close()
+			must(b, s.Apply([]protocol.Result{{Outcome: new(entry.Outcome)}}, 0))
 			results := make([]protocol.Result, batch*b.N)
 			for i := range results {
 				o := &entry.Outcome{Position: entry.Position(i + 1), Verdict: entry.Committed}
