@@ -1,6 +1,6 @@
 # Bug 145: charges can be lost, made twice, or credited to the wrong team
 
-**Open in part.** Charges that were lost or made twice are now [corrected](#the-log-corrects-the-accounts). So are the accounts [at a recovery](#a-recovery-counts-again). The wrong team can still be credited, if [one clears what another added](#what-is-left). The sections are in the order of the work, and later ones mend what earlier ones left. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
+**Fixed** by [the last design](#charges-from-settlements-credits-from-hosts), which replaced the books, rounds and holdings of the sections before it. The sections are in the order of the work. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
 
 ## How it showed
 
@@ -148,10 +148,93 @@ To hold every uncovered credit back for 2 s was worked through, and not built. A
 A reviewer recovered one network of real processes six times in a row, each time after a backup under load: with survivors, without, and repeated with more or fewer. The account's transactions and gas were those of the receipts every time. It had one team and no limit.
 Two registries were given the same 60,000 random steps, and one went through a snapshot after each. They never differed, and no step changed a copy that had been taken. The changed fixture of `books_test.go` checks all that it did. Many teams, and clients at the limit of a quota, were not tried.
 
-## What is left
+## What was left then
 
 - **One team clears a slot that another paid for,** in a contract where it holds something itself, or where a third does. The two cases of [an owner for each slot](#an-owner-for-each-slot) still give the sequencers the same numbers, so no rule over those can be right in both.
   Entries now name their payer, so hosts could keep each slot's owner beside it without touching outcomes or witnesses, and report whose slots were cleared. But the owners would have to travel in all that carries state: snapshots, replicas' results, the pages of a move, and backups.
   And hosts would need a channel into the log that counts each clearing once. That was not built. `TestClearedStateIsCreditedToTheTeamThatPaidForIt` still shows this case.
 - **A credit that is reported before the charge is either reported or settled.** The sequencers then know nothing of the charge.
 - **What [a recovery](#a-recovery-counts-again) can't count.**
+
+## Charges from settlements, credits from hosts
+
+**The problem.** The three cases above were left after five fixes, and the first needs no fault: `TestClearedStateIsCreditedToTheTeamThatPaidForIt` showed it with three transactions. Each fix had added a mechanism to correct the gateways' reports. So the reports went.
+
+- **The sequencers charge a transaction when it is settled:** its gas, its contracts, and all the state that it adds. The log settles a transaction once, so there is nothing to correct (`sequencer/teams/charges.go`).
+- **Hosts keep each key's owner,** the payer of the entry that filled it. They count it from a stored result's changes, before and after, so a replica that only takes a peer's results has the same owners (`host/store/owners.go`).
+- **A group reports, for each team, all the bytes of that team's that it has ever cleared.** The totals are absolute and have a position, so a report may be lost, repeated or overtaken, and any replica may send it (`host/credits.go`).
+- **A gateway adds its own transactions that the account does not have yet.** The earlier sections gave that up, because a gateway could not tell which those are. It can: the reply with the accounts now has the log's position and the unsettled positions.
+
+### What hosts report: two options
+
+| | All the state that each team holds | Only what was cleared (chosen) |
+|---|---|---|
+| A group lags, or can't reach the leader | Its totals are too low, and the quota does not bind. The sequencers need a provisional charge for each group, team and stretch of positions, which means books again | Only credits are late |
+| Reports | From every group that fills a slot | None from a group that clears nothing |
+| A move | Totals must pass from one group to the other, and count twice meanwhile unless they are kept by contract | Totals stay where they are. Only owners move |
+| The upgrade | An account is an old part and a new part | The account carries over as one number |
+| A recovery whose history has a gap | State comes back exact. Gas does not | Neither does, and it warns |
+
+The first was the review's design, and was worked through but not built. It is better only in the last row.
+
+It follows that a transaction which clears one slot and fills another pays for the second in full, since the first may be another team's. `Growth` therefore lists the two apart. An outcome's digest covers its growth, so entries of rules 1 keep the sum.
+
+### Where an owner is stored
+
+- **In the key's own record** it would take two bytes. But an overwrite is a blind write, and would have to read the owner first. Not built.
+- **In a record of its own, unless it is the contract's usual owner** (chosen). An overwrite costs nothing.
+
+The trap is that "no record" must not also mean "from the genesis" or "from the first release", or clearing such a key would credit a team that never paid. So the genesis's keys get records, and a contract that already has keys when its first owner is stored gets nobody as its usual owner.
+The usual owner is only a compression. Replicas may choose differently, as an upgraded one and a rebuilt one do, and still agree on every key.
+
+### Moves
+
+A page of a move has its keys' owners, and they can be out of date by the time that the page is ordered. Owners need no versions for that. A key's owner changes only if the key is cleared and filled again, and from the move's beginning the new group mirrors every such entry.
+So the new group takes the page's owner only for a key whose filling it has not seen. A mirrored overwrite of a key that is not copied yet marks the owner as unknown until then.
+
+### State from the first release
+
+Nobody knows who paid for those slots, and history may not reach back to say. The sequencers keep the release's holdings, the bytes that each team paid for in each contract, and hosts report by contract what is cleared without an owner (`sequencer/teams/inherited.go`). The promise:
+
+1. Each team's transactions, gas and state carry over, as the log had settled them.
+2. When older state is cleared, the teams that had paid for that contract are credited in proportion to what they paid, whoever clears it. So a contract with one payer is exact, and when all is cleared each team has everything back.
+3. No team gets back more than it paid. What a contract's holdings do not cover, such as slots of the genesis, comes off the holdings of balances, as in the release.
+4. State that is added after the switch is exact, in old contracts too.
+
+The release credited the clearing team first. That would need totals by team and contract, and was the wrong guess that this bug is about.
+
+### What failed
+
+- **The first version refused a team that had just made room.** `TestABurstStopsAtTheQuotaOfState` clears a slot at the quota and fills another at once, and the credit takes about a second. A gateway could assume the credit, but the slot may be another team's.
+  So such a transaction now waits for the credit, for 3 s at most (`gateway/quota/credits.go`).
+- **Sorting the owners' records before a spill** gained nothing: 26.2 to 29.0 µs a result, against 26.6 to 28.4. It was taken out.
+- The first benchmark showed 8 µs more for one team. It had no genesis, and a third of its slots were at the zero address, so it measured an upgraded store's records.
+
+### Cost
+
+Four cores of a very busy machine. `BenchmarkOwners` stores results that each overwrite one slot and fill one, and from the 200,000th on also clear one. The figures are CPU time with flushes and compactions, from three alternating runs.
+
+| | µs a result |
+|---|---|
+| `470fde3b` | 11.4, 11.4, 12.0 |
+| One team, or no teams | 12.2, 12.2, 12.3 |
+| 9,000 teams in the same contracts | 27.5, 28.4, 26.6 |
+
+Hosts together spend about 900 µs on a transaction. A contract that the release has filled costs as the last row does, whoever pays. In a contract with storage in the genesis, and for balances, each clearing costs one lookup.
+
+The rest are single runs. A settlement costs each sequencer 48 ns with 9,000 teams, and 390 ns with 9,000 wallets that share a quota. A gateway's admission is unchanged, at 1.5 and 2.6 µs.
+With 400 groups that each have totals for all 9,000 teams, a report of 100 teams has 906 bytes and takes 65 µs. Two such reports a second from every group would be 5% of the applier. The copy for a snapshot then takes 23 ms, for 3.6 million totals.
+
+### Tests
+
+- `TestEachClearedKeyIsCreditedOnceToItsOwner` compares two stores with a model, through moves with stale pages, restarts, the switch of rules and a rebuild from results.
+- `TestCreditsAreExactWhateverBecomesOfTheReports` loses, repeats and reorders reports.
+- On real processes, `TestOwnersOutlastAMoveAndTheLossOfDisks` has three teams clear each other's slots, and `TestARecoveredAccountIsThatOfTheRecoveredLog` now clears slots too.
+- A network of the release was killed under load, after 6,196 transactions of two teams, and started with the new binary. Both accounts were exactly those of their receipts. After a move, ten new slots were credited to their payer, and forty old ones with 2,991 and 1,009 bytes, for holdings of about three to one.
+
+### Limits
+
+- A team's state is too high by what was cleared in the last second or so, and for as long as that group is down.
+- An IP address is not in the log, so hosts can't say whose share a credit belongs to. The addresses that have cleared state share their team's credits in proportion.
+- The replicas' audit compares state and outcomes, and not owners.
+- [A recovery](#a-recovery-counts-again) still can't charge for history that is gone, and says so.
