@@ -77,7 +77,7 @@ func TestASteadyAncestryHasOneMixForEachEpoch(t *testing.T) {
 }
 
 func TestAMixRevealsOnlyEarlierMixesOfItsEpoch(t *testing.T) {
-	seed, other := NewMixSeed(), NewMixSeed()
+	seed, other := MixSeed{0, 1}, MixSeed{8, 1}
 	seen := map[common.Hash]bool{common.Hash(seed): true, {}: true}
 	for n := uint64(1); n <= 3*EpochBlocks; n++ {
 		mix := seed.Mix(n)

@@ -35,7 +35,7 @@ func (s MixSeed) Mix(block uint64) common.Hash {
 	known := slot.Load()
 	if known == nil || known.seed != s || known.number != number {
 		known = &epoch{seed: s, number: number}
-		known.mixes[EpochBlocks-1] = crypto.Keccak256Hash(binary.BigEndian.AppendUint64(s[:], number))
+		known.mixes[EpochBlocks-1] = crypto.Keccak256Hash(known.seed[:], binary.BigEndian.AppendUint64(nil, number))
 		for i := EpochBlocks - 1; i > 0; i-- {
 			known.mixes[i-1] = crypto.Keccak256Hash(known.mixes[i][:])
 		}
@@ -53,7 +53,8 @@ func mixBefore(block uint64, mix common.Hash) common.Hash {
 	slot := &recentMixes[block%uint64(len(recentMixes))]
 	known := slot.Load()
 	if known == nil || known.mix != mix {
-		known = &mixLink{mix, crypto.Keccak256Hash(mix[:])}
+		known = &mixLink{mix: mix}
+		known.before = crypto.Keccak256Hash(known.mix[:]) // a slice of the argument would put that on the heap at every call
 		slot.Store(known)
 	}
 	return known.before

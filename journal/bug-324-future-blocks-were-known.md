@@ -1,0 +1,63 @@
+# Bug 324: anybody could compute a future block's hash
+
+## How it showed
+A header held only its parent's hash, its number and its time, and blocks go by the clock. A reviewer computed a block's hash 30 s ahead. `PREVRANDAO` was 0.
+So a draw that commits to a later block, the usual way to get a random number without an oracle, was decided before anybody entered it.
+
+## What a fix must keep
+1. A header is fixed when its block begins, since a receipt names its hash.
+2. An entry runs from the log alone, so its ancestry must answer `BLOCKHASH` for 256 blocks. Every entry carries that ancestry.
+3. Gateways and the lane predict a run before its block has begun. If they can't know the block's values, every transaction whose keys follow those values is void again and again.
+
+## Options
+| Way | Why or why not |
+|---|---|
+| The leader draws a value for each block | Against 3. An ancestry would also need all 257 values: 8 KiB on each entry |
+| The hash covers the parent's transactions | Against 2 and 3 alike. On a quiet network the only sender would know it |
+| An HMAC of the block's number under a secret | It meets 3. But hosts don't have the secret, so an ancestry needs 257 values again |
+| One reverse hash chain for the network's life | It must be computed from its end. Ten years are 3·10⁹ hashes |
+| **A reverse hash chain for each epoch** | Chosen. One value gives all the earlier values of its epoch, so an ancestry needs one or two |
+
+Only the last was built.
+
+## The design
+A block's *mix* is its `mixHash`. The last block of each epoch of 4,096 has `keccak(seed, epoch)`, and every other has the hash of the next block's mix. To foresee a mix
+within an epoch takes a preimage. The first block of an epoch has nothing to do with the last of the epoch before. The last reveals a hash of the seed, and not the seed.
+
+- **An ancestry knows nothing of epochs or seeds.** `Next` extends the last chain if the new mix hashes to the old one, and else begins another chain. So a recovery in the middle of an epoch,
+  and a simulation that overrides `prevRandao`, need no case of their own. The blocks that no chain covers are of rules 1, which makes `BLOCKHASH` right across the switch.
+- **The chains come last in the encoding,** with a mark that no varint can end in. Version 1's ancestries are valid as they are, and `Mix` and `HasEmitter`, which every run calls, decode nothing.
+- **Every leader draws a seed, and puts it in all its records. The rules keep the first.** That costs 34 bytes a record, and spares the leader from knowing whether the log has a seed.
+  A snapshot has the seed, and a ledger does not, so a recovery gets a new one by itself.
+- **Gateways and lanes get the seed in the reply to `Submit`,** which only they may call. It is in no head, batch or entry. Only `predict.Log` holds it, and the code that answers clients has no way to that.
+  So calls, estimates and simulations can't give a value away: a simulated block has a mix of zero, or the client's own.
+- `PREVRANDAO` counts as reading the block's number, so such an attempt is placed only in the block that it was predicted for, and the mix makes no void.
+
+## A leak that the design missed
+I first took it that a prediction reaches the log only in the block that it was made for. But the lane *frees* a slow run from its block if two runs made the same claims.
+Such a run may store its mix, and the next attempt in the chain may claim the slot which that value names. Both were placed at once, perhaps before that block, and `weft_attempts` shows claims.
+`TestNoClaimInTheLogHasTheMixOfALaterBlock` found an entry of block 152 with the mix of block 153.
+
+To compare the runs' written values too would end the freeing for every contract that stores its block's number. Instead a freed attempt names its block as `NotBefore`. It can now be early, and still can't be late.
+The sequencers check that, and not the lane's clock, since a leader that stalls puts a block off by seconds.
+
+## What can still leak
+A transaction is predicted on the true values of the block that it aims at. That is normally the next block. It is seconds ahead for a saved transaction whose keys take many round trips to find.
+No output of that run reaches the client, but its effects on the gateway do:
+
+- how long the run takes, and whether it waits for a cold key, a paused group or the lane;
+- whether it is refused for a quota or for a deployment, and which group an overload's refusal names;
+- the charge against the client's quota while it is under way.
+
+A contract can make those depend on a future value, and so learn a few bits of it for each transaction. That is enough to bias a coin that is tossed by the very next block.
+Hosts also see the keys that a prediction asks for, and a key may be a future value.
+
+**It is no fair draw against the operator.** Whoever reads the memory of a sequencer, gateway or lane, or a sequencer's disk, knows every future value, also after that node has been removed, until a recovery.
+And the open block's mix is public, so a draw must commit to a later block.
+
+## Cost
+COSTS
+
+## Tests
+`TestNoAnswerForetellsABlock` asks for 30 later blocks from one old block, in every way, and looks for their true values in the answers. `TestPrevrandaoIsTheServedMix` demands one attempt of a transaction
+whose slot is its mix. `entry` tests a chain through the switch, recoveries and an epoch's end against plain headers, and `order` that the seed outlives leaders and snapshots, stays out of the log, and changes in a recovery.
