@@ -21,10 +21,10 @@ func TestAnArgumentThatIsNotObeyedIsRefused(t *testing.T) {
 	}
 	for _, method := range []string{"eth_call", "eth_estimateGas"} {
 		for _, field := range []string{"gasLimit", "baseFeePerGas", "blobBaseFee", "difficulty"} {
-			refused("only the number and the time", method, call, "latest", object{}, object{field: "0x2"})
+			refused("only the number, the time and prevRandao", method, call, "latest", object{}, object{field: "0x2"})
 		}
-		refused("only the number and the time", method, call, "latest", object{}, object{"feeRecipient": u.address})
-		refused("only the number and the time", method, call, "latest", object{}, object{"beaconRoot": hash})
+		refused("only the number, the time and prevRandao", method, call, "latest", object{}, object{"feeRecipient": u.address})
+		refused("only the number, the time and prevRandao", method, call, "latest", object{}, object{"beaconRoot": hash})
 		refused("unknown field", method, call, "latest", object{}, object{"coinbase": u.address})
 	}
 	for _, method := range []string{"eth_call", "eth_estimateGas", "eth_createAccessList"} {
@@ -33,7 +33,7 @@ func TestAnArgumentThatIsNotObeyedIsRefused(t *testing.T) {
 		refused("chainId", method, object{"to": u.address, "chainId": "0x1"}, "latest")
 		u.fails(jsonrpc.Failed, "not supported", method, object{"to": u.address, "blobVersionedHashes": []any{hash}}, "latest")
 	}
-	refused("only the number and the time", "debug_traceCall", call, "latest", object{"blockOverrides": object{"prevRandao": hash}})
+	refused("only the number, the time and prevRandao", "debug_traceCall", call, "latest", object{"blockOverrides": object{"beaconRoot": hash}})
 	refused("rules", "debug_traceCall", call, "latest", object{"overrides": object{}})
 	refused("needs a block", "debug_traceCall", call, "pending", object{"txIndex": "0x0"})
 	refused("only debug_traceCall", "debug_traceTransaction", hash, object{"blockOverrides": object{"time": "0x1"}})

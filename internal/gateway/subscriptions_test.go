@@ -31,7 +31,7 @@ func TestSubscribersHearEveryEventOfALoad(t *testing.T) {
 
 func TestASubscriptionGetsLargeEventsInPages(t *testing.T) {
 	u := newUser(t)
-	logs := make(chan json.RawMessage, 100)
+	logs := make(chan json.RawMessage, 1000)
 	_, err := u.reads.EthSubscribe(t.Context(), logs, "logs", object{})
 	u.equal("subscribing", err, nil)
 	// One contract emits them all at once, so that they take its host several pages.
@@ -42,7 +42,11 @@ func TestASubscriptionGetsLargeEventsInPages(t *testing.T) {
 	}
 	u.equal("sending", u.sends.BatchCall(sends), nil)
 	for _, send := range sends {
-		u.equal("the next event's transaction", gjson.GetBytes(receive(t, logs), "transactionHash"), *send.Result.(*string))
+		log := gjson.ParseBytes(receive(t, logs))
+		for log.Get("transactionIndex").Str == "0x0" { // it opens a block
+			log = gjson.ParseBytes(receive(t, logs))
+		}
+		u.equal("the next event's transaction", log.Get("transactionHash"), *send.Result.(*string))
 	}
 }
 
