@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
@@ -17,6 +18,11 @@ import (
 // NewRecount is order.NewRecount, for the tools that recover a network.
 func NewRecount(settings, accounts *protocol.TeamsExport) (*order.Recount, error) {
 	return order.NewRecount(settings, accounts)
+}
+
+// UpdateTeams is order.UpdateTeams, likewise.
+func UpdateTeams(exported *protocol.TeamsExport, later []entry.TeamSettings) (_ *protocol.TeamsExport, leftOut []string, _ error) {
+	return order.UpdateTeams(exported, later)
 }
 
 // Seed replaces a stopped sequencer's data with the start of a new Raft log, whose first snapshot continues

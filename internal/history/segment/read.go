@@ -144,6 +144,9 @@ func (f *File) End() *Block {
 	return &Block{Seq: f.footer.Seq, Hash: f.footer.Hash, Tenures: f.footer.Tenures}
 }
 
+// Teams returns the last settings of each team that changed in the segment. It reads nothing.
+func (f *File) Teams() []entry.TeamSettings { return f.footer.Teams }
+
 // Code returns what was added with one of the segment's blocks.
 func (f *File) Code(ctx context.Context, number uint64) ([][]byte, error) {
 	var c codes

@@ -4,7 +4,7 @@
 // a record of each entry, and an index. A merged index is the same file with only that last table.
 //
 //	page, page, …   each compressed with zstd and checksummed, so that one is read without the rest
-//	footer          each table's pages, with the key that they start at; the last batch, and the log's tenures up to it
+//	footer          each table's pages, with the key that they start at; the last batch, and the log's tenures up to it; the teams that changed
 //	trailer         the footer's length, the format's number, and the CRC-32 of those
 //
 // A record stands alone: it has the entry's inputs as well as its receipt, so that the entry can be
@@ -43,6 +43,8 @@ type Block struct {
 	Parent      uint64         // the Hash of the block before
 	// Tenures has the log's up to its last batch. A segment stores them once, for all its blocks.
 	Tenures entry.Tenures `msg:"-"`
+	// Teams has the settings that its batches hold. A segment stores those once too, and only File.Teams gives them back.
+	Teams []entry.TeamSettings `msg:"-"`
 }
 
 // A Record is an entry with what went into it and what a client sees of its outcome.
@@ -72,6 +74,8 @@ type footer struct {
 	// These are the last block's. So an index has them too, and they can be compared though a page is damaged.
 	Seq, Hash uint64
 	Tenures   entry.Tenures
+	// Teams has the settings of all a segment's blocks, as entry.MergeTeams lists them. An index has none.
+	Teams []entry.TeamSettings
 }
 
 // RecordOf returns the record of a run.

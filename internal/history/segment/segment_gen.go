@@ -312,8 +312,8 @@ func (z *codes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *footer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
 		o, err = z.Blocks[za0001].MarshalMsg(o)
@@ -354,6 +354,14 @@ func (z *footer) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tenures")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+	for za0005 := range z.Teams {
+		o, err = z.Teams[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -365,8 +373,8 @@ func (z *footer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -461,6 +469,24 @@ func (z *footer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tenures")
 		return
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Teams")
+		return
+	}
+	if cap(z.Teams) >= int(zb0006) {
+		z.Teams = (z.Teams)[:zb0006]
+	} else {
+		z.Teams = make([]entry.TeamSettings, zb0006)
+	}
+	for za0005 := range z.Teams {
+		bts, err = z.Teams[za0005].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0005)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -483,7 +509,10 @@ func (z *footer) Msgsize() (s int) {
 	for za0004 := range z.Index {
 		s += z.Index[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tenures.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tenures.Msgsize() + msgp.ArrayHeaderSize
+	for za0005 := range z.Teams {
+		s += z.Teams[za0005].Msgsize()
+	}
 	return
 }
 

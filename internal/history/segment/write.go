@@ -141,6 +141,7 @@ func (b *Builder) Add(block *Block, records []*Record, code [][]byte) {
 	}
 	b.ref.LastBlock, b.ref.Last = block.Number, block.Last
 	b.file.endWith(block)
+	b.file.footer.Teams = entry.MergeTeams(b.file.footer.Teams, block.Teams...)
 	b.append(&b.blocks, block.Number, block)
 	b.post(lastBatch(block.Hash), block.Number)
 	b.post(InBlock(block.Ancestry.Hash()), block.Number)

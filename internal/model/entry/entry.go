@@ -176,8 +176,9 @@ type Batch struct {
 	Ancestry Ancestry // the block's
 	Last     Position // the highest position so far
 	Entries  []*Entry
-	Settled  []Settlement // each position once; it may be one of Entries
-	Code     [][]byte     // code that the log had not seen before
+	Settled  []Settlement   // each position once; it may be one of Entries
+	Code     [][]byte       // code that the log had not seen before
+	Teams    []TeamSettings // of the teams that it has changed, as MergeTeams lists them
 
 	Rules compat.Version // under which it was made; they never go back
 	// Tenure is a random number that a leader draws when it takes over, and gives to all its batches. So two batches with the same

@@ -194,8 +194,8 @@ func (z *Attempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
@@ -225,6 +225,14 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Code {
 		o = msgp.AppendBytes(o, z.Code[za0003])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+	for za0004 := range z.Teams {
+		o, err = z.Teams[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0004)
+			return
+		}
+	}
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	o = msgp.AppendUint64(o, z.Tenure)
 	o = msgp.AppendUint64(o, z.Checked)
@@ -241,8 +249,8 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -343,14 +351,32 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Teams")
+		return
+	}
+	if cap(z.Teams) >= int(zb0007) {
+		z.Teams = (z.Teams)[:zb0007]
+	} else {
+		z.Teams = make([]TeamSettings, zb0007)
+	}
+	for za0004 := range z.Teams {
+		bts, err = z.Teams[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Teams", za0004)
+			return
+		}
+	}
 	{
-		var zb0007 uint8
-		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0008 uint8
+		zb0008, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Rules")
 			return
 		}
-		z.Rules = compat.Version(zb0007)
+		z.Rules = compat.Version(zb0008)
 	}
 	z.Tenure, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -393,6 +419,10 @@ func (z *Batch) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0003])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Teams {
+		s += z.Teams[za0004].Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
@@ -1649,6 +1679,166 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Step) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TeamSettings) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendUint16(o, z.Number)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, z.GasPerSecond)
+	o = msgp.AppendInt64(o, z.StateBytes)
+	o = msgp.AppendInt64(o, z.CallsPerSecond)
+	o = msgp.AppendBool(o, z.Deploy)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendBytes(o, (z.Keys[za0001])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sponsored)))
+	for za0003 := range z.Sponsored {
+		o = msgp.AppendBytes(o, (z.Sponsored[za0003])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tentative)))
+	for za0005 := range z.Tentative {
+		o = msgp.AppendBytes(o, (z.Tentative[za0005])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoked)))
+	for za0007 := range z.Revoked {
+		o = msgp.AppendBytes(o, (z.Revoked[za0007])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TeamSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	z.GasPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasPerSecond")
+		return
+	}
+	z.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateBytes")
+		return
+	}
+	z.CallsPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CallsPerSecond")
+		return
+	}
+	z.Deploy, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Deploy")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0002) {
+		z.Keys = (z.Keys)[:zb0002]
+	} else {
+		z.Keys = make([]common.Hash, zb0002)
+	}
+	for za0001 := range z.Keys {
+		bts, err = msgp.ReadExactBytes(bts, (z.Keys[za0001])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sponsored")
+		return
+	}
+	if cap(z.Sponsored) >= int(zb0003) {
+		z.Sponsored = (z.Sponsored)[:zb0003]
+	} else {
+		z.Sponsored = make([]common.Address, zb0003)
+	}
+	for za0003 := range z.Sponsored {
+		bts, err = msgp.ReadExactBytes(bts, (z.Sponsored[za0003])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Sponsored", za0003)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tentative")
+		return
+	}
+	if cap(z.Tentative) >= int(zb0004) {
+		z.Tentative = (z.Tentative)[:zb0004]
+	} else {
+		z.Tentative = make([]common.Address, zb0004)
+	}
+	for za0005 := range z.Tentative {
+		bts, err = msgp.ReadExactBytes(bts, (z.Tentative[za0005])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Tentative", za0005)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Revoked")
+		return
+	}
+	if cap(z.Revoked) >= int(zb0005) {
+		z.Revoked = (z.Revoked)[:zb0005]
+	} else {
+		z.Revoked = make([]common.Hash, zb0005)
+	}
+	for za0007 := range z.Revoked {
+		bts, err = msgp.ReadExactBytes(bts, (z.Revoked[za0007])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked", za0007)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TeamSettings) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Keys) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.Sponsored) * (20 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.Tentative) * (20 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.Revoked) * (32 * (msgp.ByteSize)))
 	return
 }
 

@@ -41,7 +41,7 @@ type Recovery struct {
 	SavedBlock    uint64
 	// Unfinished counts the transactions up to Position that had only been void. They will still run.
 	Unfinished int
-	// TeamsTime is when the teams were last saved.
+	// TeamsTime is when the teams were as the recovery has them.
 	TeamsTime time.Time
 	// Known is the furthest position of any snapshot, index or survivor. If that is beyond Position, something is certainly lost.
 	Known entry.Position
@@ -133,6 +133,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	}
 	teams, err := p.newestTeams(former)
 	if err != nil {
+		return nil, err
+	}
+	if teams, err = p.updateTeams(ctx, teams); err != nil {
 		return nil, err
 	}
 	teams = p.recount(ctx, teams)

@@ -13,8 +13,8 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// The list of nodes and the teams change through Raft's records but in no entry, so history does not have them.
-// The backup asks the leader instead.
+// History has neither the list of nodes nor the teams' accounts, so the backup asks the leader for those.
+// A recovery adds the changes of teams that came later: see teams.go.
 
 const (
 	teamsFile = "teams"
@@ -31,6 +31,8 @@ type savedTeams struct {
 	End protocol.LogEnd
 	// Passed, if any, is an earlier export that history has passed. A recovery that ends before Export takes the accounts from it.
 	Passed *protocol.TeamsExport
+	// Later has the settings that a recovery has added to Export. If that is repeated, it may begin from another export, and with fewer survivors.
+	Later []entry.TeamSettings
 }
 
 // saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.

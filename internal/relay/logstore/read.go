@@ -25,6 +25,9 @@ func BatchSize(b *entry.Batch) int {
 	for _, e := range b.Entries {
 		size += e.Size()
 	}
+	for i := range b.Teams {
+		size += b.Teams[i].Size()
+	}
 	for _, c := range b.Code {
 		size += len(c)
 	}

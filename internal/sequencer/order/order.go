@@ -127,7 +127,7 @@ func (m *Machine) tick(wallMs int64) {
 }
 
 func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
-	if reply := m.serveTeams(request); reply != nil {
+	if reply := m.serveTeams(request, batch); reply != nil {
 		return reply
 	}
 	if request.Cursor != nil {

@@ -59,6 +59,17 @@ func importTeams(exported *protocol.TeamsExport) (*teams.Registry, error) {
 	return teams.Restore(state), nil
 }
 
+// UpdateTeams returns an export with the settings that later batches hold, and the names of the teams that it had to leave out.
+// See teams.Registry.Update.
+func UpdateTeams(exported *protocol.TeamsExport, later []entry.TeamSettings) (_ *protocol.TeamsExport, leftOut []string, _ error) {
+	registry, err := importTeams(exported)
+	if err != nil {
+		return nil, nil, err
+	}
+	leftOut = registry.Update(later, exported.ClockMs)
+	return exportOf(registry.State(), exported.ClockMs, exported.Position, exported.Unsettled), leftOut, nil
+}
+
 // A Recount brings exported accounts up to the end of a recovered log.
 type Recount struct {
 	teams   *teams.Registry
@@ -95,10 +106,14 @@ func (r *Recount) Export(end entry.Position) *protocol.TeamsExport {
 }
 
 // serveTeams returns nil unless the request is about teams.
-func (m *Machine) serveTeams(request *protocol.SubmitRequest) *protocol.SubmitReply {
+func (m *Machine) serveTeams(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
 	switch {
 	case request.Team != nil:
-		return &protocol.SubmitReply{Team: m.teams.Change(request.Team, m.clockMs)}
+		changed := m.teams.Change(request.Team, m.clockMs)
+		if changed.Refusal == "" {
+			batch.Teams = entry.MergeTeams(batch.Teams, m.teams.SettingsAfter(request.Team))
+		}
+		return &protocol.SubmitReply{Team: changed}
 	case request.Refusals != nil:
 		m.teams.CountRefusals(request.Refusals, m.clockMs)
 		return &protocol.SubmitReply{}

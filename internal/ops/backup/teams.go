@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/relay/logstore"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// updateTeams adds every change of the teams that history or a survivor has, so that no revoked key comes back.
+// That includes changes beyond a gap: the transactions there are given up, but the operator's word still stands.
+func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, error) {
+	from, format := teams.Export.Position, teams.Export.Format
+	var later []entry.TeamSettings
+	if saved, err := p.loadTeams(); err == nil { // a survivor's export may end with records that were never committed
+		if from = min(from, saved.Export.Position); saved.Log == teams.Log {
+			later = saved.Later
+		}
+	}
+	sealed, hasAll, err := p.sealedTeams(ctx, from)
+	if err != nil {
+		return teams, err
+	}
+	unsealed, err := p.unsealedTeams(ctx)
+	if err != nil {
+		return teams, err
+	}
+	if teams.Later = entry.MergeTeams(later, slices.Concat(sealed, unsealed)...); teams.Later != nil {
+		var leftOut []string
+		if teams.Export, leftOut, err = sequencer.UpdateTeams(teams.Export, teams.Later); err != nil {
+			return teams, err
+		}
+		if leftOut != nil {
+			p.Log.Warn("going without teams that were added after a gap in history: add them again", "teams", leftOut)
+		}
+	}
+	head := p.ledger.Head
+	wasRecorded := format > compat.Version1 && head.Rules > compat.Version1 && head.RulesFrom <= from+1 // no batch of rules 1 has settings
+	if end := time.Unix(int64(head.Time), 0); hasAll && wasRecorded && end.After(teams.Time) {
+		teams.Time = end
+	}
+	return teams, nil
+}
+
+// sealedTeams reads the footers of the segments from a position on. hasAll says that none is missing, up to the recovered log's end.
+func (p *plan) sealedTeams(ctx context.Context, from entry.Position) (found []entry.TeamSettings, hasAll bool, _ error) {
+	all := &union{replicas: map[string][]*replica{}}
+	for _, store := range p.stores { // p.all has dropped what is damaged or given up
+		if err := all.add(ctx, store, p.base.lineage()); err != nil {
+			return nil, false, err
+		}
+	}
+	for _, o := range p.all.inUse() { // and has the drafts
+		all.replicas[o.ref.Name()] = append([]*replica{o}, all.replicas[o.ref.Name()]...)
+	}
+	read := map[segment.Ref]bool{}
+	for _, first := range all.inUse() {
+		if first.ref.Level > 0 || first.ref.Last < from {
+			continue
+		}
+		for _, o := range all.replicas[first.ref.Name()] {
+			file, err := segment.Open(ctx, uncached{o.store, o.ref}, o.ref.Bytes)
+			if isDamage(err) {
+				continue
+			} else if err != nil {
+				return nil, false, fmt.Errorf("reading the teams from %s: %w", o.ref.Name(), err)
+			}
+			found, read[o.ref] = entry.MergeTeams(found, file.Teams()...), true
+			break
+		}
+	}
+	return found, p.covers(read, from), nil
+}
+
+// covers reports whether the segments that were read are all that the recovered log has from a position on.
+func (p *plan) covers(read map[segment.Ref]bool, from entry.Position) bool {
+	next := uint64(1)
+	for _, ref := range p.sealed.Segments(0) {
+		followsGap := ref.FirstBlock > next && ref.First > from
+		if followsGap || ref.Last >= from && !read[ref] {
+			return false
+		}
+		next = ref.LastBlock + 1
+	}
+	return true
+}
+
+// unsealedTeams returns the settings of the committed batches beyond the recovered log's end. There are some only after a gap.
+func (p *plan) unsealedTeams(ctx context.Context) (found []entry.TeamSettings, _ error) {
+	runs, err := p.readUnsealed(ctx, p.base.Log)
+	if err != nil {
+		return nil, err
+	}
+	take := func(batches []*entry.Batch) {
+		for _, b := range batches {
+			found = entry.MergeTeams(found, b.Teams...)
+		}
+	}
+	take(slices.Concat(runs...))
+	for _, r := range p.remnants {
+		if r.log != p.base.Log { // without a label it may be of any log
+			continue
+		}
+		take(slices.DeleteFunc(slices.Clone(r.raft.Batches), func(b *entry.Batch) bool { return b.Seq > r.raft.Committed }))
+		for after := p.ledger.Head.Seq; after < r.archive.Head().Seq && ctx.Err() == nil; {
+			var page []*entry.Batch
+			err := r.archive.Read(func(v *logstore.View) (err error) {
+				page, err = v.Batches(max(after+1, v.Eras[0].Seq) - 1)
+				return err
+			})
+			if take(page); err != nil || len(page) == 0 {
+				p.Log.Warn("can't read all of a survivor's changes of teams", "folder", r.origin, "error", err)
+				break
+			}
+			after = page[len(page)-1].Seq
+		}
+	}
+	return found, ctx.Err()
+}

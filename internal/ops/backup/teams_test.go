@@ -1,0 +1,109 @@
+package backup_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/teamadmin"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/sequencer"
+)
+
+func changeTeams(t *testing.T, r *hosttest.Rig, changes ...protocol.TeamChange) {
+	t.Helper()
+	for _, change := range changes {
+		_, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.ChangeTeam, &change)
+		mustSucceed(t, err)
+	}
+}
+
+func teamsOf(t *testing.T, r *hosttest.Rig) []protocol.Team {
+	t.Helper()
+	all, err := teamadmin.List(t.Context(), r.Dial(certs.Operator))
+	mustSucceed(t, err)
+	return all.Teams
+}
+
+// No Raft log survives, so the changes must come from the batches.
+func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
+	stolen, fresh, contract := []common.Hash{protocol.KeyDigest("stolen")}, []common.Hash{protocol.KeyDigest("fresh")}, []common.Address{{1}}
+	for _, c := range []struct {
+		name             string
+		fromRelay, isGap bool
+	}{
+		{"from history", false, false}, {"from history beyond a gap", false, true}, {"from a relay", true, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := hosttest.NewWithHistory(t, 2, 0, 600)
+			b := newBackup(t, r)
+			changeTeams(t, r, protocol.TeamChange{Name: "a", Add: true, NewKeys: stolen, Sponsor: contract})
+			r.Run(100)
+			backUp(t, r, b)
+			if c.fromRelay {
+				r.Stop("history-0")
+			} else {
+				r.Run(100)
+				awaitSealed(t, r, r.Last())
+			}
+			beforeChanges := r.Last()
+			changeTeams(t, r,
+				protocol.TeamChange{Name: "a", RevokedKeys: stolen, Unsponsor: contract, GasPerSecond: new(int64(1e6))},
+				protocol.TeamChange{Name: "b", Add: true, NewKeys: fresh, Sponsor: contract, Deploy: new(false)},
+			)
+			want := teamsOf(t, r)
+			r.Run(100)
+
+			options := backup.RecoverOptions{UntilGap: c.isGap}
+			if c.fromRelay {
+				r.Check()
+				r.Stop("sequencer-0")
+				disk := r.FS("sequencer-0")
+				for _, name := range sequencer.RaftFolders {
+					mustSucceed(t, disk.RemoveAll(nodetest.Dir+"/"+name))
+				}
+				options.Logs = []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}
+				wipeAll(r)
+			} else {
+				store := objects.Folder(loseNetwork(t, r), nodetest.Dir+"/"+history.OwnStore)
+				if options.Stores = []objects.Store{store}; c.isGap {
+					loseSegmentWith(t, store, beforeChanges-99)
+				}
+			}
+			for range 2 { // to repeat it without the survivor takes nothing away
+				recovery, err := b.RecoverWith(t.Context(), options)
+				if mustSucceed(t, err); c.isGap != (recovery.Position < beforeChanges) {
+					t.Fatalf("the changes followed position %d, and the recovery is %+v", beforeChanges, recovery)
+				}
+				if recovery.TeamsTime.Before(recovery.Time) {
+					t.Errorf("the teams are said to be older than the log: %+v", recovery)
+				}
+				options.Stores, options.Logs = nil, nil
+			}
+			bringBack(t, r, b)
+			if got := teamsOf(t, r); fmt.Sprint(got) != fmt.Sprint(want) {
+				t.Errorf("the teams are\n%v, want\n%v", got, want)
+			}
+		})
+	}
+}
+
+func loseSegmentWith(t *testing.T, store objects.Store, p entry.Position) {
+	listed, err := store.List(t.Context(), segment.Segments, "")
+	mustSucceed(t, err)
+	for _, object := range listed {
+		if ref, _ := segment.ParseRef(object.Name, object.Bytes); ref.First <= p && p <= ref.Last {
+			mustSucceed(t, store.Delete(t.Context(), object.Name))
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package teams
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// settingsOf makes a change, and returns what its batch would hold.
+func settingsOf(t *testing.T, r *Registry, c protocol.TeamChange) entry.TeamSettings {
+	t.Helper()
+	if refusal := r.Change(&c, 0).Refusal; refusal != "" {
+		t.Fatal(refusal)
+	}
+	return r.SettingsAfter(&c)
+}
+
+func TestARevocationCountsThoughADeposedLeaderUsedItsVersion(t *testing.T) {
+	log, key := New(cluster.NoQuota), []common.Hash{{1}}
+	settingsOf(t, log, protocol.TeamChange{Name: "a", Add: true, NewKeys: key})
+	deposed := Restore(log.State())
+	for range 3 {
+		settingsOf(t, deposed, protocol.TeamChange{Name: "a", Deploy: new(false)})
+	}
+	deposed.Update(entry.MergeTeams(nil,
+		settingsOf(t, log, protocol.TeamChange{Name: "a", RevokedKeys: key}), settingsOf(t, log, protocol.TeamChange{Name: "a", Deploy: new(true)}),
+	), 0)
+	if keys := deposed.state.Teams[1].Team.Keys; len(keys) > 0 {
+		t.Errorf("the team has the keys %v", keys)
+	}
+}
+
+func TestLostChangesLeaveOneSponsorAndNoTeamUnderAnothersNumber(t *testing.T) {
+	log, contract := New(cluster.NoQuota), []common.Address{{1}}
+	settingsOf(t, log, protocol.TeamChange{Name: "a", Add: true, Sponsor: contract})
+	settingsOf(t, log, protocol.TeamChange{Name: "b", Add: true})
+	backup := Restore(log.State())
+	settingsOf(t, log, protocol.TeamChange{Name: "a", Unsponsor: contract})
+	settingsOf(t, log, protocol.TeamChange{Name: "lost", Add: true})
+	leftOut := backup.Update(entry.MergeTeams(nil,
+		settingsOf(t, log, protocol.TeamChange{Name: "c", Add: true}), settingsOf(t, log, protocol.TeamChange{Name: "b", Sponsor: contract}),
+	), 0)
+	if !slices.Equal(leftOut, []string{"c"}) || backup.NumberOf("c") != 0 {
+		t.Errorf("it has left out %v", leftOut)
+	}
+	if a, b := backup.state.Teams[1].Team, backup.state.Teams[2].Team; len(a.Sponsored) != 0 || !slices.Equal(b.Sponsored, contract) {
+		t.Errorf("the teams are %+v and %+v", a, b)
+	}
+}
