@@ -93,7 +93,7 @@ func (n *network) sealWrongSide() (objects.Store, segment.Ref) {
 	end, err := c.Block(t.Context(), c.End().LastBlock)
 	n.must(err)
 	wrong, builder := *end, segment.NewBuilder()
-	wrong.Number, wrong.First, wrong.Seq, wrong.Hash = end.Number+1, end.Last+1, end.Seq+1, 7
+	wrong.Number, wrong.First, wrong.Seq, wrong.Parent, wrong.Hash = end.Number+1, end.Last+1, end.Seq+1, end.Hash, 7
 	builder.Add(&wrong, nil, nil)
 	ref, data := builder.Finish()
 	ref.Log = c.End().Log
