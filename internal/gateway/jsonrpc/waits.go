@@ -7,8 +7,13 @@ import (
 	"time"
 )
 
-// A socket's later sends join a wait during the first of so many parts of its least time. A context for each send would slow the main path.
-const sharedWaitParts = 25
+const (
+	// After resendAge, clients are advised to send again. A client that still listens sends again at once
+	// when its wait is ended, which ends the next. So no younger wait is ended while there is some slack.
+	resendAge = 5 * time.Second
+	// A socket's later sends join a wait during the first of so many parts of its least age. A context for each send would slow the main path.
+	sharedWaitParts = 25
+)
 
 // A waitList keeps requests that wait from using up their client's share of a limit.
 //
@@ -16,10 +21,11 @@ const sharedWaitParts = 25
 // leaves no sign on a WebSocket, or behind some proxies. Such calls pile up, and would shut out the client's calls for healthy groups (P5).
 // So when a client's waits weigh more than there is room for, the oldest end as if they had timed out. A send's transaction goes on.
 type waitList struct {
-	// room is what one client's waits may weigh. It must be well below the client's share, since a wait takes a moment to end.
+	// room is what one client's waits may weigh. Half as much again must still be below the client's share, since a wait takes a moment to end.
 	room    func() int
-	madeWay func()        // counts a wait that is ended
-	least   time.Duration // no younger wait is ended
+	madeWay func() // counts a wait that is ended
+	// No wait is ended before leastAge, and none before usualAge unless the waits weigh half as much again as the room.
+	leastAge, usualAge time.Duration
 
 	mu       sync.Mutex
 	byClient map[string]*clientWaits // only clients that have a wait
@@ -43,7 +49,7 @@ type waiting struct {
 }
 
 func newWaitList(room func() int, madeWay func()) *waitList {
-	return &waitList{room: room, madeWay: madeWay, least: lingerAge, byClient: map[string]*clientWaits{}}
+	return &waitList{room: room, madeWay: madeWay, leastAge: lingerAge, usualAge: resendAge, byClient: map[string]*clientWaits{}}
 }
 
 // begin lists a request. The caller gives its calls the wait's context, and must end the wait.
@@ -62,7 +68,7 @@ func (l *waitList) join(ctx context.Context, client string, weight int, latest *
 		l.byClient[client] = waits
 	}
 	w := *latest
-	if w == nil || w.place == nil || now.Sub(w.began) >= l.least/sharedWaitParts {
+	if w == nil || w.place == nil || now.Sub(w.began) >= l.leastAge/sharedWaitParts {
 		w = &waiting{client: client, began: now}
 		w.ctx, w.cancel = context.WithCancelCause(ctx)
 		w.place, *latest = waits.PushBack(w), w
@@ -70,12 +76,24 @@ func (l *waitList) join(ctx context.Context, client string, weight int, latest *
 	w.weight, waits.weight = w.weight+weight, waits.weight+weight
 	for {
 		oldest := waits.Front().Value.(*waiting)
-		if oldest == w || now.Sub(oldest.began) < l.least || waits.weight <= l.room() {
+		if oldest == w || !l.mustMakeWay(now.Sub(oldest.began), waits.weight) {
 			return w
 		}
 		l.unlist(oldest, errMadeWay)
 		l.madeWay()
 	}
+}
+
+// mustMakeWay takes the age of a client's oldest wait, and the weight of all its waits.
+func (l *waitList) mustMakeWay(age time.Duration, weight int) bool {
+	if age < l.leastAge {
+		return false
+	}
+	room := l.room()
+	if age < l.usualAge {
+		room += room / 2
+	}
+	return weight > room
 }
 
 // add changes a wait's weight. The wait ends if none is left.

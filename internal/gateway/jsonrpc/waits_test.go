@@ -121,7 +121,9 @@ func TestCallsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
 				if err := s.api.Reads.RegisterName("stalled", stall); err != nil {
 					t.Fatal(err)
 				}
-				s.waitingSends.least, s.waitingPosts.least = 0, 0 // so that the test need not sleep
+				for _, l := range []*waitList{s.waitingSends, s.waitingPosts} {
+					l.leastAge, l.usualAge = 0, 0 // so that the test need not sleep
+				}
 				replies := make(chan string, 4*rounds)
 				send := connect(servePipes(t, s), t, replies)
 				for round := range rounds {
@@ -173,7 +175,10 @@ func TestOnlyTheOldestWaitsOfAClientWithoutRoomMakeWay(t *testing.T) {
 		time.Sleep(lingerAge)
 		l.end(waits[2])
 		waits = append(waits, l.begin(t.Context(), "client", 1))
-		expect("-x-x---")
+		expect("-x-----") // down to half as much again as the room
+		time.Sleep(resendAge)
+		waits = append(waits, l.begin(t.Context(), "client", 1))
+		expect("-x-xx---")
 		for _, w := range waits {
 			l.end(w)
 		}
