@@ -247,7 +247,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 		respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))
 		return
 	}
-	post := s.waitingPosts.begin(r.Context(), name, 1)
+	post := s.waitingPosts.begin(r.Context(), identity.Address(r, s.limits.TrustedProxies), 1) // as connections are shared
 	defer s.waitingPosts.end(post)
 	e.answer(post.ctx, e.parse(), func(reply []byte) {
 		e.endTurn()

@@ -22,7 +22,7 @@ const (
 // So when a client's waits weigh more than there is room for, the oldest end as if they had timed out. A send's transaction goes on.
 type waitList struct {
 	// room is what one client's waits may weigh. Half as much again must still be below the client's share, since a wait takes a moment to end.
-	room    func() int
+	room    func(client string) int
 	madeWay func() // counts a wait that is ended
 	// No wait is ended before leastAge, and none before usualAge unless the waits weigh half as much again as the room.
 	leastAge, usualAge time.Duration
@@ -48,7 +48,7 @@ type waiting struct {
 	place  *list.Element // nil once ctx has been cancelled
 }
 
-func newWaitList(room func() int, madeWay func()) *waitList {
+func newWaitList(room func(client string) int, madeWay func()) *waitList {
 	return &waitList{room: room, madeWay: madeWay, leastAge: lingerAge, usualAge: resendAge, byClient: map[string]*clientWaits{}}
 }
 
@@ -76,7 +76,7 @@ func (l *waitList) join(ctx context.Context, client string, weight int, latest *
 	w.weight, waits.weight = w.weight+weight, waits.weight+weight
 	for {
 		oldest := waits.Front().Value.(*waiting)
-		if oldest == w || !l.mustMakeWay(now.Sub(oldest.began), waits.weight) {
+		if oldest == w || !l.mustMakeWay(client, now.Sub(oldest.began), waits.weight) {
 			return w
 		}
 		l.unlist(oldest, errMadeWay)
@@ -85,11 +85,11 @@ func (l *waitList) join(ctx context.Context, client string, weight int, latest *
 }
 
 // mustMakeWay takes the age of a client's oldest wait, and the weight of all its waits.
-func (l *waitList) mustMakeWay(age time.Duration, weight int) bool {
+func (l *waitList) mustMakeWay(client string, age time.Duration, weight int) bool {
 	if age < l.leastAge {
 		return false
 	}
-	room := l.room()
+	room := l.room(client)
 	if age < l.usualAge {
 		room += room / 2
 	}
@@ -131,10 +131,10 @@ func (l *waitList) unlist(w *waiting, cause error) {
 func hasMadeWay(ctx context.Context) bool { return context.Cause(ctx) == errMadeWay }
 
 // roomForSends is in units of one lone send, or waitBytes. A client alone gets a third of the sends and a quarter of the
-// bytes, where its share is half. Large reads start only while it holds under a third of the bytes: see holdDecoded.
-func (s *Server) roomForSends() int {
-	return min(s.sends.Free()/2, min(s.heldBytes.Free(), s.heldReplyBytes.Free())/3/waitBytes)
+// bytes, where its share is half. It gets fewer bytes if its reads hold some. Large reads start only while it holds under a third: see holdDecoded.
+func (s *Server) roomForSends(client string) int {
+	return min(s.sends.Free()/2, min(s.heldBytes.Slack(client), s.heldReplyBytes.Slack(client))/2/waitBytes)
 }
 
-// roomForPosts is in connections, of which a client alone gets a third.
-func (s *Server) roomForPosts() int { return s.connections.Free() / 2 }
+// roomForPosts is in connections, of which an address alone gets a third.
+func (s *Server) roomForPosts(string) int { return s.connections.Free() / 2 }

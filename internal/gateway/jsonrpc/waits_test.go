@@ -14,6 +14,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
 )
 
@@ -95,11 +96,13 @@ func TestCallsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
 		limits   cluster.Limits
 		body     string
 		httpOnly bool
+		held     int // by the client's large reads
 	}{
 		"sends":                       {limits: cluster.Limits{Sends: 200}, body: stuck},
 		"their bytes":                 {limits: cluster.Limits{HeldBytes: 400 << 10}, body: stuck},
 		"batches":                     {limits: cluster.Limits{Sends: 2000}, body: "[" + strings.Repeat(stuck+",", 9) + stuck + "]"},
 		"their batches' bytes":        {limits: cluster.Limits{HeldBytes: 2 << 20}, body: "[" + stuck + "]"},
+		"bytes beside large reads":    {limits: cluster.Limits{HeldBytes: 6 << 20}, body: "[" + stuck + "]", held: 2200 << 10},
 		"batches with a read":         {limits: cluster.Limits{Sends: 400}, body: "[" + stuck + "," + read + "]"},
 		"batches with a large answer": {limits: cluster.Limits{HeldBytes: 16 << 20}, body: "[" + stuck + "," + request(1, "test_pad", "60000") + "]"},
 		"connections of sends":        {limits: cluster.Limits{Connections: 200}, body: stuck, httpOnly: true},
@@ -124,6 +127,7 @@ func TestCallsThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
 				for _, l := range []*waitList{s.waitingSends, s.waitingPosts} {
 					l.leastAge, l.usualAge = 0, 0 // so that the test need not sleep
 				}
+				s.heldBytes.Take(identity.Address(new(http.Request), nil), c.held)
 				replies := make(chan string, 4*rounds)
 				send := connect(servePipes(t, s), t, replies)
 				for round := range rounds {
@@ -156,7 +160,7 @@ func awaitResultAmongTimeOuts(t *testing.T, round int, replies <-chan string) {
 
 func TestOnlyTheOldestWaitsOfAClientWithoutRoomMakeWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newWaitList(func() int { return 3 }, func() {})
+		l := newWaitList(func(string) int { return 3 }, func() {})
 		waits := []*waiting{l.begin(t.Context(), "other", 3)}
 		for range 5 {
 			waits = append(waits, l.begin(t.Context(), "client", 1))

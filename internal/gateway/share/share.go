@@ -45,6 +45,13 @@ func (p *Pool) Held(client string) int {
 	return p.held[client]
 }
 
+// Slack is by how much what is free exceeds what a client holds. The client has its share once that is negative.
+func (p *Pool) Slack(client string) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.free - p.held[client]
+}
+
 // Free is how much nobody holds.
 func (p *Pool) Free() int {
 	p.mu.Lock()

@@ -69,7 +69,8 @@ func TestAClientGetsOnlyItsShareOfFiltersAndUnusedOnesMakeRoom(t *testing.T) {
 			}
 			install := func(client string, id int) bool {
 				change := &protocol.CursorChange{ID: client + strconv.Itoa(id), Install: &protocol.FilterQuery{Client: client, Logs: c.logs}, Room: c.room}
-				return m.changeCursor(change).Found && m.changeCursor(change).Found // any request may come twice
+				m.changeCursor(change) // any request may come twice
+				return m.changeCursor(change).Found
 			}
 			has := func(id string) bool { return m.Filter(&protocol.CursorRequest{ID: id}).Query != nil }
 			m.changeCursor(&protocol.CursorChange{ID: "no filter", Open: true})
