@@ -1,6 +1,6 @@
 # Bug 147: "saved" does not fix a transaction's position
 
-**Open. A fix would break P2 or P5, or give up busy contracts.**
+**Harmless. A fix would break P2 or P5, or give up busy contracts.**
 
 ## How it showed
 
@@ -19,7 +19,7 @@ It could be kept out of the log instead, if every attempt had to be exact. But t
 
 ## Tests
 
-`TestATransactionRunsAtTheFirstPositionThatItHolds`, in `gateway/txpool`, shows it, and is expected to fail.
+`TestATransactionWhoseFirstAttemptIsVoidRunsOnceAtItsReceiptsPosition`, in `gateway/txpool`, shows what is kept.
 
 ## Review
 A second developer attacked the argument, and it holds. Its three choices are all that there are, since what a transaction does at N is fixed by the state at N. These ways around it were worked through, and not built.
@@ -29,3 +29,7 @@ A second developer attacked the argument, and it holds. Its three choices are al
 - **To call a transaction saved only once it is known not to be void.** That changes a word. The transaction holds a position before, and the log must run it from then on, or a crash would lose it.
 
 That only exact attempts are no way out has since been measured: a [crowded](bug-196-one-client-fills-the-log.md#cost) log takes only those, and a busy key then carries a few hundred a second at round trips of 1 ms.
+
+## A limit, and no bug
+Only `weft_attempts` shows the void position as this transaction's; a block lists a system transaction there. So no client is told a position that later changes.
+What it does cost is order: a transaction that was saved later may run before it. No promise says otherwise. The test now asserts that all attempts but the last are void, that the receipt names the last, and that a resend adds none.

@@ -69,3 +69,7 @@ On real processes, `TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehind
 
 **Review.** A reviewer read it for a way to end a living process's lease, and found none while one name has one process: the block is read before the first lease, and a renewal only raises a lease's block.
 The test on real processes passed again, and so did `TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites`. Filters under load skipped and repeated nothing while gateways were killed, started again and paused, in runs that had no cuts.
+
+## It is only an error
+The argument holds without keepers too: the gateways that may have heard of a write are now all of them. `TestNoPollOvertakesAHolderThatMayHaveWritten` asserts that the poll fails, and that the next begins at the right event whether or not the reply was written.
+The error has code -32603, on which viem keeps its filter, and a poll that fails still counts as a use, so the filter is not swept meanwhile.

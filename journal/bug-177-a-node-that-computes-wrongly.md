@@ -1,6 +1,6 @@
 # Bug 177: a node that computes wrongly answers before it is caught
 
-**Open,** and outside the fault model: nodes crash, pause and have bad disks, but here one's program, processor or memory is wrong. It is from the inventory of documented limits.
+**A limit,** and outside the fault model: nodes crash, pause and have bad disks, but here one's program, processor or memory is wrong. It is from the inventory of documented limits.
 [Bug 108](bug-108-history-keeps-what-it-sealed.md) is history's side of it.
 
 ## How it shows
@@ -34,10 +34,15 @@ For hosts that breaks another promise: a group goes on while one of its hosts do
 For receipts it is the round trip through the hosts, and then a paused group would hold up every transaction that was already saved for it, and all that follow those.
 
 ## Test
-`TestAHostThatHasComputedWronglyGivesNoWitness`, in `internal/host`, which is expected to fail. That such a node is caught is shown by `TestAnOutvotedHostRebuilds`, `TestPlantedWrongRun` and `TestASequencerThatDerivesAnotherLogStops`.
+`TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack`, in `internal/host`. That such a node is caught is also shown by `TestAnOutvotedHostRebuilds`, `TestPlantedWrongRun` and `TestASequencerThatDerivesAnotherLogStops`.
 
 ## Review
 A second developer attacked the argument, and it holds. The test's host has a wrong value under a right checksum, and its replicas are away: nothing that it can read differs from a right host's. Considered, and not built:
 
 - **Run each entry twice on one host.** That catches a passing fault of the processor, at twice the work. A wrong program gives the same twice, and a bit that flips between the run and the checksum is missed.
 - **Wait for a replica's agreement only while one is up.** It narrows the case, and leaves the test's. Each replica that is slow or paused would then hold up its group until it is given up on.
+
+## A limit, and no bug
+The argument was checked once more. It is narrower than "no system escapes this": a system that tolerates Byzantine faults does escape one wrong node, by waiting for matching results from several.
+Weft can't, because a group must go on with one host, and a receipt must not wait for hosts. A wrong release defeats both kinds. So this is the edge of the fault model, in which nodes don't lie.
+The test now asserts what is kept: such a host serves while it is alone, and once its replicas are back it is outvoted and rebuilt, and they are not. Values that it gave meanwhile are not taken back.

@@ -43,3 +43,7 @@ A keeper that lacks a copy and is over 50 ms away gets it just after a poll, and
 A tester ran five minutes of polls of 16 filters at five gateways, over HTTP and WebSockets, with a time-out of 10 s, and with half of the filters polled by two callers at once.
 Meanwhile came 48 faults: gateways frozen, killed, cut off or on a lossy link, one killed while another was frozen, and leaders killed or paused. In 28,298 polls of 2,368 events none was skipped or repeated, and no filter was "not found".
 That checked answers and not waits, and the `narrow` scenario was not run again. The argument that one copy is enough unless a lease is finishing was read, and no hole was found. With the early end of the wait taken out, `TestASlowKeeperHoldsUpOnlyOnePoll` fails.
+
+## Installing and uninstalling no longer wait
+Queries are now [in the log](bug-329-a-restart-loses-filters.md), and there are no keepers. To install, find or uninstall a filter asks no other gateway (`TestAFilterNeedsNoGatewayThatHasSeenIt`).
+What is left is a poll that meets a slow gateway's finishing lease on the same filter. That is [bug 155](bug-155-a-filter-waits-for-a-silent-gateway.md)'s wait, with a holder that is slow and not silent.

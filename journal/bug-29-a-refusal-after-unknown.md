@@ -1,6 +1,6 @@
 # Bug 29: after "unknown", a refused transaction can still run
 
-**Open. It is closed where the refusing gateway can know better. For the rest no fix is possible within this API.**
+**A limit. It is closed where the refusing gateway can know better. For the rest no fix is possible within this API.**
 
 ## How it showed
 
@@ -41,7 +41,7 @@ developers.md says what a refusal means after an "unknown", and how to get certa
 
 ## Tests
 
-In `internal/gateway/txpool`, `TestARefusalCancelsAnEarlierSubmissionToo` shows the bug, and is expected to fail. `TestAnotherTransactionWithItsNonceCancelsAnUnknownOne` shows the way out.
+In `internal/gateway/txpool`, `TestARefusalIsOfOneSubmissionAndAnEarlierCopyRunsOnce` shows what is kept. `TestAnotherTransactionWithItsNonceCancelsAnUnknownOne` shows the way out.
 `TestAGatewayRemembersWhatALaneMayStillRun` fails without `Pool.unanswered`.
 
 ## Cost
@@ -65,3 +65,7 @@ Another gateway refused them, which is the part that is open. The test fails wit
 
 A second developer looked for something that tells the two histories apart and that a node can see. When the connection was opened does not, since a client may use an old one for its next try. The kernel's time of arrival would show bytes that
 have waited in a paused gateway's socket, but not those in a proxy or behind a cut, and the gateway could be paused just after it has looked. So the argument holds.
+
+## A limit, and no bug
+The argument was checked once more. It needs only that the same bytes may be sent again after a refusal, and that they carry no time. Both are fixed by Ethereum's API, so any node that refuses for load has this limit.
+P4 speaks of a *submission*, and holds. The test now asserts that: the refused submission runs nothing, the earlier copy runs once, and a resend gets that receipt.

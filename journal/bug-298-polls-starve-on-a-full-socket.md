@@ -52,3 +52,6 @@ A larger buffer for each socket was not built. It only moves the limit, and lets
 
 ## Test
 `TestAPromptPledgeHoldsOnASaturatedSocket`, in `internal/gateway/jsonrpc`, is expected to fail. It uses real sockets, with and without TLS, and both cases pass with the first attempt.
+
+## It is only an error
+By reading `pledges.drop`: a poll that counts as late has its result replaced by the error, and its lease is settled as unwritten, so the cursor stays. The code is -32603, on which viem keeps its filter. The tests in `watch_linux_test.go` assert both the error and that the pledge did not hold.

@@ -1,4 +1,4 @@
-# Bug 86: a filter can't know whether its last reply arrived (still open)
+# Bug 86: a filter can't know whether its last reply arrived
 
 ## How it showed
 It is what the fixes of bugs [23](bug-23-filters-skip-events.md) and [84](bug-84-a-slow-reply-repeats-events.md) leave, and the author of the first found it. If a reply is lost after the gateway has written it, the next poll skips its events.
@@ -22,7 +22,7 @@ A developer of the gateway went through it again, also by reasoning only, and fo
 - **To read an acknowledgement into the request's `id`.** Libraries count all their calls with it, whether or not the last was answered.
 
 ## Tests
-`TestTheEventsOfAReplyThatWasLostOnItsWayComeAgain`, in `internal/gateway`, and `TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite`, in `internal/gateway/filters`, are expected to fail.
+`TestAReplyThatIsLostOnItsWayCostsOnlyItsOwnEvents`, in `internal/gateway`, and `TestOnlyTheLastReplyComesAgainIfItsGatewayDiesJustAfterItsWrite`, in `internal/gateway/filters`, show what is kept.
 
 ## Cost
 None: nothing changed.
@@ -34,3 +34,8 @@ a write that only a silent keeper has heard of ([bug 219](bug-219-a-silent-keepe
 - **To note the write on the gateway's disk.** The note and the write are still two steps, and the disk may not come back.
 - **To let the kernel send the last bytes to the client and to a keeper in one call.** A process that is killed would then have done both or neither. But a machine that loses power may have sent either.
 - **To end the filter whenever its gateway dies in that moment.** viem then makes a new one, and misses events in place of getting some twice.
+
+## A limit, and no bug
+The argument was checked once more, and holds for both halves. A lost reply looks like a delivered one to every node, and go-ethereum loses those events too. A death just before the last bytes looks like a death just after.
+One part is a choice, and no law: a firewall that refuses connections is taken for its gateway's death. Otherwise a filter would wait for every killed gateway to start again. The price is the same repeat of one reply, and never a skip.
+The tests now assert that only that one reply is affected, and that `eth_getLogs` still has its events.

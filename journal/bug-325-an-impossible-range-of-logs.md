@@ -1,0 +1,11 @@
+# Bug 325: an impossible range of logs got an empty list
+
+`eth_getLogs` from a future block to `latest` gave `[]`, and so did a range from `latest` back to an earlier block. A poller that trusts such an answer moves on past blocks that it has not read.
+A range that ended in the future got "header not found". The specification has -32602 for all of these, and now so does Weft, also where an end is a position.
+
+**No gateway is behind another.** Each search begins with a head that a quorum has confirmed after the call came. So a block that any gateway has named is never beyond it.
+
+**The open block counts as existing.** While it has no entry, `eth_blockNumber` gives the block before it. A poller that has read up to `latest` then asks from the open block on.
+To refuse that would fail such pollers whenever the network is quiet. Instead the search waits for that block's end, 100 ms at most, and answers for it. It is then the latest block, so the answer is true.
+
+Tests: `TestAnImpossibleRangeOfLogsIsAnError` and `TestABlockThatOneGatewayHasNamedIsNotBeyondTheHeadOfAnother`.
