@@ -139,6 +139,9 @@ func Run(ctx context.Context, env *node.Env) error {
 		select {
 		case <-checked:
 			h.report(h.step(ctx))
+			if err := h.catalog.Unknown(); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			h.finishWriting()
 			return nil

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
@@ -85,6 +86,11 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		return errLastCopy
 	}
 	return cmp.Or(s.Err(), err)
+}
+
+// Inspect is a node.Config's.
+func Inspect(env *node.Env) error {
+	return store.Inspect(env.FS, env.FS.PathJoin(env.Dir, StateFolder))
 }
 
 // setAside gives up the closed store, and whatever others might copy of it.

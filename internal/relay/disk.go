@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
@@ -37,6 +38,14 @@ const (
 )
 
 func (r *Relay) path(suffix string) string { return r.env.FS.PathJoin(r.env.Dir, "relay"+suffix) }
+
+// Inspect is a node.Config's.
+func Inspect(env *node.Env) error {
+	if err := logstore.Inspect(env.FS, (&Relay{env: env}).path("")); err != nil {
+		return fmt.Errorf("the relay's archive: %w", err)
+	}
+	return nil
+}
 
 // open opens the archive, or an empty one in place of one that is too damaged to open.
 func (r *Relay) open() error {
@@ -77,6 +86,7 @@ func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archi
 		Nonces:    r.env.Cluster.GenesisNonces(),
 		Log:       r.env.Log,
 		Damaged:   damaged,
+		Unknown:   r.env.Stop,
 	})
 }
 

@@ -62,6 +62,7 @@ type state struct {
 	update  sync.Mutex
 	current atomic.Pointer[contents]
 	damaged sync.Map                           // from segment.Ref to whether the store has a note of it
+	unknown atomic.Pointer[error]              // see Unknown
 	wholeAt *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
 	files   *lru.Cache[segment.Ref, *segment.File]

@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/compat"
 )
 
 // readTimeout bounds one read of the store.
@@ -100,7 +101,19 @@ func (c *Catalog) blame(ref segment.Ref, err error) error {
 	if errors.Is(err, segment.ErrDamaged) {
 		c.damaged.LoadOrStore(ref, false)
 	}
-	return c.explain(fmt.Errorf("%s: %w", ref.Name(), err))
+	err = c.explain(fmt.Errorf("%s: %w", ref.Name(), err))
+	if errors.Is(err, compat.ErrUnknown) {
+		c.unknown.Store(&err)
+	}
+	return err
+}
+
+// Unknown returns compat.ErrUnknown once a read has met an object that is intact, but of a version that this binary does not know.
+func (c *Catalog) Unknown() error {
+	if err := c.unknown.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // persist answers from the current contents. If an object has gone, as indexes do once they are

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,12 +42,8 @@ func OriginOf(fs vfs.FS, dir string) (Origin, error) {
 	if err != nil {
 		return Origin{}, err
 	}
-	s, h := &Store{db: db}, new(head)
-	s.broken, s.fail = context.WithCancelCause(context.Background())
-	s.reached.Store(new(protocol.Proof))
-	if _, err = s.lookup(proofKey, s.decodeProof); err == nil {
-		_, err = s.lookup(headKey, h.decode)
-	}
+	s, h := readerOf(db), new(head)
+	err = s.loadHead(h)
 	return Origin{s.Reached(), h.position, h.lastResult, h.lastBlock, h.lastBlockHash}, errors.Join(err, db.Close())
 }
 

@@ -112,10 +112,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s.db, s.buffer.filter.full = db, options.Unfiltered
 	h := &head{epochs: []entry.Position{0}}
-	s.reached.Store(new(protocol.Proof))
-	if _, err = s.lookup(headKey, h.decode); err == nil {
-		_, err = s.lookup(proofKey, s.decodeProof)
-	}
+	err = s.loadHead(h)
 	if err == nil {
 		err = s.loadCredits()
 	}
@@ -173,10 +170,10 @@ func (s *Store) DiskBytes() uint64 {
 	return database.DiskBytes(s.db)
 }
 
-// Broken is closed once the store has met damage or divergence. Err says which.
+// Broken is closed once the store has met damage, divergence or another version. Err says which.
 func (s *Store) Broken() <-chan struct{} { return s.broken.Done() }
 
-// Err is nil until the store is broken, and then wraps ErrCorrupt or ErrDiverged.
+// Err is nil until the store is broken, and then wraps ErrCorrupt, ErrDiverged or compat.ErrUnknown.
 func (s *Store) Err() error { return context.Cause(s.broken) }
 
 // Uncompactable reports whether a compaction has met damage, as it would again after each opening. Ask after Close.
@@ -386,8 +383,12 @@ func (s *Store) iterate(lower, upper []byte, visit func(*pebble.Iterator) error)
 	return s.check(err)
 }
 
-// check breaks the store if err is a sign of damage.
+// check breaks the store if err is a sign of damage, or of another version.
 func (s *Store) check(err error) error {
+	if errors.Is(err, compat.ErrUnknown) {
+		s.fail(fmt.Errorf("the host's store: %w", err))
+		return s.Err()
+	}
 	if err != nil && (database.IsCorruption(err) || errors.Is(err, errMalformed)) {
 		return s.corrupt(err)
 	}

@@ -85,6 +85,14 @@ func UnknownShape(err error) error {
 		"Another release wrote it, or a commit that was never released: run that binary", ErrUnknown, err)
 }
 
+// OnlyUnknown returns the error if it is ErrUnknown, and otherwise nil.
+func OnlyUnknown(err error) error {
+	if errors.Is(err, ErrUnknown) {
+		return err
+	}
+	return nil
+}
+
 // Check returns ErrUnknown unless this binary knows the version.
 func (f Format) Check(v Version) error {
 	advice := "run a newer release"

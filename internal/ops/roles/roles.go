@@ -29,6 +29,14 @@ var byName = map[cluster.Role]node.Role{
 	cluster.Host:      host.Run,
 }
 
+// Gateways and lanes store nothing but their labels.
+var inspectors = map[cluster.Role]func(*node.Env) error{
+	cluster.Sequencer: sequencer.Inspect,
+	cluster.Relay:     relay.Inspect,
+	cluster.History:   history.Inspect,
+	cluster.Host:      host.Inspect,
+}
+
 // Serve runs the process's one node, until the context ends or its role fails.
 // WEFT_TRACES=off leaves every run to go-ethereum's interpreter.
 func Serve(ctx context.Context, config node.Config) error {
@@ -39,6 +47,7 @@ func Serve(ctx context.Context, config node.Config) error {
 	default:
 		return fmt.Errorf("WEFT_TRACES is %q, and must be on or off", text)
 	}
+	config.Inspect = inspectors[config.Self.Role]
 	return node.Serve(ctx, config, Run)
 }
 

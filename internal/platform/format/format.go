@@ -36,15 +36,23 @@ func Claim(fs vfs.FS, dir string, f compat.Format) error {
 	if err := fs.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	v, err := Of(fs, dir)
-	if err != nil {
+	if err := Check(fs, dir, f); err != nil {
 		return err
 	}
-	if err := f.Check(v); v != 0 && err != nil {
-		return fmt.Errorf("%s was left as it is: %w", dir, err)
+	if v, err := Of(fs, dir); err != nil || v >= compat.Written {
+		return err
 	}
-	if v < compat.Written {
-		return Mark(fs, dir, compat.Written)
+	return Mark(fs, dir, compat.Written)
+}
+
+// Check returns compat.ErrUnknown if a folder is marked with a version that this binary does not know.
+func Check(fs vfs.FS, dir string, f compat.Format) error {
+	v, err := Of(fs, dir)
+	if err != nil || v == 0 {
+		return err
+	}
+	if err := f.Check(v); err != nil {
+		return fmt.Errorf("%s was left as it is: %w", dir, err)
 	}
 	return nil
 }

@@ -70,6 +70,21 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 	return roster, nil
 }
 
+// raiseLabel takes over a folder of an older release, unless inspect refuses it. From then on that release refuses the folder.
+func (e *Env) raiseLabel(inspect func(*Env) error) error {
+	found, err := e.readLabel()
+	if err != nil || found == nil || found.Format >= compat.Written {
+		return err
+	}
+	if err := inspect(e); err != nil {
+		return fmt.Errorf("%s was left as it is: %w", e.Dir, err)
+	}
+	if err := e.saveLabel(found.Roster); err != nil { // the disk may be full. Each database is marked too, before it is written
+		e.Log.Warn("the folder's label still has the old version", "why", err)
+	}
+	return nil
+}
+
 // checkVersion refuses a cluster file that was made by hand from an earlier one, and so got a version that the log has given to another list.
 // A leader that ran with it would undo the log's last change with the next.
 func (e *Env) checkVersion() error {
@@ -155,7 +170,7 @@ func (e *Env) readLabel() (*label, error) {
 		return nil, fmt.Errorf("%s was left as it is: %w", e.Dir, err)
 	}
 	found := new(label)
-	return found, json.Unmarshal(line, found)
+	return found, compat.UnknownShape(json.Unmarshal(line, found))
 }
 
 // A labelSaver brings a running node's label up to date, though its disk may be full or hang.

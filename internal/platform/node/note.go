@@ -9,6 +9,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/compat"
 )
 
 // SaveNote makes a small value durable in a file of the node's folder, all or nothing, as a line of JSON and its checksum.
@@ -47,5 +49,5 @@ func (e *Env) LoadNote(name string, value any) error {
 		e.Log.Warn("a file in the node's folder is damaged, and is ignored", "file", name)
 		return nil
 	}
-	return json.Unmarshal(line, value)
+	return compat.UnknownShape(json.Unmarshal(line, value))
 }

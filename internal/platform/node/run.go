@@ -70,6 +70,9 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string
 	Log     *slog.Logger
+	// Inspect, if set, looks at a folder that an older release has labelled, before anything in it is changed. It must change nothing either.
+	// It returns compat.ErrUnknown, and no other error, if the role's data has a shape that this binary does not know.
+	Inspect func(*Env) error
 	// Memo, if set, is the MemoPath. Without it, each start is like one after a loss of power.
 	Memo string
 	// ClockError, if set, is added to the wall clock.
@@ -142,7 +145,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	serving.Go(func() { serveOps(ctx, ops, env, registry) })
 
 	c.Log.Info("starting", "name", c.Self.Name, "addr", c.Self.Addr, "ops", c.Self.Ops, "dir", c.Dir)
-	err = env.play(ctx, role, func(ctx context.Context) { env.Server.Serve(ctx, listener, identity) })
+	err = env.play(ctx, role, c.Inspect, func(ctx context.Context) { env.Server.Serve(ctx, listener, identity) })
 	// To exit would look like a crash, and have the node started again.
 	if errors.Is(err, errRemoved) {
 		c.Log.Warn(err.Error())
@@ -176,10 +179,13 @@ func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, 
 }
 
 // play runs the role and its server for as long as the node is on the roster.
-func (e *Env) play(ctx context.Context, role Role, serve func(context.Context)) error {
+func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, serve func(context.Context)) error {
 	roster, err := e.openLabel()
 	if err == nil {
 		err = e.checkVersion()
+	}
+	if err == nil && inspect != nil {
+		err = e.raiseLabel(inspect)
 	}
 	if err != nil {
 		return err

@@ -48,6 +48,8 @@ type Options struct {
 	Log       *slog.Logger
 	// Damaged is told, from any goroutine, that some of the files are damaged. Reads of those parts fail.
 	Damaged func(error)
+	// Unknown, if set, is told of a record that is intact but of another version: compat.ErrUnknown. Its read fails too.
+	Unknown func(error)
 }
 
 // An Archive is a prefix of the log, less what has been pruned.
@@ -105,12 +107,16 @@ func Open(options Options) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{options: options, db: db, layout: layout{Eras: []era{{Seq: 1, First: 1}}}}
+	a := newArchive(options, db)
 	if err := a.load(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	a.sieves.from = a.head.Position + 1
 	return a, nil
+}
+
+func newArchive(options Options, db *pebble.DB) *Archive {
+	return &Archive{options: options, db: db, layout: layout{Eras: []era{{Seq: 1, First: 1}}}}
 }
 
 // separateValues has entries and code written once, to blob files, so that compactions move only their keys.
@@ -153,7 +159,7 @@ func (a *Archive) load() error {
 			}
 		}
 		if b, ok := v.get(layoutKey); ok {
-			return json.Unmarshal(b, &a.layout)
+			return compat.UnknownShape(json.Unmarshal(b, &a.layout))
 		}
 		return nil
 	})

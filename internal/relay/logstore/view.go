@@ -3,11 +3,13 @@ package logstore
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/rpc"
@@ -45,6 +47,9 @@ func (a *Archive) Read(read func(*View) error) (err error) {
 func (v *View) fail(err error) {
 	if err != nil && database.IsCorruption(err) { // Pebble itself reports none in blob files
 		v.archive.options.Damaged(err)
+	}
+	if tell := v.archive.options.Unknown; tell != nil && errors.Is(err, compat.ErrUnknown) {
+		tell(fmt.Errorf("the relay's archive: %w", err))
 	}
 	v.failure = cmp.Or(v.failure, err)
 }

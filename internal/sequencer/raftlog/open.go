@@ -43,9 +43,35 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 	if err := format.Claim(l.fs, l.dir, compat.RaftLog); err != nil {
 		return stored, err
 	}
-	names, err := l.fs.List(l.dir)
+	stored, damaged, err := l.read(check)
 	if err != nil {
 		return stored, err
+	}
+	if len(damaged) > 0 {
+		log.Warn("part of the Raft log is damaged or unfinished; the other sequencers will supply it", "files", damaged, "movedTo", l.path(damagedFolder))
+		if err := l.setAside(damaged); err != nil {
+			return stored, err
+		}
+	}
+	l.last = l.covered + uint64(len(stored.Entries))
+	// Entries that do not continue the snapshot must not be mixed with those to come.
+	return stored, l.rotate(len(stored.Entries) == 0)
+}
+
+// Peek returns what Open would, and changes nothing.
+func Peek(fs vfs.FS, dir string) (consensus.Stored, error) {
+	if err := format.Check(fs, dir, compat.RaftLog); err != nil {
+		return consensus.Stored{}, err
+	}
+	stored, _, err := (&Log{fs: fs, dir: dir}).read(func(*pb.Snapshot) error { return nil })
+	return stored, err
+}
+
+// read returns what is whole, and the names of the other files.
+func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, damaged []string, err error) {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return stored, nil, err
 	}
 	slices.Sort(names)
 	for _, name := range names {
@@ -61,27 +87,15 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 			err = check(stored.Snapshot)
 		}
 	}
-	var damaged []string
 	switch {
 	case errors.Is(err, ErrDamaged):
 		damaged = slices.DeleteFunc(names, func(name string) bool { return name == damagedFolder || format.Parse(name) != 0 })
 		l.segments, l.covered, l.newest, stored.Snapshot = nil, 0, nil, nil
-	case err != nil:
-		return stored, err
-	default:
-		if damaged, err = l.replay(&stored); err != nil {
-			return stored, err
-		}
+		err = nil
+	case err == nil:
+		damaged, err = l.replay(&stored)
 	}
-	if len(damaged) > 0 {
-		log.Warn("part of the Raft log is damaged or unfinished; the other sequencers will supply it", "files", damaged, "movedTo", l.path(damagedFolder))
-		if err := l.setAside(damaged); err != nil {
-			return stored, err
-		}
-	}
-	l.last = l.covered + uint64(len(stored.Entries))
-	// Entries that do not continue the snapshot must not be mixed with those to come.
-	return stored, l.rotate(len(stored.Entries) == 0)
+	return stored, damaged, err
 }
 
 func (l *Log) makeFolder() (err error) {
