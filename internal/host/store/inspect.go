@@ -13,7 +13,7 @@ import (
 	"weft.dev/weft/internal/platform/database"
 )
 
-// Inspect returns compat.ErrUnknown unless this binary can decode a closed store's head, its proof and its last result. It changes nothing.
+// Inspect returns compat.ErrUnknown if a closed store is of an older version, and this binary can't decode its head, proof or last result. It changes nothing.
 func Inspect(fs vfs.FS, dir string) error {
 	return database.Inspect(fs, dir, compat.Store, func(db *pebble.DB) error {
 		s, h := readerOf(db), new(head)

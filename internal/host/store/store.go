@@ -92,6 +92,9 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		s.contradicted = func(Contradiction) {}
 	}
 	s.broken, s.fail = context.WithCancelCause(context.Background())
+	if err := Inspect(fs, dir); err != nil {
+		return nil, err
+	}
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	tuned := tune(fs, options, func(err error) { s.corrupt(err) })
 	defer tuned.Cache.Unref()

@@ -8,7 +8,7 @@ import (
 	"weft.dev/weft/internal/platform/database"
 )
 
-// Inspect returns compat.ErrUnknown unless this binary can decode a closed archive's head, and its last batch and entry. It changes nothing.
+// Inspect returns compat.ErrUnknown if a closed archive is of an older version, and this binary can't decode its head, last batch or last entry. It changes nothing.
 func Inspect(disk vfs.FS, dir string) error {
 	return database.Inspect(disk, dir, compat.Archive, func(db *pebble.DB) error {
 		a := newArchive(Options{Damaged: func(error) {}}, db)

@@ -97,6 +97,9 @@ func (l *layout) Pruned() (uint64, entry.Position) {
 
 // Open opens the archive in a folder, or starts an empty one.
 func Open(options Options) (*Archive, error) {
+	if err := Inspect(options.FS, options.Dir); err != nil {
+		return nil, err
+	}
 	tuning := database.Options(options.FS, options.Log, options.Damaged)
 	tuning.CacheSize, tuning.MemTableSize = 128<<20, 32<<20 // memtables count against the cache
 	separateValues(tuning)
