@@ -1,4 +1,4 @@
-// Package upgrade has only a test: it rehearses the upgrade to a next release, on real processes under load.
+// Package upgrade has only tests, on real processes. They open a stored network of the first release, and rehearse the upgrade to a next release under load.
 package upgrade
 
 import (
