@@ -41,22 +41,23 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 	for _, c := range []struct {
 		name             string
 		fromRelay, isGap bool
+		retention        int // in seconds. History seals sooner if it is short
 	}{
-		{"from history", false, false}, {"from history beyond a gap", false, true}, {"from a relay", true, false},
+		{"from history", false, false, retentionSeconds}, {"from history beyond a gap", false, true, retentionSeconds}, {"from a relay", true, false, 600},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			r := hosttest.NewWithHistory(t, 2, 0, 600)
+			r := hosttest.NewWithHistory(t, 2, 0, c.retention)
 			b := newBackup(t, r)
 			changeTeams(t, r, protocol.TeamChange{Name: "a", Add: true, NewKeys: stolen, Sponsor: contract})
 			r.Run(100)
 			backUp(t, r, b)
+			r.Run(100)
+			beforeChanges := r.Last()
 			if c.fromRelay {
 				r.Stop("history-0")
 			} else {
-				r.Run(100)
-				awaitSealed(t, r, r.Last())
+				awaitSealed(t, r, beforeChanges)
 			}
-			beforeChanges := r.Last()
 			changeTeams(t, r,
 				protocol.TeamChange{Name: "a", RevokedKeys: stolen, Unsponsor: contract, GasPerSecond: new(int64(1e6))},
 				protocol.TeamChange{Name: "b", Add: true, NewKeys: fresh, Sponsor: contract, Deploy: new(false)},
@@ -77,22 +78,24 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 			} else {
 				store := objects.Folder(loseNetwork(t, r), nodetest.Dir+"/"+history.OwnStore)
 				if options.Stores = []objects.Store{store}; c.isGap {
-					loseSegmentWith(t, store, beforeChanges-99)
+					loseSegmentWith(t, store, beforeChanges)
 				}
 			}
+			var isUpToDate bool
 			for range 2 { // to repeat it without the survivor takes nothing away
 				recovery, err := b.RecoverWith(t.Context(), options)
 				if mustSucceed(t, err); c.isGap != (recovery.Position < beforeChanges) {
 					t.Fatalf("the changes followed position %d, and the recovery is %+v", beforeChanges, recovery)
 				}
-				if recovery.TeamsTime.Before(recovery.Time) {
-					t.Errorf("the teams are said to be older than the log: %+v", recovery)
-				}
+				isUpToDate = !recovery.TeamsTime.Before(recovery.Time)
 				options.Stores, options.Logs = nil, nil
 			}
 			bringBack(t, r, b)
 			if got := teamsOf(t, r); fmt.Sprint(got) != fmt.Sprint(want) {
 				t.Errorf("the teams are\n%v, want\n%v", got, want)
+			}
+			if !isUpToDate {
+				t.Error("the operator is told that the teams are older than the log")
 			}
 		})
 	}

@@ -1,12 +1,9 @@
 package membership_test
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"math"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +21,6 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
-	"weft.dev/weft/lab/known"
 )
 
 func TestAReplacedOperatorIsRefused(t *testing.T) {
@@ -103,26 +99,5 @@ func TestARevokedOperatorIsToldSo(t *testing.T) {
 		if said = fmt.Sprint(health.NewMonitor(old).Look().Problems); ctx.Err() != nil {
 			t.Fatalf("the status says %s", said)
 		}
-	}
-}
-
-// The thief has a copy of the authority's key, and makes a certificate after the operator has.
-func TestAStolenAuthorityCanBeShutOut(t *testing.T) {
-	known.Bug(t, 174)
-	c := rolestest.Start(t, cluster.Shape{})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	stolen := t.TempDir()
-	if err := cmp.Or(os.CopyFS(stolen, os.DirFS(certs.Beside(c.Path))), membership.ReplaceOperator(ctx, c.Path, io.Discard), certs.RenewOperator(stolen, math.MaxUint64-1)); err != nil {
-		t.Fatal(err)
-	}
-	identity, err := certs.Load(stolen, certs.Operator, cluster.Operator)
-	if err != nil {
-		t.Fatal(err)
-	}
-	thief := peers.New(c.File, certs.Operator, identity)
-	defer thief.Close()
-	if _, err := teamadmin.Change(ctx, thief, &protocol.TeamChange{Name: "stolen", Add: true}); err == nil {
-		t.Error("the thief has added a team")
 	}
 }

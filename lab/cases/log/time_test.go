@@ -1,0 +1,47 @@
+//go:build slow
+
+package log_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/fault"
+	"weft.dev/weft/lab/testnet"
+)
+
+func TestANetworkThatWasStoppedForADayWaitsForTheOperatorsWord(t *testing.T) {
+	const day = 24 * time.Hour
+	sequencers := []string{"sequencer-0", "sequencer-1", "sequencer-2"}
+	setClocks := func(n *testnet.Net, ahead time.Duration) {
+		n.Links.Set(sequencers, func(c *fault.Condition) { c.ClockError = ahead })
+	}
+	yesterday := func(n *testnet.Net) { setClocks(n, -day) }
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 1}}, testnet.WithLinks, yesterday)
+	restartWithClocks := func(ahead time.Duration) {
+		n.Do(launch.Kill, sequencers...)
+		setClocks(n, ahead)
+		n.Do(launch.Start, sequencers...)
+		n.Until("the status asks for the operator's word", func() bool {
+			status, _ := n.TryWeft("status", "--dir", n.Dir)
+			return strings.Contains(status, "weft time confirm")
+		})
+	}
+
+	restartWithClocks(365 * day)
+	if _, err := n.TryOperate("time", "confirm"); err == nil || !strings.Contains(err.Error(), "set the wrong ones right") {
+		t.Fatalf("with the sequencers' clocks a year ahead, the command says: %v", err)
+	}
+	restartWithClocks(0)
+	n.Operate("time", "confirm")
+	n.AwaitReady(launch.All)
+	head, err := n.Operator.Latest(t.Context())
+	n.Must(err)
+	if off := time.Since(time.Unix(int64(head.Time), 0)); off.Abs() > time.Minute {
+		t.Errorf("the log's time is off by %v", off)
+	}
+}
