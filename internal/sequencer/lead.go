@@ -287,7 +287,7 @@ func (s *sequencer) prepare() {
 	}
 	l.checking = true
 	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
-		named, seq, stamp := s.applier.roster.Log != 0, m.Head().Seq, lastStamp(m)
+		named, seq, stamps := s.applier.roster.Log != 0, m.Head().Seq, stampsOf(m)
 		rules := max(cmp.Or(m.Head().Rules, compat.Rules.Newest), compat.Written) // a new log has none
 		s.post(func() {
 			switch l.checking = false; {
@@ -300,7 +300,7 @@ func (s *sequencer) prepare() {
 					"saved transactions, and to go on would contradict them", seq, s.relayedSeq)
 			case !named:
 				_ = s.nameLog() // it fails while the last try is under way
-			case s.leadClock(stamp):
+			case s.leadClock(stamps):
 				l.open, l.rules = true, rules
 				s.inbox.setOpen(true)
 			}

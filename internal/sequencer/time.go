@@ -36,14 +36,14 @@ func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
 	s.clock.Hear(s.moment(), from, clock.Reading{Wall: milliseconds(c.WallMs), Reckoned: milliseconds(c.ReckonedMs), Stamp: milliseconds(c.StampMs)})
 }
 
-// lastStamp returns 0 for a new log. A recovered log knows only its last block's time.
-func lastStamp(m *order.Machine) time.Duration {
-	return cmp.Or(milliseconds(m.WallMs()), time.Duration(m.Head().Time)*time.Second)
+func stampsOf(m *order.Machine) clock.Stamps {
+	last, block := milliseconds(m.WallMs()), time.Duration(m.Head().Time)*time.Second
+	return clock.Stamps{Last: cmp.Or(last, block), Highest: max(last, block)} // a recovered log knows only its last block's time
 }
 
 // leadClock reports whether a new leader may begin to stamp records.
-func (s *sequencer) leadClock(last time.Duration) bool {
-	err := s.clock.Lead(s.moment(), s.voters(), last)
+func (s *sequencer) leadClock(stamps clock.Stamps) bool {
+	err := s.clock.Lead(s.moment(), s.voters(), stamps)
 	gap, _ := errors.AsType[*clock.Gap](err)
 	if gap != nil && s.lead.gap == nil {
 		s.env.Log.Warn(waitingForWord(gap))

@@ -84,7 +84,7 @@ func New(now Moment) *Clock { return &Clock{own: now.Wall - now.Uptime, peers: m
 // Read returns this sequencer's opinion of the time. Call it every second or so at least.
 func (c *Clock) Read(now Moment) Reading {
 	switch shown := now.Wall - now.Uptime; {
-	case (shown - c.own).Abs() <= tolerance:
+	case (shown - c.own).Abs() <= tolerance, c.isMended(shown):
 		c.own, c.step = shown, nil
 	case c.step == nil || (shown-c.step.by).Abs() > tolerance:
 		c.step = &offset{shown, now.Uptime}
@@ -99,6 +99,15 @@ func (c *Clock) Read(now Moment) Reading {
 		reading.Stamp = now.Uptime + c.log.by
 	}
 	return reading
+}
+
+// isMended reports whether a step of the wall clock needs no time to be believed. One that returns to the reckoned time is confirmed.
+// Before anything is reckoned, a step back is at least the safe side, and may be what the log waits for.
+func (c *Clock) isMended(shown time.Duration) bool {
+	if c.reckoned == nil {
+		return shown < c.own
+	}
+	return (shown - *c.reckoned).Abs() <= tolerance
 }
 
 // Hear notes what another sequencer's Read returned. A late message makes its clocks seem behind, which is the safe side.
@@ -137,17 +146,20 @@ func date(t time.Duration) string {
 	return time.Unix(0, int64(t)).UTC().Format("2006-01-02 15:04:05 UTC")
 }
 
-// Lead goes on from the log's last stamp, which is 0 in a new log. After an error, which is ErrUnheard
-// or a *Gap, the leader must stamp nothing. It tries again: the clocks may be mended, or Confirm may be called.
-func (c *Clock) Lead(now Moment, voters Voters, last time.Duration) error {
+// Stamps are a log's last and its highest. Both are 0 in a new log.
+type Stamps struct{ Last, Highest time.Duration }
+
+// Lead goes on from the log's stamps. After an error, which is ErrUnheard or a *Gap, the leader must
+// stamp nothing. It tries again: the clocks may be mended, or Confirm may be called.
+func (c *Clock) Lead(now Moment, voters Voters, log Stamps) error {
 	reached, _, heard := c.bounds(now, voters)
 	if !heard {
 		return ErrUnheard
 	}
-	start := last - now.Uptime
+	start := log.Last - now.Uptime
 	if _, someKeptRunning := c.confirmed(voters); !someKeptRunning {
-		if last != 0 && reached-start > longestGap {
-			return &Gap{From: last, To: now.Uptime + reached}
+		if gap := (Gap{From: log.Highest, To: now.Uptime + reached}); gap.From != 0 && gap.To-gap.From > longestGap {
+			return &gap
 		}
 		start = max(start, reached)
 	}

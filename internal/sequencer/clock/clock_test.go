@@ -69,7 +69,7 @@ func (g *group) talk() {
 func (g *group) lead() error {
 	g.clocks[0].Follow()
 	g.talk()
-	return g.clocks[0].Lead(g.now(0), g.voters, g.stamp)
+	return g.clocks[0].Lead(g.now(0), g.voters, Stamps{g.stamp, g.highest})
 }
 
 func (g *group) mustLead() {
@@ -81,7 +81,7 @@ func (g *group) mustLead() {
 
 func (g *group) mustWait() {
 	g.t.Helper()
-	if gap, waits := errors.AsType[*Gap](g.lead()); !waits || gap.From != g.stamp || gap.To != g.now(0).Wall {
+	if gap, waits := errors.AsType[*Gap](g.lead()); !waits || gap.From != g.highest || gap.To != g.now(0).Wall {
 		g.t.Fatalf("after %v the leader waits for %v", g.elapsed, gap)
 	}
 }
@@ -211,10 +211,6 @@ func TestALogThatWaitsGoesOnOnceItsClocksAreMended(t *testing.T) {
 	}
 	g.mustWait()
 	g.setClocks(0)
-	for range stepLasts/step + 1 {
-		g.elapsed += step
-		g.talk()
-	}
 	g.mustLead()
 	g.run(time.Second, 0)
 }
@@ -248,7 +244,17 @@ func TestClocksThatWereBehindForAWhileNeedNoWord(t *testing.T) {
 	g.setClocks(-year)
 	g.run(10*time.Minute, -10*time.Minute+noticed)
 	g.setClocks(0)
-	g.run(stepLasts+time.Second, 0)
+	g.run(time.Second, 0)
+}
+
+func TestAGapCountsFromTheHighestStamp(t *testing.T) {
+	g := newGroup(t, 0, 0, 0, 0)
+	g.setClocks(-year)
+	g.run(10*time.Minute, -10*time.Minute+noticed)
+	g.setClocks(0)
+	g.restart(0, 1, 2)
+	g.mustLead()
+	g.run(time.Second, 0)
 }
 
 // With the third sequencer down, nobody can tell which clock is right.
