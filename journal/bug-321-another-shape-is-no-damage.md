@@ -4,7 +4,7 @@
 
 ## How it showed
 The commit `5f19178` was never released, but marks its folders as version 1. Its head has 10 fields, and the release's has 12. A relay on such a folder failed to decode the head, set its archive aside as damaged, and went on with an empty archive.
-A second such start would have deleted the first archive. A host's store and history's segments went the same way: any failure to decode was damage.
+The next archive to be set aside would have replaced it. The code of hosts and history also called any failure to decode damage, though the release's host set nothing aside in a trial of 2 s.
 
 ## Cause
 `database.IsDamage` calls every error damage that is not the system's. But Pebble, zstd and gzip have checked those bytes, so they are as they were written. Only the reader can be wrong.
