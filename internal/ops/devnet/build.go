@@ -10,9 +10,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const commands = "weft.dev/weft/cmd/"
+
+// Prebuilt names the environment variable with a folder that has weft and weft-lab, freshly built from these sources.
+// The scripts that run many tests set it, which spares each test the seconds of linking.
+const Prebuilt = "WEFT_TEST_BINARIES"
 
 // Build compiles weft into a folder and returns its path, for a test's Config.Binary. The flags are go build's.
 //
@@ -32,9 +38,12 @@ func BuildPackage(ctx context.Context, dir, mainPackage string, flags ...string)
 	if !flag.Parsed() { // as m.Run does first
 		return "", errors.New("build weft from a test, not from TestMain: go test would reuse the result after weft has changed")
 	}
+	binary := filepath.Join(dir, filepath.Base(mainPackage))
+	if prebuilt := os.Getenv(Prebuilt); prebuilt != "" && len(flags) == 0 && strings.HasPrefix(mainPackage, commands) {
+		return binary, vfs.LinkOrCopy(vfs.Default, filepath.Join(prebuilt, filepath.Base(mainPackage)), binary) // a test may replace its own
+	}
 	looked := make(chan error, 1)
 	go func() { looked <- lookAtSources(ctx, mainPackage) }()
-	binary := filepath.Join(dir, filepath.Base(mainPackage))
 	if output, err := exec.CommandContext(ctx, "go", slices.Concat([]string{"build", "-o", binary}, flags, []string{mainPackage})...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
