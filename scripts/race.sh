@@ -14,6 +14,6 @@ packages=$(go list -f '{{.ImportPath}} {{join .Imports " "}} | {{join .TestImpor
 	grep -E ' sync(/atomic)? .*\|' | grep -vE "^[^ ]*$slow|\|.*/ops/devnet" | cut -d' ' -f1)
 
 # The detector makes nodes ten times slower, and their time-outs stay the same. So fewer run at once.
-at_once=$(($(getconf _NPROCESSORS_ONLN) / 6 + 1))
+at_once=$(($(nproc) / 6 + 1))
 # shellcheck disable=SC2086
 go test -race -short -p "$at_once" -parallel "$at_once" "$@" $packages
