@@ -133,8 +133,8 @@ func catch(t *testing.T, bug plantedBug) {
 			t.Fatal(err)
 		}
 		v := judgeRecord(r, 1)
-		if t.Logf("seed %d broke %v (%v)", seed, v.broken(false), err); v.of[bug.breaks].broken > 0 {
-			t.Logf("%.400s", v.of[bug.breaks].examples[0])
+		t.Logf("seed %d (%v):", seed, err)
+		if v.print(t.Output(), false); v.of[bug.breaks].broken > 0 {
 			return
 		}
 	}

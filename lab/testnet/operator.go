@@ -33,6 +33,14 @@ func (n *Net) Weft(args ...string) string {
 	return output
 }
 
+// Refuses demands that a command fails, and says some words.
+func (n *Net) Refuses(words string, args ...string) {
+	n.T.Helper()
+	if output, err := n.TryWeft(args...); err == nil || !strings.Contains(output, words) {
+		n.T.Fatalf("weft %v should have failed with %q, and got %v", args, words, err)
+	}
+}
+
 // TryOperate runs a command with the flag that names this network, and returns its standard output. An error has the rest.
 func (n *Net) TryOperate(args ...string) (string, error) {
 	program, where := n.Binary(), []string{"--dir", n.Dir}

@@ -166,9 +166,23 @@ func (n *Net) Do(action launch.Action, targets ...string) []launch.Process {
 // Restart gives some nodes a cold start, so that they answer from their disks.
 func (n *Net) Restart(target string) {
 	n.T.Helper()
-	n.Do(launch.Kill, target)
-	n.Do(launch.Start, target)
+	n.StartAfter(launch.Kill, target)
 	n.AwaitReady(target)
+}
+
+// StartAfter kills or wipes some targets, and starts them again without waiting.
+func (n *Net) StartAfter(action launch.Action, targets ...string) {
+	n.T.Helper()
+	n.Do(action, targets...)
+	n.Do(launch.Start, targets...)
+}
+
+// LoadFile returns the cluster file as it is now.
+func (n *Net) LoadFile() *cluster.File {
+	n.T.Helper()
+	file, err := cluster.Load(n.ClusterFile)
+	n.Must(err)
+	return file
 }
 
 // AwaitReady waits until every running node of a target is ready. One that has crashed ends the test.

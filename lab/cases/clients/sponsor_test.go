@@ -30,9 +30,7 @@ func TestATeamCannotSponsorAnothersContract(t *testing.T) {
 	contract := deployed.ContractAddress
 	time.Sleep(2 * time.Second)
 	// The gateway must not remember the deployer's nonce. On a busy network it forgets that by itself.
-	n.Do(launch.Kill, "gateway-0")
-	n.Do(launch.Start, "gateway-0")
-	n.AwaitReady("gateway-0")
+	n.Restart("gateway-0")
 	rival.HTTP.CloseIdleConnections()
 	owner.HTTP.CloseIdleConnections()
 

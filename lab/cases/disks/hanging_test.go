@@ -46,8 +46,7 @@ func TestAGroupWhoseDisksHangHoldsUpNobodyElse(t *testing.T) {
 
 	// After a restart the contract's code is on the hosts' disks only, as for any contract that is rarely called.
 	time.Sleep(11 * time.Second) // until the hosts have synced
-	n.Do(launch.Kill, launch.Group(1))
-	n.Do(launch.Start, launch.Group(1))
+	n.StartAfter(launch.Kill, launch.Group(1))
 	n.Must(n.WaitReady(t.Context(), launch.Group(1)))
 	_, err := n.client.Try(testnet.Patience, "eth_getStorageAt", heavy, "0x0", "latest")
 	n.Must(err)
@@ -132,8 +131,7 @@ func TestARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
 	n.mustSend(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil))
 	time.Sleep(time.Second)
 	hung := n.Disks.HangTheNextSource()
-	n.Do(launch.Wipe, "host-1-0")
-	n.Do(launch.Start, "host-1-0")
+	n.StartAfter(launch.Wipe, "host-1-0")
 	n.Until("the source's disk hangs", hung)
 	ready := func() bool { return n.NotReady("host-1-0") == "" }
 	if !testnet.Within(testnet.Patience, ready) {

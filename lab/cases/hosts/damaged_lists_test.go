@@ -55,11 +55,9 @@ func TestNoChangeSpreadsTheLeadersDamagedList(t *testing.T) {
 			n.startOnDamagedFile(leader, func(whole []byte) []byte { return damage(n, whole) })
 			remove := []string{"node", "remove", "gateway-1", "--dir", n.Dir}
 			n.expectBlame(remove...)
-			n.Do(launch.Kill, leader)
-			n.Do(launch.Start, leader)
+			n.StartAfter(launch.Kill, leader)
 			n.Weft(remove...)
-			file, err := cluster.Load(n.ClusterFile)
-			n.Must(err)
+			file := n.LoadFile()
 			if host, _ := file.Node("host-0-0"); host != n.Node("host-0-0") {
 				t.Errorf("the list has %+v", host)
 			}

@@ -17,7 +17,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -37,11 +36,7 @@ func replaceTwoSequencersDisks(t *testing.T, flip byte) {
 	}
 	n.awaitPruned(0, 0)
 	time.Sleep(22 * time.Second)
-	operator, err := node.Dial(filepath.Join(n.Dir, cluster.FileName))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer operator.Close()
+	operator := n.Dial()
 	// A relay that has lost its archive asks the others in a fixed order: sequencer-2 asks sequencer-1 first.
 	const damaged, first, second = "sequencer-1", "sequencer-2", "sequencer-0"
 	n.Operate("dev", "kill", damaged)
@@ -66,6 +61,7 @@ func replaceTwoSequencersDisks(t *testing.T, flip byte) {
 	time.Sleep(2 * time.Second)
 
 	// A host that needs another group's code asks one relay after another.
+	var err error
 	request := &protocol.CodeRequest{Hash: crypto.Keccak256Hash(largeCounterCode)}
 	if !testnet.Within(20*time.Second, func() bool {
 		for _, relay := range operator.Relays() {

@@ -49,17 +49,11 @@ func (n *network) startOnDamagedFile(name string, damage func(whole []byte) []by
 	n.T.Helper()
 	path := filepath.Join(n.Dir, cluster.FileName)
 	whole, err := os.ReadFile(path)
-	if err != nil {
-		n.T.Fatal(err)
-	}
-	if err := os.WriteFile(path, damage(whole), 0o644); err != nil {
-		n.T.Fatal(err)
-	}
+	n.Must(err)
+	n.Must(os.WriteFile(path, damage(whole), 0o644))
 	n.Do(launch.Start, name)
 	n.Until(name+" has read the file", func() bool { return strings.Count(n.Log(name), "msg=starting") == 2 })
-	if err := os.WriteFile(path, whole, 0o644); err != nil {
-		n.T.Fatal(err)
-	}
+	n.Must(os.WriteFile(path, whole, 0o644))
 }
 
 // A host on an empty disk has nothing but its cluster file to say which chain it runs.
@@ -82,9 +76,7 @@ func TestAHostWithAnotherChainIDGivesNoAnswer(t *testing.T) {
 		t.Errorf("%s is ready", name)
 	}
 
-	n.Do(launch.Kill, name)
-	n.Do(launch.Start, name)
-	n.AwaitReady(name)
+	n.Restart(name)
 }
 
 // The gateway keeps its disk. It takes the first host of group 2 for one of group 3, and would ask it first.
@@ -94,9 +86,7 @@ func TestAGatewayThatMistakesAHostsGroupMissesNoEvent(t *testing.T) {
 	var emitter common.Address
 	for group := 0; group != 3; {
 		emitter = n.deploy(common.FromHex("5f5fa000")) // it emits one event
-		if err := n.client.Get(&group, "weft_groupOf", emitter); err != nil {
-			t.Fatal(err)
-		}
+		n.Must(n.client.Get(&group, "weft_groupOf", emitter))
 	}
 	n.send(&emitter, nil, 100_000)
 	n.Do(launch.Kill, name)
@@ -116,9 +106,7 @@ func TestNoBackupIsBegunWithAnotherNumberOfGroups(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Sequencers: 1}})
 	n.deploy(counterCode)
 	damaged, folder := n.damagedCopy(`"groups"`), t.TempDir()
-	if output, err := n.TryWeft("backup", "--cluster", damaged, "--to", folder); err == nil || !strings.Contains(output, "cluster files") {
-		t.Fatalf("the backup should have blamed its cluster file, and got %v", err)
-	}
+	n.Refuses("cluster files", "backup", "--cluster", damaged, "--to", folder)
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", folder)
 }
 
@@ -131,9 +119,7 @@ func TestNoHostIsRestoredWithAnotherGroupsState(t *testing.T) {
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", from)
 	n.Do(launch.Wipe, name)
 	restore := []string{"restore", "--from", from, "--name", name, "--dir", launch.NodeFolder(n.Dir, name), "--cluster"}
-	if output, err := n.TryWeft(append(restore, n.damagedCopy(`"host-0-0"`, `"group"`))...); err == nil || !strings.Contains(output, "may be damaged") {
-		t.Fatalf("the restore should have blamed a cluster file, and got %v", err)
-	}
+	n.Refuses("may be damaged", append(restore, n.damagedCopy(`"host-0-0"`, `"group"`))...)
 	n.Weft(append(restore, n.ClusterFile)...)
 	n.Do(launch.Start, name)
 	n.AwaitReady(name)
@@ -151,9 +137,7 @@ func TestAHostInTheWrongGroupIsNotReadyThoughItsRelayAgrees(t *testing.T) {
 	if !testnet.Within(time.Minute, func() bool { why := n.NotReady(name); return why == "" || strings.Contains(why, "cluster file") }) || n.NotReady(name) == "" {
 		t.Errorf("%s should blame its cluster file, and says %q", name, n.NotReady(name))
 	}
-	n.Do(launch.Kill, name) // its folder has nothing of the other group
-	n.Do(launch.Start, name)
-	n.AwaitReady(name)
+	n.Restart(name) // its folder has nothing of the other group
 }
 
 func TestVerifyBlamesItsOwnClusterFileAndNoHost(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/testnet"
 )
@@ -52,11 +51,7 @@ func (n *network) blobWithCode(name, store string) (path string, offset int) {
 // awaitPruned waits until the log no longer has all of a group's entries after a position.
 func (n *network) awaitPruned(g entry.Group, after entry.Position) {
 	n.T.Helper()
-	operator, err := node.Dial(filepath.Join(n.Dir, cluster.FileName))
-	if err != nil {
-		n.T.Fatal(err)
-	}
-	defer operator.Close()
+	operator := n.Dial()
 	if !testnet.Within(90*time.Second, func() bool {
 		// A relay keeps its last 2,048 batches in memory, whatever their age.
 		for range 50 {
@@ -99,9 +94,7 @@ func TestAHostThatLacksABlobFileRebuilds(t *testing.T) {
 	counter := n.deploy(largeCounterCode)
 	blob, _ := n.blobWithCode(name, "state")
 	n.Operate("dev", "kill", name)
-	if err := os.Remove(blob); err != nil {
-		t.Fatal(err)
-	}
+	n.Must(os.Remove(blob))
 	for range 3 {
 		_, _ = n.TryOperate("dev", "start", name) // it may be running, or end at once
 		time.Sleep(time.Second)
@@ -121,14 +114,8 @@ func TestASequencerThatLacksABlobFileGoesOn(t *testing.T) {
 	n.deploy(largeCounterCode)
 	blob, _ := n.blobWithCode(name, "relay")
 	n.Operate("dev", "kill", name)
-	if err := os.Remove(blob); err != nil {
-		t.Fatal(err)
-	}
-	operator, err := node.Dial(filepath.Join(n.Dir, cluster.FileName))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer operator.Close()
+	n.Must(os.Remove(blob))
+	operator := n.Dial()
 	for range 3 {
 		_, _ = n.TryOperate("dev", "start", name)
 		time.Sleep(2 * time.Second)

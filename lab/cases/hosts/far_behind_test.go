@@ -86,8 +86,7 @@ func TestAHostThatFollowsASlowRelayIsNotReady(t *testing.T) {
 	const name, relay = "host-0-1", "relay-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 2, Sequencers: 1, Relays: 1}}, testnet.WithLinks)
 	n.Links.Delay(relay, 300*time.Millisecond)
-	n.Do(launch.Kill, relay)
-	n.Do(launch.Start, relay)
+	n.StartAfter(launch.Kill, relay)
 	n.Until("the relay follows the log", func() bool { return n.Metric(relay, "weft_relay_seq") > 0 })
 	mend := n.Links.Part([]string{name}, slices.Concat(n.Role(cluster.Sequencer), []string{"host-0-0"}))
 	load := n.Client(0).Stream(30*time.Millisecond, func() hexutil.Bytes {
@@ -131,8 +130,7 @@ func TestAHistoryNodeBesideACutOffRelayIsNotReady(t *testing.T) {
 	time.Sleep(mostBehind)
 	n.Do(launch.Resume, name)
 	n.staysNotReady(3*time.Second, name)
-	n.Do(launch.Kill, name)
-	n.Do(launch.Start, name)
+	n.StartAfter(launch.Kill, name)
 	n.staysNotReady(5*time.Second, name)
 	mend()
 	n.AwaitReady(name)

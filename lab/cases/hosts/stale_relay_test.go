@@ -21,8 +21,7 @@ func TestAHostBesideARelayThatIsCutOffIsNotReady(t *testing.T) {
 	n.Do(launch.Kill, name)
 	mend := n.Links.Part([]string{name, relay}, slices.Concat(n.Role(cluster.Sequencer), n.Role(cluster.Gateway), n.Role(cluster.History), []string{"host-0-0"}))
 	n.deploy(counterCode)
-	n.Do(launch.Wipe, name)
-	n.Do(launch.Start, name)
+	n.StartAfter(launch.Wipe, name)
 	if n.Ready(name, 10*time.Second) {
 		t.Errorf("%s is ready, though it lacks a saved transaction", name)
 	}

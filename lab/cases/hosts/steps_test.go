@@ -45,9 +45,7 @@ var counterCode = common.FromHex("5f546001015f5536600c57005b365f5f375f5f60203603
 func (n *network) counterIn(group int) common.Address {
 	for {
 		address, g := n.deploy(counterCode), 0
-		if err := n.client.Get(&g, "weft_groupOf", address); err != nil {
-			n.T.Fatal(err)
-		}
+		n.Must(n.client.Get(&g, "weft_groupOf", address))
 		if g == group {
 			return address
 		}

@@ -28,9 +28,7 @@ func TestAMajorityWithIntactDisksCarriesOn(t *testing.T) {
 			}
 			shape := small
 			shape.Sequencers, shape.Replicas = c.sequencers, 1
-			n := start(t, devnet.Config{Shape: shape})
-			var saved savedCalls
-			saved.bump(n, 2)
+			n, saved := startWithCalls(t, devnet.Config{Shape: shape})
 			leader, followers := n.roles()
 			all := append(followers, leader)
 			n.Do(launch.Kill, all[:c.dead]...)

@@ -18,6 +18,11 @@ import (
 // announced is long enough for the sequencers to have counted each other's lives.
 const announced = 2500 * time.Millisecond
 
+func (n *network) announcedRoles() (leader string, followers []string) {
+	time.Sleep(announced)
+	return n.roles()
+}
+
 // leave kills a sequencer, whose next start is then as on another machine, with a copy of its disk.
 // The function that it returns kills it there, and puts back the first machine's memory, and its disk if told to.
 func (n *network) leave(name string) (back func(withDisk bool)) {
@@ -66,19 +71,15 @@ func (n *network) keepsWaiting(name, holder string, saved *savedCalls) {
 	time.Sleep(4 * time.Second)
 	n.waitsFor(name, holder)
 	n.Do(launch.Resume, holder)
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }
 
 // The laggard keeps running throughout, so it could vouch. Only the memo, or the laggard's count of lives, tells that the disk is old.
 func TestAPeerThatKeptRunningVouchesForNoOldDisk(t *testing.T) {
 	for _, how := range []string{"an old disk", "back from another machine"} {
 		t.Run(how, func(t *testing.T) {
-			n := start(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
-			var saved savedCalls
-			saved.bump(n, 2)
-			time.Sleep(announced)
-			holder, others := n.roles()
+			n, saved := startWithCalls(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
+			holder, others := n.announcedRoles()
 			forgetful, laggard := others[0], others[1]
 			old := n.copyDisk(forgetful)
 			back := func(bool) { n.rollBack(old) }
@@ -100,13 +101,8 @@ func TestAPeerThatKeptRunningVouchesForNoOldDisk(t *testing.T) {
 
 // Two of five return to the machines and disks that they left. The first one's memo knows nothing of the second one's move.
 func TestTwoSequencersThatMoveBackDoNotVouchForEachOther(t *testing.T) {
-	shape := tiny
-	shape.Sequencers = 5
-	n := start(t, devnet.Config{Shape: shape})
-	var saved savedCalls
-	saved.bump(n, 2)
-	time.Sleep(announced)
-	holder, others := n.roles()
+	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(5)})
+	holder, others := n.announcedRoles()
 	first, second, absent, laggard := others[0], others[1], others[2], others[3]
 	n.Do(launch.Kill, absent)
 	firstBack := n.leave(first)
@@ -126,11 +122,8 @@ func TestTwoSequencersThatMoveBackDoNotVouchForEachOther(t *testing.T) {
 
 // Two of three move at once. Only one returns to an old disk: the other brings its own.
 func TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
-	time.Sleep(announced)
-	holder, others := n.roles()
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
+	holder, others := n.announcedRoles()
 	forgetful, laggard := others[0], others[1]
 	forgetfulBack, laggardBack := n.leave(forgetful), n.leave(laggard)
 	n.rejoin(others...)
@@ -144,11 +137,7 @@ func TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody(t *testing.T) {
 }
 
 func TestADiskFromBeforeGrowthCannotGiveUpTheOthers(t *testing.T) {
-	shape := tiny
-	shape.Sequencers = 1
-	n := start(t, devnet.Config{Shape: shape})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(1)})
 	old := n.copyDisk("sequencer-0")
 	n.Operate("node", "add", "sequencer-1", "--role", "sequencer")
 	n.Operate("node", "add", "sequencer-2", "--role", "sequencer")
@@ -159,17 +148,13 @@ func TestADiskFromBeforeGrowthCannotGiveUpTheOthers(t *testing.T) {
 	n.waitsFor("sequencer-0", "sequencer-1")
 	n.refuses("no majority", "node", "give-up", "sequencer-1", "sequencer-2")
 	n.Do(launch.Start, "sequencer-1", "sequencer-2")
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }
 
 // Two of three move at once, and return to the machines and disks that they left. Their memos fit each other, and know nothing of the move.
 func TestAMajorityThatMovesBackDoesNotVouchForItself(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
-	time.Sleep(announced)
-	holder, others := n.roles()
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
+	holder, others := n.announcedRoles()
 	forgetful, laggard := others[0], others[1]
 	forgetfulBack, laggardBack := n.leave(forgetful), n.leave(laggard)
 	n.rejoin(others...)
@@ -184,11 +169,8 @@ func TestAMajorityThatMovesBackDoesNotVouchForItself(t *testing.T) {
 
 // One of three moves while there is a fourth voter, which is then removed again. The laggard never runs at the same time as it does.
 func TestNobodyVouchesOnceASequencerHasComeAndGone(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
-	time.Sleep(announced)
-	holder, others := n.roles()
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
+	holder, others := n.announcedRoles()
 	mover, laggard := others[0], others[1]
 	back := n.leave(mover)
 	n.Operate("node", "add", "sequencer-3", "--role", "sequencer")
@@ -211,13 +193,8 @@ func TestNobodyVouchesOnceASequencerHasComeAndGone(t *testing.T) {
 
 // One of four moves, and another is removed. Then the first machine gets a copy of the disk from after that, which is old by now.
 func TestACopyFromAnotherMachineIsNotVouchedForAmongFewerVoters(t *testing.T) {
-	shape := tiny
-	shape.Sequencers = 4
-	n := start(t, devnet.Config{Shape: shape}, testnet.WithLinks)
-	var saved savedCalls
-	saved.bump(n, 2)
-	time.Sleep(announced)
-	holder, others := n.roles()
+	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(4)}, testnet.WithLinks)
+	holder, others := n.announcedRoles()
 	mover, removed, laggard := others[0], others[1], others[2]
 	back := n.leave(mover)
 	mend := n.Links.Part([]string{laggard}, []string{holder, mover, removed})
@@ -237,16 +214,12 @@ func TestACopyFromAnotherMachineIsNotVouchedForAmongFewerVoters(t *testing.T) {
 
 // Nodes change while one of three is down, and then the leader dies.
 func TestASequencerRestartsBesideADeadOneThoughOtherNodesHaveChanged(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
-	time.Sleep(announced)
-	dead, left := n.roles()
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
+	dead, left := n.announcedRoles()
 	n.Do(launch.Kill, left[0])
 	n.Operate("node", "add", "gateway-1", "--role", "gateway")
 	saved.bump(n, 2)
 	n.Do(launch.Kill, dead)
 	n.rejoin(left[0])
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }

@@ -90,9 +90,7 @@ var small = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 3}
 // A network grows from one sequencer to three. Then one disk goes back: sequencer-0's, to a copy from before that.
 // The other two keep their disks, and the cluster file names all three.
 func TestAnOldDiskFromBeforeGrowthLeadsNoSecondLog(t *testing.T) {
-	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 3}})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 3}})
 	old := n.copyDisk("sequencer-0")
 	n.Operate("node", "add", "sequencer-1", "--role", "sequencer")
 	n.Operate("node", "add", "sequencer-2", "--role", "sequencer")
@@ -142,8 +140,7 @@ func TestAnOldDiskAndTheFirstFileLeadNoSecondLog(t *testing.T) {
 	if heads := n.heads(); len(heads) > 1 {
 		t.Errorf("more than one sequencer vouches for the end of the log, at these positions: %v", heads)
 	}
-	n.Do(launch.Kill, "gateway-0") // a gateway that starts asks sequencer-0 first
-	n.Do(launch.Start, "gateway-0")
+	n.StartAfter(launch.Kill, "gateway-0") // a gateway that starts asks sequencer-0 first
 	n.Ready("gateway-0", 10*time.Second)
 	saved.check(n, 0)
 }
@@ -151,9 +148,7 @@ func TestAnOldDiskAndTheFirstFileLeadNoSecondLog(t *testing.T) {
 // docs/nodes.md: "One case is not noticed: every sequencer's whole folder going back to an older copy at once."
 // All hosts, the gateway and history keep running, and know later positions. To stop would be right.
 func TestSequencersThatAllGoBackGiveNoWrongAnswer(t *testing.T) {
-	n := start(t, devnet.Config{Shape: small})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: small})
 	old := n.copyDisk("role:sequencer")
 	saved.bump(n, 6)
 	time.Sleep(3 * time.Second)
@@ -171,9 +166,7 @@ func TestAMajorityWipedBesideALaggardGivesNoWrongAnswer(t *testing.T) {
 		t.Run(map[int]string{0: "no relay", 1: "a relay has the whole log"}[relays], func(t *testing.T) {
 			shape := small
 			shape.Relays = relays
-			n := start(t, devnet.Config{Shape: shape})
-			var saved savedCalls
-			saved.bump(n, 2)
+			n, saved := startWithCalls(t, devnet.Config{Shape: shape})
 			leader, followers := n.roles()
 			time.Sleep(300 * time.Millisecond)
 			n.Do(launch.Kill, followers[0])
@@ -194,9 +187,7 @@ func TestAMajorityWipedBesideALaggardGivesNoWrongAnswer(t *testing.T) {
 func TestARestartDoesNotForgetThatRecordsAreMissing(t *testing.T) {
 	shape := small
 	shape.Relays = 1
-	n := start(t, devnet.Config{Shape: shape})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: shape})
 	holder, followers := n.roles()
 	laggard, wiped := followers[0], followers[1]
 	time.Sleep(300 * time.Millisecond)
@@ -204,8 +195,7 @@ func TestARestartDoesNotForgetThatRecordsAreMissing(t *testing.T) {
 	saved.bump(n, 6)
 	time.Sleep(time.Second)
 
-	n.Do(launch.Wipe, wiped)
-	n.Do(launch.Start, wiped)
+	n.StartAfter(launch.Wipe, wiped)
 	time.Sleep(time.Second) // it hears from the holder how far the log went
 	n.Do(launch.Wipe, holder)
 	n.Do(launch.Start, laggard)
@@ -217,8 +207,7 @@ func TestARestartDoesNotForgetThatRecordsAreMissing(t *testing.T) {
 		t.Logf("before the restart %s says: %s", laggard, n.NotReady(laggard))
 	}
 
-	n.Do(launch.Kill, "role:sequencer")
-	n.Do(launch.Start, "role:sequencer")
+	n.StartAfter(launch.Kill, "role:sequencer")
 	n.Ready(laggard, 10*time.Second)
 	saved.check(n, 0)
 }
@@ -227,9 +216,7 @@ func TestARestartDoesNotForgetThatRecordsAreMissing(t *testing.T) {
 func TestAMajorityThatForgetsWaitsForThePausedOther(t *testing.T) {
 	for _, how := range []string{"wiped", "old disks"} {
 		t.Run(how, func(t *testing.T) {
-			n := start(t, devnet.Config{Shape: small})
-			var saved savedCalls
-			saved.bump(n, 2)
+			n, saved := startWithCalls(t, devnet.Config{Shape: small})
 			leader, followers := n.roles()
 			old := n.copyDisk(followers...)
 			saved.bump(n, 6)
@@ -250,4 +237,19 @@ func TestAMajorityThatForgetsWaitsForThePausedOther(t *testing.T) {
 			saved.check(n, 0)
 		})
 	}
+}
+
+// startWithCalls starts a network that has saved two calls.
+func startWithCalls(t *testing.T, config devnet.Config, options ...testnet.Option) (n *network, saved savedCalls) {
+	t.Helper()
+	n = start(t, config, options...)
+	saved.bump(n, 2)
+	return n, saved
+}
+
+// goOn demands that the network saves one more call, and has lost none.
+func (s *savedCalls) goOn(n *network) {
+	n.T.Helper()
+	s.bump(n, 1)
+	s.check(n, 0)
 }

@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -41,9 +40,7 @@ func (n *network) fill(count int) {
 
 // relayed returns the end of a sequencer's relay.
 func (n *network) relayed(name string) uint64 {
-	operator, err := node.Dial(n.ClusterFile)
-	n.Must(err)
-	defer operator.Close()
+	operator := n.Dial()
 	ctx, cancel := context.WithTimeout(n.T.Context(), 5*time.Second)
 	defer cancel()
 	health, err := protocol.Health.Call(ctx, operator.Member(name).Peer, &protocol.None{})
@@ -54,9 +51,7 @@ func (n *network) relayed(name string) uint64 {
 // The sequencers' disks are replaced as docs/nodes.md says: "nothing but start the node", "one node at a time,
 // each time waiting for /readyz". So at no time is more than one of them not ready.
 func TestReplacingEachSequencersDiskInTurnLosesNothing(t *testing.T) {
-	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 1}, RTT: 20 * time.Millisecond})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 1}, RTT: 20 * time.Millisecond})
 	n.fill(2400)
 	time.Sleep(23 * time.Second) // until each has taken a snapshot
 	saved.bump(n, 2)
@@ -64,8 +59,7 @@ func TestReplacingEachSequencersDiskInTurnLosesNothing(t *testing.T) {
 	leader, followers := n.roles()
 	end := n.relayed(leader)
 	for _, name := range append(followers, leader) {
-		n.Do(launch.Wipe, name)
-		n.Do(launch.Start, name)
+		n.StartAfter(launch.Wipe, name)
 		began := time.Now()
 		if !n.Ready(name, 2*time.Minute) {
 			t.Fatalf("%s never became ready", name)
@@ -112,8 +106,7 @@ func TestACrashJustAfterReplacingTheSequencerLosesNothing(t *testing.T) {
 
 			n.Operate("node", "replace", "sequencer-0", "sequencer-1")
 			time.Sleep(wait)
-			n.Do(launch.Kill, "sequencer-1")
-			n.Do(launch.Start, "sequencer-1")
+			n.StartAfter(launch.Kill, "sequencer-1")
 			n.Ready("sequencer-1", 10*time.Second)
 
 			sender := testnet.Address(cluster.DevKeys()[0])
@@ -134,9 +127,7 @@ func TestACrashJustAfterReplacingTheSequencerLosesNothing(t *testing.T) {
 // Two hosts of a group are down for longer than the retention, and keep their disks. Then the third loses its disk.
 // docs/promises.md: a failure "may cost time", "as long as a majority of the sequencers and one host of each group keep their disks".
 func TestTwoHostsThatKeptTheirDisksBringTheGroupBack(t *testing.T) {
-	n := start(t, devnet.Config{Shape: small, Retention: 10 * time.Second})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: small, Retention: 10 * time.Second})
 	time.Sleep(time.Second)
 	n.Do(launch.Kill, "host-0-1", "host-0-2")
 	for end := time.Now().Add(100 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {

@@ -49,9 +49,7 @@ func (n *network) awaitMemo(name, what string, says func(*consensus.Memo) bool) 
 func TestAKillAmidReplacingRecords(t *testing.T) {
 	for _, disk := range []string{"its own disk", "an old disk", "a copy from amid the write, after it has saved more"} {
 		t.Run(disk, func(t *testing.T) {
-			n := start(t, devnet.Config{Shape: tiny}, testnet.WithLinks, testnet.WithDisks)
-			var saved savedCalls
-			saved.bump(n, 2)
+			n, saved := startWithCalls(t, devnet.Config{Shape: tiny}, testnet.WithLinks, testnet.WithDisks)
 			time.Sleep(announced)
 			copies := n.copyDisk(n.Role(cluster.Sequencer)...)
 			saved.bump(n, 2)
@@ -96,8 +94,7 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 			n.Disks.Set(testnet.Condition{}, former)
 			mend()
 			for range 2 {
-				n.Do(launch.Kill, former)
-				n.Do(launch.Start, former)
+				n.StartAfter(launch.Kill, former)
 				n.waitsFor(former, holder)
 				time.Sleep(time.Second)
 				n.refuses("no majority", "node", "give-up", holder)
@@ -109,9 +106,7 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 
 // The old copy ends with a record that was never committed, and the machine has restarted, so that its memo takes that copy's end.
 func TestGivingUpOnceTheRightDiskIsBackOnARestartedMachine(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
 	former, others := n.roles()
 	mends := n.strand(former, others)
 	old, dir := n.copyDisk(former), launch.NodeFolder(n.Dir, former)
@@ -132,6 +127,5 @@ func TestGivingUpOnceTheRightDiskIsBackOnARestartedMachine(t *testing.T) {
 	n.Do(launch.Start, former)
 	n.waitsFor(former, others[0])
 	n.Operate("node", "give-up", others[0])
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }

@@ -4,7 +4,6 @@ package log_test
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +19,10 @@ import (
 )
 
 var tiny = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 1}
+
+func tinyWith(sequencers int) cluster.Shape {
+	return cluster.Shape{Sequencers: sequencers, Gateways: 1, Groups: 1, Replicas: 1}
+}
 
 // powerOff kills sequencers, and clears what they keep in their machines' memory.
 func (n *network) powerOff(names ...string) {
@@ -42,19 +45,14 @@ func (n *network) waitsFor(name, other string) {
 
 func (n *network) refuses(words string, args ...string) {
 	n.T.Helper()
-	output, err := exec.CommandContext(n.T.Context(), n.Binary(), append(args, "--dir", n.Dir)...).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), words) {
-		n.T.Fatalf("weft %v: %v\n%s", args, err, output)
-	}
+	n.Refuses(words, append(args, "--dir", n.Dir)...)
 }
 
 // The holder is the only sequencer left with some saved transactions, and is paused. The machine of the other that had them was not restarted.
 func TestARestartOnAnOldDiskStillWaits(t *testing.T) {
 	for _, how := range []string{"an old disk", "back from another machine"} {
 		t.Run(how, func(t *testing.T) {
-			n := start(t, devnet.Config{Shape: tiny})
-			var saved savedCalls
-			saved.bump(n, 2)
+			n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 			holder, followers := n.roles()
 			laggard, forgetful := followers[0], followers[1]
 			memoPath := node.MemoPath(certs.Beside(n.ClusterFile), forgetful)
@@ -86,16 +84,13 @@ func TestARestartOnAnOldDiskStillWaits(t *testing.T) {
 				n.refuses("no majority", "node", "give-up", holder)
 			}
 			n.Do(launch.Resume, holder)
-			saved.bump(n, 1)
-			saved.check(n, 0)
+			saved.goOn(n)
 		})
 	}
 }
 
 func TestSequencersRestartInTurnWhileOneIsDead(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	dead, left := n.roles()
 	n.Do(launch.Kill, dead)
 	for i := range 6 {
@@ -103,8 +98,7 @@ func TestSequencersRestartInTurnWhileOneIsDead(t *testing.T) {
 		n.Do(launch.Kill, left[i%2])
 		n.rejoin(left[i%2])
 	}
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }
 
 func TestGivingUpASequencerAfterALossOfPower(t *testing.T) {
@@ -125,30 +119,20 @@ func TestGivingUpASequencerAfterALossOfPower(t *testing.T) {
 	n.Operate("node", "give-up", gone) // it may be repeated
 	saved.bump(n, 1)
 	n.Operate("node", "replace", gone, "sequencer-3")
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }
 
 // Until it is removed, which takes a leader, a sequencer that was added may have been given a vote.
 func TestASequencerThatWasAddedAndNeverRanStopsNoRestart(t *testing.T) {
 	known.Bug(t, 49)
-	shape := tiny
-	shape.Sequencers = 1
-	n := start(t, devnet.Config{Shape: shape})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(1)})
 	n.addAbsent("sequencer-1")
-	n.Do(launch.Kill, "sequencer-0")
-	n.Do(launch.Start, "sequencer-0")
+	n.StartAfter(launch.Kill, "sequencer-0")
 	saved.bump(n, 1)
 }
 
 func TestGivingUpASequencerThatWasAddedAndNeverRan(t *testing.T) {
-	shape := tiny
-	shape.Sequencers = 1
-	n := start(t, devnet.Config{Shape: shape})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(1)})
 	n.addAbsent("sequencer-1")
 	n.powerOff("sequencer-0")
 	n.Do(launch.Start, "sequencer-0")
@@ -163,9 +147,7 @@ func (n *network) addAbsent(name string) {
 	n.T.Cleanup(ports.Release)
 	added := []cluster.Node{{Name: name, Role: cluster.Sequencer}}
 	n.Must(ports.Assign(added))
-	operator, err := node.Dial(n.ClusterFile)
-	n.Must(err)
-	defer operator.Close()
+	operator := n.Dial()
 	roster, _, err := peers.AskLeader(n.T.Context(), operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: added})
 	n.Must(err)
 	file := *n.File
@@ -188,9 +170,7 @@ func TestAMajorityCarriesOnByItselfAfterALossOfPower(t *testing.T) {
 
 // One of three is gone. Another is started once on an old copy of its disk by mistake, and then gets its own disk back.
 func TestGivingUpOnceTheRightDiskIsBack(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	gone, left := n.roles()
 	old, dir := n.copyDisk(left[0]), launch.NodeFolder(n.Dir, left[0])
 	n.Do(launch.Kill, gone)
@@ -207,15 +187,12 @@ func TestGivingUpOnceTheRightDiskIsBack(t *testing.T) {
 	n.Do(launch.Start, left[0])
 	n.waitsFor(left[0], gone)
 	n.Operate("node", "give-up", gone)
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }
 
 // The command that added it was killed before it had saved the cluster file.
 func TestGivingUpASequencerThatTheClusterFileLacks(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	n.addAbsent("sequencer-3")
 	n.Must(n.File.Save(n.ClusterFile))
 	saved.bump(n, 1)
@@ -226,6 +203,5 @@ func TestGivingUpASequencerThatTheClusterFileLacks(t *testing.T) {
 	}
 	n.refuses("no sequencer", "node", "give-up", "sequencer-4")
 	n.Operate("node", "give-up", "sequencer-3")
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }

@@ -22,7 +22,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -60,9 +59,7 @@ func (n *network) roles() (leader string, followers []string) {
 // heads asks each sequencer for the end of the log. Only the leader may answer.
 func (n *network) heads() map[string]entry.Position {
 	n.T.Helper()
-	operator, err := node.Dial(n.ClusterFile)
-	n.Must(err)
-	defer operator.Close()
+	operator := n.Dial()
 	heads := map[string]entry.Position{}
 	for _, m := range operator.WithRole(cluster.Sequencer) {
 		ctx, cancel := context.WithTimeout(n.T.Context(), 2*time.Second)

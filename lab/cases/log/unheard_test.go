@@ -15,9 +15,7 @@ import (
 
 // Every disk goes back, so only the machine's memory knows better.
 func TestALogStopsThoughEveryDiskHasGoneBack(t *testing.T) {
-	n := start(t, devnet.Config{Shape: tiny})
-	var saved savedCalls
-	saved.bump(n, 2)
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	old := n.copyDisk(launch.All)
 	saved.bump(n, 3)
 	n.rollBack(old)
@@ -57,6 +55,5 @@ func TestACopyOfANetworkDoesNotStopTheOriginal(t *testing.T) {
 
 	n.Do(launch.Start, launch.All)
 	n.AwaitReady(launch.All)
-	saved.bump(n, 1)
-	saved.check(n, 0)
+	saved.goOn(n)
 }

@@ -3,9 +3,6 @@
 package operator_test
 
 import (
-	"fmt"
-	"net/netip"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -13,7 +10,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/node"
 )
 
 // The backup's list of nodes is from before the group, and history has all its entries.
@@ -27,20 +23,14 @@ func TestAGroupThatIsNewerThanTheBackupIsRecovered(t *testing.T) {
 	n.awaitSealed(n.count(counter))
 	n.Do(launch.Wipe, launch.All)
 
-	var elsewhere node.Ports
-	address, err := elsewhere.Next()
-	n.Must(err)
-	base := int(netip.MustParseAddrPort(address).Port())
-	machines, out := filepath.Join(t.TempDir(), "machines.txt"), t.TempDir()
-	n.Must(os.WriteFile(machines, []byte("127.0.0.1\n"), 0o644))
-	if said, err := n.TryWeft("recover", "--from", backup, "--out", out, "--machines", machines, "--base-port", fmt.Sprint(base), "--port", fmt.Sprint(base+20)); err != nil {
+	elsewhere, release := n.otherMachine()
+	out := t.TempDir()
+	if said, err := n.TryWeft(append([]string{"recover", "--from", backup, "--out", out}, elsewhere...)...); err != nil {
 		t.Fatalf("the network can't be recovered: %s", said)
 	}
-	elsewhere.Release()
+	release()
 	n.restoreAndStart(backup, out)
 	n.count(counter)
-	if count, err := n.countOf(counter); count != 3 {
-		t.Errorf("the counter is at %d, not 3: %v", count, err)
-	}
+	n.expectCount(counter, 3)
 	n.Weft("verify", "--cluster", n.ClusterFile)
 }

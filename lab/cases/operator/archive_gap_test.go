@@ -55,8 +55,7 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 
 			if name == "GapInTheMiddle" || name == "ControlGapAtTheStart" { // a segment is lost, and given up as the node advises
 				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
-				file, err := cluster.Load(n.ClusterFile)
-				n.Must(err)
+				file := n.LoadFile()
 				for _, path := range segments {
 					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
 					if last >= lost || name == "ControlGapAtTheStart" {
@@ -86,18 +85,14 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			blobs, _ := filepath.Glob(filepath.Join(dir, "state", "*.blob")) // they have that code; in a table, the bit could hit the counter itself
 			size := func(path string) int { info, _ := os.Stat(path); return int(info.Size()) }
 			largest := slices.MaxFunc(blobs, func(a, b string) int { return size(a) - size(b) })
-			data, err := os.ReadFile(largest)
-			n.Must(err)
-			data[len(data)/3] ^= 1
-			n.Must(os.WriteFile(largest, data, 0o644))
+			n.flipIn(largest, func(size int) int { return size / 3 })
 			if name == "UnnoticedRot" { // history's scrub has yet to come there
 				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
 				rotten := segments[slices.IndexFunc(segments, func(path string) bool {
 					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
 					return last >= lost
 				})]
-				file, err := cluster.Load(n.ClusterFile)
-				n.Must(err)
+				file := n.LoadFile()
 				file.RetentionSeconds = 3600 // so that the scrub begins as late as it usually does
 				n.Must(file.Save(n.ClusterFile))
 				n.Do(launch.Kill, "history-0")
@@ -106,7 +101,7 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			}
 			n.Do(launch.Start, "archive-0")
 			time.Sleep(15 * time.Second)
-			_, err = os.Stat(filepath.Join(dir, "state.aside"))
+			_, err := os.Stat(filepath.Join(dir, "state.aside"))
 			t.Logf("its store was set aside: %v; it says: %.150s", err == nil, n.NotReady("archive-0"))
 			check("after the bit")
 		})

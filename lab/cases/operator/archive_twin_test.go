@@ -38,8 +38,7 @@ func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
 		t.Fatal("the restored host has all of the past")
 	}
 
-	file, err := cluster.Load(n.ClusterFile)
-	n.Must(err)
+	file := n.LoadFile()
 	n.Do(launch.Kill, "role:history")
 	segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
 	for _, path := range segments {

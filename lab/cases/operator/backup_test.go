@@ -53,8 +53,7 @@ func TestANewBackupRecoversANetworkThatHasDroppedHistory(t *testing.T) {
 
 	// "Dropping history", the first way.
 	n.Do(launch.Kill, "history-0")
-	file, err := cluster.Load(n.ClusterFile)
-	n.Must(err)
+	file := n.LoadFile()
 	for _, ref := range refsIn(n.store(), segment.Segments) {
 		if ref.FirstBlock <= blockOf(old) {
 			n.Must(os.Remove(filepath.Join(n.store(), ref.Name())))
@@ -77,9 +76,7 @@ func TestANewBackupRecoversANetworkThatHasDroppedHistory(t *testing.T) {
 	}
 	n.restoreAndStart(backup, out)
 	n.send(sender.Sign(counter, nil))
-	if count, err := n.countOf(counter); count != 4 {
-		t.Errorf("the counter is at %d, not 4: %v", count, err)
-	}
+	n.expectCount(counter, 4)
 }
 
 // History is in a bucket, a backup runs, and old segments have been dropped just as docs/history.md allows.
@@ -134,9 +131,7 @@ func TestANewGroupDoesNotKeepTheNetworkFromBeingRecovered(t *testing.T) {
 				t.Fatalf("the whole network can't be recovered: %s", said)
 			}
 			n.restoreAndStart(backup, out)
-			if count, err := n.countOf(counter); count != 2 {
-				t.Errorf("the counter is at %d, not 2: %v", count, err)
-			}
+			n.expectCount(counter, 2)
 		})
 	}
 }

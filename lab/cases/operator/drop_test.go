@@ -20,11 +20,9 @@ import (
 func TestAllThatIsGivenUpCanBeDeletedOnceHistoryIsReady(t *testing.T) {
 	t.Parallel()
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second})
-	backup, out, counter := filepath.Join(t.TempDir(), "backup"), t.TempDir(), n.deployCounter()
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	counter, backup := n.deployCounter(), n.newBackup()
 	n.Stop()
-	n.Weft("recover", "--from", backup, "--out", out, "--log", n.Dir)
-	n.restoreAndStart(backup, out)
+	n.recoverFrom(backup, "--log", n.Dir)
 	n.awaitSealed(n.count(counter))
 	n.Do(launch.Kill, "history-0")
 	store := n.store()
@@ -32,8 +30,7 @@ func TestAllThatIsGivenUpCanBeDeletedOnceHistoryIsReady(t *testing.T) {
 		n.Must(os.Remove(filepath.Join(store, ref.Name())))
 	}
 	given := refsIn(store, segment.Segments)
-	file, err := cluster.Load(n.ClusterFile)
-	n.Must(err)
+	file := n.LoadFile()
 	file.History.DroppedBeforeBlock = given[len(given)-1].LastBlock + 1
 	n.Must(file.Save(n.ClusterFile))
 	n.Do(launch.Start, "history-0")
@@ -41,8 +38,7 @@ func TestAllThatIsGivenUpCanBeDeletedOnceHistoryIsReady(t *testing.T) {
 	for _, ref := range given {
 		n.Must(os.Remove(filepath.Join(store, ref.Name())))
 	}
-	n.Do(launch.Kill, "history-0") // which may have them in memory
-	n.Do(launch.Start, "history-0")
+	n.StartAfter(launch.Kill, "history-0") // which may have them in memory
 	n.awaitPruned(n.count(counter))
 	n.Until("an unknown hash gets null", func() bool {
 		receipt, err := n.client.Try("eth_getTransactionReceipt", common.Hash{1})

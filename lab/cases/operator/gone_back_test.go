@@ -4,7 +4,6 @@ package operator_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -38,16 +37,12 @@ func TestALogThatHasGoneBackIsReportedAndRecovered(t *testing.T) {
 	})
 
 	n.Do(launch.Kill, launch.All)
-	out := t.TempDir()
-	n.Weft("recover", "--from", backup, "--out", out, "--log", n.Dir)
-	n.restoreAndStart(backup, out)
+	n.recoverFrom(backup, "--log", n.Dir)
 	if again := n.send(once); again.Raw != receipt.Raw {
 		t.Errorf("sent again, the transaction has the receipt %s", again.Raw)
 	}
 	n.count(counter)
-	if count, err := n.countOf(counter); count != 2 {
-		t.Errorf("the counter is at %d, not 2: %v", count, err)
-	}
+	n.expectCount(counter, 2)
 }
 
 // Every node that the first machine knows has gone back with it, so only the calls of the later sequencers can tell it.
@@ -67,9 +62,7 @@ func TestAWholeFirstMachineThatGoesBackCatchesUp(t *testing.T) {
 
 	n.Do(launch.Kill, machine)
 	for _, name := range []string{"host-0-0", "gateway-0", "sequencer-0"} {
-		process := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", name, "--dir", filepath.Join(older, name))
-		n.Must(process.Start())
-		t.Cleanup(func() { _ = process.Process.Kill(); _ = process.Wait() })
+		n.runApart(etc, name, filepath.Join(older, name))
 	}
 	// On starved cores it may lead for a moment before it is heard, and must then stop.
 	n.Until("the first sequencer has caught up, or stopped", func() bool {
@@ -79,7 +72,5 @@ func TestAWholeFirstMachineThatGoesBackCatchesUp(t *testing.T) {
 		count, _ := n.countOf(counter)
 		return count == 1 && n.NotReady("sequencer-0") == ""
 	})
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the receipt is now %s", now)
-	}
+	n.expectReceipts(receipt)
 }

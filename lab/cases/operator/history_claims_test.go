@@ -91,9 +91,7 @@ func TestNothingIsPrunedWhenHistoryDiesWithItsStore(t *testing.T) {
 	n.Do(launch.Start, "history-0")
 	n.awaitSealed(receipt)
 	n.Restart("role:gateway")
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the receipt is now %s", now)
-	}
+	n.expectReceipts(receipt)
 	if !testnet.Within(testnet.Patience, func() bool { return n.pruned(receipt) }) {
 		t.Errorf("pruning does not go on. History says: %s", n.NotReady("history-0"))
 	}
@@ -123,9 +121,7 @@ func TestNothingIsPrunedOverDamageThatNobodyHasMet(t *testing.T) {
 	n.Must(os.Remove(path)) // as the node says, and no restart is needed
 	n.awaitPruned(receipt)
 	n.Restart("role:gateway")
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the receipt is now %s", now)
-	}
+	n.expectReceipts(receipt)
 }
 
 func TestAHistoryNodeIsRemovedOnlyForACopyThatHasBeenReadThrough(t *testing.T) {
@@ -138,16 +134,12 @@ func TestAHistoryNodeIsRemovedOnlyForACopyThatHasBeenReadThrough(t *testing.T) {
 	n.flipFirstPage(filepath.Join(launch.NodeFolder(n.Dir, "history-1"), history.OwnStore), receipt)
 
 	n.Do(launch.Kill, "history-0")
-	if said, err := n.TryWeft("node", "remove", "history-0", "--dir", n.Dir); err == nil || !strings.Contains(said, "damaged") {
-		t.Fatalf("with the only whole copy on it, the removal of history-0 gives: %s", said)
-	}
+	n.Refuses("damaged", "node", "remove", "history-0", "--dir", n.Dir)
 	n.Do(launch.Start, "history-0")
 	n.AwaitReady("role:history") // the other has mended its copy
 	n.Weft("node", "remove", "history-0", "--dir", n.Dir)
 	n.Restart("role:gateway")
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the receipt is now %s", now)
-	}
+	n.expectReceipts(receipt)
 }
 
 // oldHistory returns a network whose history nodes have their own stores, and alone have a receipt. No scrub runs in it.
@@ -229,9 +221,7 @@ func TestTwoHistoryNodesAreNotRemovedOnEachOthersWord(t *testing.T) {
 		n.AwaitReady("history-2")
 	}}
 	// The first command has a copy of the files, as on another machine.
-	etc := t.TempDir()
-	n.Must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
-	n.Must(n.File.Save(devnet.ClusterFile(etc)))
+	etc := n.copySettings(n.File)
 	editor, err := membership.Open(t.Context(), devnet.ClusterFile(etc), second)
 	n.Must(err)
 	defer editor.Close()
@@ -253,8 +243,6 @@ func TestDevTakesItsHistoryToAnotherStore(t *testing.T) {
 		n.launch(devnet.Config{Dir: n.Dir, HistoryStore: store})
 		n.AwaitReady("role:sequencer,role:host,role:gateway")
 		n.awaitSealed(n.count(n.deployCounter()))
-		if now := n.differs(receipt); now != "" {
-			t.Fatalf("on the store %s, an old receipt is %s", filepath.Base(store), now)
-		}
+		n.expectReceipts(receipt)
 	}
 }

@@ -3,7 +3,6 @@
 package operator_test
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -42,10 +41,7 @@ func TestReplacingEachHistoryDiskInTurnLosesNothing(t *testing.T) {
 				n.Do(launch.Kill, "history-0")
 			case "TheSourceHasOneFlippedBit":
 				segments, _ := filepath.Glob(filepath.Join(launch.NodeFolder(n.Dir, "history-0"), "history", "segments", "*"))
-				data, err := os.ReadFile(segments[0])
-				n.Must(err)
-				data[len(data)/2] ^= 1
-				n.Must(os.WriteFile(segments[0], data, 0o644))
+				n.flipIn(segments[0], func(size int) int { return size / 2 })
 			}
 			n.Do(launch.Start, "history-1")
 			if !testnet.Within(20*time.Second, func() bool { return n.NotReady("history-1") == "" }) {
@@ -58,16 +54,11 @@ func TestReplacingEachHistoryDiskInTurnLosesNothing(t *testing.T) {
 			}
 			t.Logf("history-1 is ready, and has history up to block %d; the receipts reach block %d", n.sealed("history-1"), blockOf(receipts[9]))
 
-			n.Do(launch.Wipe, "history-0")
-			n.Do(launch.Start, "history-0")
+			n.StartAfter(launch.Wipe, "history-0")
 			time.Sleep(6 * time.Second)
 			n.Restart("role:gateway") // it remembers its own last receipts
 			t.Logf("in the end history-0 says %q", n.NotReady("history-0"))
-			for i, receipt := range receipts {
-				if now := n.differs(receipt); now != "" {
-					t.Errorf("receipt %d, of block %d, is now %s", i, blockOf(receipt), now)
-				}
-			}
+			n.expectReceipts(receipts...)
 		})
 	}
 }

@@ -7,9 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -80,9 +78,7 @@ func TestDevResumesWithItsHistory(t *testing.T) {
 			n.launch(devnet.Config{Dir: n.Dir, Shape: shape})
 			n.AwaitReady("role:sequencer,role:host,role:gateway")
 			n.awaitSealed(n.count(n.deployCounter()))
-			if now := n.differs(receipt); now != "" {
-				t.Errorf("after the resume, an old receipt is %s\nhistory-0 says: %s", now, n.NotReady("history-0"))
-			}
+			n.expectReceipts(receipt)
 		})
 	}
 }
@@ -105,10 +101,7 @@ func TestNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
 					path = filepath.Join(store, ref.Name())
 				}
 			}
-			data, err := os.ReadFile(path)
-			n.Must(err)
-			data[len(data)-20] ^= 1
-			n.Must(os.WriteFile(path, data, 0o644))
+			n.flipIn(path, func(size int) int { return size - 20 })
 
 			n.Until("the writer finds the damage, when it merges indexes", func() bool { return strings.Contains(n.NotReady("history-0"), "is damaged") })
 			if n.pruned(receipt) {
@@ -120,8 +113,7 @@ func TestNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
 
 			// There is no good copy, so the operator has the writer seal those blocks again.
 			n.Must(os.Remove(path))
-			n.Do(launch.Kill, "role:history")
-			n.Do(launch.Start, "role:history")
+			n.StartAfter(launch.Kill, "role:history")
 			n.awaitSealed(n.count(counter))
 			n.Restart("role:gateway")
 			if now := n.differs(receipt); now != "" || prunedMeanwhile {
@@ -174,15 +166,8 @@ func TestAHistoryNodeThatIsCutOffLetsAnotherFinishASegment(t *testing.T) {
 	n := start(t, devnet.Config{
 		Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: cluster.DefaultRetentionSeconds * time.Second, HistoryStore: filepath.Join(t.TempDir(), "store"),
 	})
-	etc, astray := t.TempDir(), *n.File
-	astray.Nodes = slices.Clone(astray.Nodes)
-	astray.Nodes[slices.IndexFunc(astray.Nodes, func(m cluster.Node) bool { return m.Role == cluster.Sequencer })].Addr = "127.0.0.1:1"
-	n.Must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
-	n.Must(astray.Save(devnet.ClusterFile(etc)))
-	cutOff := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", "history-0", "--dir", n.Do(launch.Kill, "history-0")[0].Dir)
-	n.Must(cutOff.Start())
-	stop := func() { _ = cutOff.Process.Kill(); _ = cutOff.Wait() }
-	t.Cleanup(stop)
+	etc := n.settingsThatMiss(cluster.Sequencer)
+	stop := n.runApart(etc, "history-0", n.Do(launch.Kill, "history-0")[0].Dir)
 
 	code, loop := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.PUSH0, vm.MSTORE).Jumpdest() // it hashes its argument until the gas is nearly gone
 	code.Push(32).Op(vm.PUSH0, vm.KECCAK256, vm.PUSH0, vm.MSTORE).Push(10_000).Op(vm.GAS, vm.GT).Push(loop).Op(vm.JUMPI)

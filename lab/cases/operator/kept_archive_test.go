@@ -32,9 +32,7 @@ func TestARestoredArchiveKeepsItsPastAndNeedsNoHistoryNode(t *testing.T) {
 	n.Weft("restore", "--cluster", n.ClusterFile, "--from", backup, "--name", "archive-0", "--dir", launch.NodeFolder(n.Dir, "archive-0"))
 	n.Do(launch.Start, "archive-0")
 	n.AwaitReady("archive-0")
-	if count, err := n.countOf(counter); count != calls+1 || err != nil {
-		t.Errorf("the counter is at %d, not %d: %v", count, calls+1, err)
-	}
+	n.expectCount(counter, calls+1)
 	if oldest := n.Metric("archive-0", "weft_host_oldest"); oldest != 0 {
 		t.Errorf("its past begins at position %v", oldest)
 	}

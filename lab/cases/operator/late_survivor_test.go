@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -34,13 +33,10 @@ func TestALateSurvivorBringsItsTeams(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
-			keyOf := func(team string) string {
-				return regexp.MustCompile(`weft_\w{20,}`).FindString(n.Weft("team", "add", team, "--cluster", n.ClusterFile))
-			}
-			backup, counter, stolen := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), keyOf("old")
+			backup, counter, stolen := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), n.addTeam("old")
 			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
 			n.Weft("team", "revoke", "old", "--cluster", n.ClusterFile)
-			fresh := keyOf("new")
+			fresh := n.addTeam("new")
 			n.count(counter)
 			time.Sleep(time.Second)
 			n.Do(launch.Kill, "sequencer-2") // its machine fails first, and keeps its disk
@@ -55,18 +51,7 @@ func TestALateSurvivorBringsItsTeams(t *testing.T) {
 			n.Weft("recover", "--from", backup, "--out", out, "--log", survivor)
 			n.restoreAndStart(backup, out)
 			n.count(counter)
-			try := func(key string) error {
-				client, err := ethrpc.Dial(n.URLs()[0] + "/?key=" + key)
-				n.Must(err)
-				defer client.Close()
-				return client.Call(new(string), "eth_blockNumber")
-			}
-			if !testnet.Within(5*time.Second, func() bool { return try(fresh) == nil }) {
-				t.Errorf("the new team's key is refused: %v", try(fresh))
-			}
-			if try(stolen) == nil {
-				t.Error("the revoked key works again")
-			}
+			n.expectKeys(fresh, stolen)
 		})
 	}
 }
@@ -96,8 +81,7 @@ type deposal struct {
 // depose calls whileDown once all sequencers are down, before the others go on.
 func depose(t *testing.T, whileDown func(n *network, others []string)) deposal {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: time.Hour})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	counter, backup := n.deployCounter(), n.newBackup()
 	deposed, err := n.Leader(t.Context())
 	n.Must(err)
 	others := slices.DeleteFunc([]string{"sequencer-0", "sequencer-1", "sequencer-2"}, func(name string) bool { return name == deposed })
@@ -164,9 +148,7 @@ func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
 	}
 	n.restoreAndStart(backup, out)
 	n.count(counter)
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the receipt at position %s is now %s", receipt.Get("position"), now)
-	}
+	n.expectReceipts(receipt)
 	n.Do(launch.Kill, launch.All)
 	return staleWasLonger
 }

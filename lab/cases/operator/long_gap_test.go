@@ -28,8 +28,7 @@ func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
 	n.Must(exec.Command("cp", "-a", filepath.Join(backup, "history"), older).Run())
 	sealed := refsIn(older, segment.Segments)
 	end := sealed[len(sealed)-1].LastBlock
-	n.Do(launch.Kill, "sequencer-0") // for another tenure
-	n.Do(launch.Start, "sequencer-0")
+	n.StartAfter(launch.Kill, "sequencer-0") // for another tenure
 	n.awaitSealed(n.count(counter))
 	n.Stop()
 	out := t.TempDir()

@@ -62,19 +62,14 @@ func TestNoStoreThatIsMergedInChangesAReceipt(t *testing.T) {
 		n.AwaitReady("role:history")
 		kept = append(kept, run(1)...)
 		n.awaitPruned(kept[len(kept)-1])
-		for _, receipt := range kept {
-			if now := n.differs(receipt); now != "" {
-				t.Fatalf("%s, the receipt at position %s is %s", when, receipt.Get("position"), now)
-			}
-		}
+		n.expectReceipts(kept...)
 		for _, receipt := range lost {
 			if now := n.differs(receipt); now != "null" {
 				t.Fatalf("%s, another log's transaction gets %q", when, now)
 			}
 		}
 	}
-	n.Do(launch.Wipe, "history-0")
-	n.Do(launch.Start, "history-0")
+	n.StartAfter(launch.Wipe, "history-0")
 	check("after a store was refilled")
 	n.Do(launch.Kill, "role:history")
 	n.Do(launch.Wipe, "history-1")

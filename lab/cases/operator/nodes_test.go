@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,9 +37,7 @@ func TestReplaceKeepsTheLastCopyOfHistory(t *testing.T) {
 	}
 	time.Sleep(5 * time.Second)
 	n.Restart("role:gateway")
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the only node with the old blocks was removed. An old receipt is now %s\nhistory-2 says: %s", now, n.NotReady("history-2"))
-	}
+	n.expectReceipts(receipt)
 }
 
 // docs/nodes.md: "An interrupted command can be run again."
@@ -65,9 +62,7 @@ func TestAnInterruptedNodeAddCanBeRunAgain(t *testing.T) {
 func TestVerifyAndStatusSeeNodesThatWereAdded(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
 	n.count(n.deployCounter())
-	older := t.TempDir()
-	n.Must(os.CopyFS(filepath.Join(older, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
-	n.Must(n.File.Save(devnet.ClusterFile(older)))
+	older := n.copySettings(n.File)
 	n.Weft("node", "add", "host-0-1", "--role", "host", "--group", "0", "--dir", n.Dir)
 
 	if said, err := n.TryWeft("verify", "--cluster", devnet.ClusterFile(older)); err == nil && !strings.Contains(said, "on 2 hosts") {
@@ -124,9 +119,7 @@ func TestSequencersThatAllGoBackAreNoticed(t *testing.T) {
 // Then the first machine gets an empty disk. Its file still names sequencer-0, which is left.
 func TestTheFirstMachineOfAGrownNetworkBeginsNoLogOfItsOwn(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
-	etc := t.TempDir()
-	n.Must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
-	n.Must(n.File.Save(devnet.ClusterFile(etc)))
+	etc := n.copySettings(n.File)
 	n.Weft("node", "add", "sequencer-1", "--role", "sequencer", "--dir", n.Dir)
 	n.Weft("node", "add", "sequencer-2", "--role", "sequencer", "--dir", n.Dir)
 	n.Weft("node", "add", "host-0-1", "host-0-2", "--role", "host", "--group", "0", "--dir", n.Dir)
@@ -136,9 +129,7 @@ func TestTheFirstMachineOfAGrownNetworkBeginsNoLogOfItsOwn(t *testing.T) {
 	n.count(counter)
 
 	for _, p := range n.Do(launch.Wipe, "sequencer-0,host-0-0,gateway-0") {
-		process := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", p.Name, "--dir", p.Dir)
-		n.Must(process.Start())
-		t.Cleanup(func() { _ = process.Process.Kill(); _ = process.Wait() })
+		n.runApart(etc, p.Name, p.Dir)
 	}
 	if !testnet.Within(20*time.Second, func() bool { return n.NotReady("gateway-0") == "" }) {
 		return // to wait is safe
@@ -158,14 +149,9 @@ func TestTheFirstMachineOfAGrownNetworkBeginsNoLogOfItsOwn(t *testing.T) {
 // as behind a wrong firewall rule, so no transaction gets through. The operator reaches every node.
 func TestStatusFailsWhileNoTransactionGetsThrough(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
-	counter, etc, astray := n.deployCounter(), t.TempDir(), *n.File
-	astray.Nodes = slices.Clone(astray.Nodes)
-	astray.Nodes[slices.IndexFunc(astray.Nodes, func(m cluster.Node) bool { return m.Role == cluster.Host })].Addr = "127.0.0.1:1"
-	n.Must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
-	n.Must(astray.Save(devnet.ClusterFile(etc)))
-	gateway := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", "gateway-0", "--dir", n.Do(launch.Kill, "gateway-0")[0].Dir)
-	n.Must(gateway.Start())
-	t.Cleanup(func() { _ = gateway.Process.Kill(); _ = gateway.Wait() })
+	counter := n.deployCounter()
+	etc := n.settingsThatMiss(cluster.Host)
+	n.runApart(etc, "gateway-0", n.Do(launch.Kill, "gateway-0")[0].Dir)
 	n.Until("the gateway is ready", func() bool { return n.NotReady("gateway-0") == "" })
 
 	var finished atomic.Int64

@@ -3,9 +3,6 @@
 package operator_test
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -29,18 +26,12 @@ func TestAnEmptyDiskNeedsOnlyARelayOfItsOldFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Relays: 2, Groups: 1, Replicas: 2}})
-			counter, etc := n.deployCounter(), t.TempDir()
-			first, err := os.ReadFile(n.ClusterFile)
-			n.Must(err)
-			n.Must(os.WriteFile(devnet.ClusterFile(etc), first, 0o600))
-			n.Must(os.Symlink(filepath.Join(n.Dir, "certs"), filepath.Join(etc, "certs")))
+			counter, etc := n.deployCounter(), n.copySettings(n.File)
 			for _, old := range c.replaced {
 				n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
 			}
 			n.Do(launch.Wipe, c.wiped)
-			node := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", c.wiped, "--dir", launch.NodeFolder(n.Dir, c.wiped))
-			n.Must(node.Start())
-			defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+			n.runApart(etc, c.wiped, launch.NodeFolder(n.Dir, c.wiped))
 			n.count(counter)
 			if !testnet.Within(40*time.Second, func() bool { return n.NotReady(c.wiped) == "" }) {
 				t.Errorf("after 40 s %s says: %s", c.wiped, n.NotReady(c.wiped))
@@ -55,18 +46,12 @@ func TestANodeThatWasDownFindsTheNewSequencers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 2}})
-			counter, etc := n.deployCounter(), t.TempDir()
-			first, err := os.ReadFile(n.ClusterFile)
-			n.Must(err)
-			n.Must(os.WriteFile(devnet.ClusterFile(etc), first, 0o600))
-			n.Must(os.Symlink(filepath.Join(n.Dir, "certs"), filepath.Join(etc, "certs")))
+			counter, etc := n.deployCounter(), n.copySettings(n.File)
 			n.Do(launch.Kill, "host-0-1")
 			for _, old := range replaced {
 				n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
 			}
-			node := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", "host-0-1", "--dir", launch.NodeFolder(n.Dir, "host-0-1"))
-			n.Must(node.Start())
-			defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+			n.runApart(etc, "host-0-1", launch.NodeFolder(n.Dir, "host-0-1"))
 			n.count(counter)
 			if !testnet.Within(30*time.Second, func() bool { return n.NotReady("host-0-1") == "" }) {
 				t.Errorf("after 30 s it says: %s", n.NotReady("host-0-1"))

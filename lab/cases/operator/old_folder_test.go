@@ -19,8 +19,7 @@ import (
 func TestARecoveredDevNetworkOutlivesTheOldFolder(t *testing.T) {
 	t.Parallel()
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 2 * time.Second})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	counter, backup := n.deployCounter(), n.newBackup()
 	receipts := []gjson.Result{n.count(counter)}
 	n.awaitSealed(receipts[0])
 	for range 2 {
@@ -36,11 +35,7 @@ func TestARecoveredDevNetworkOutlivesTheOldFolder(t *testing.T) {
 		n.Stop() // so that nothing is left in memory
 		n.launch(devnet.Config{Dir: out})
 		n.AwaitReady("role:history,role:gateway")
-		for _, receipt := range receipts {
-			if now := n.differs(receipt); now != "" {
-				t.Fatalf("the receipt at position %s is %s", receipt.Get("position"), now)
-			}
-		}
+		n.expectReceipts(receipts...)
 	}
 }
 
@@ -65,9 +60,7 @@ func TestARecoveryLeavesAnotherNetworksStoreWhereItIs(t *testing.T) {
 	}
 	n.restoreAndStart(backup, out)
 	n.AwaitReady("role:history")
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the receipt is %s", now)
-	}
+	n.expectReceipts(receipt)
 }
 
 // A recovery that was killed just after its move has left a link to a folder which nobody means to keep.
@@ -89,7 +82,5 @@ func TestARecoverySaysWhereAStoreBehindALinkStays(t *testing.T) {
 	n.Must(os.Remove(link))
 	n.restoreAndStart(backup, out)
 	n.AwaitReady("role:history")
-	if now := n.differs(receipt); now != "" {
-		t.Errorf("the receipt is %s", now)
-	}
+	n.expectReceipts(receipt)
 }

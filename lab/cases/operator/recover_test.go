@@ -5,11 +5,9 @@ package operator_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,7 +25,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -88,11 +85,7 @@ func TestRecoveryLeavesNoIndexOfLostBlocks(t *testing.T) {
 			n.Must(os.RemoveAll(n.store()))
 
 			store := filepath.Join(backup, "history")
-			for _, ref := range refsIn(store, segment.Segments) {
-				if ref.FirstBlock > blockOf(kept) {
-					n.Must(os.Remove(filepath.Join(store, ref.Name())))
-				}
-			}
+			n.removeSegments(store, func(ref segment.Ref) bool { return ref.FirstBlock > blockOf(kept) })
 			if control {
 				n.Must(os.RemoveAll(filepath.Join(store, segment.Indexes)))
 			}
@@ -115,9 +108,7 @@ func TestRecoveryLeavesNoIndexOfLostBlocks(t *testing.T) {
 			n.awaitPruned(last)
 			n.awaitPruned(n.count(n.deployCounter())) // the host prunes too
 			n.Restart("role:gateway")
-			if now := n.differs(last); now != "" {
-				t.Errorf("a transaction that was saved after the recovery, in block %d, now has the receipt %s", blockOf(last), now)
-			}
+			n.expectReceipts(last)
 			logs, err := n.client.Try("eth_getLogs", map[string]any{"fromBlock": "0x0", "toBlock": last.Get("blockNumber").Str, "address": counter})
 			if got := logs.Get("#").Int(); err == nil && got != 6 {
 				t.Errorf("eth_getLogs gives %d of the contract's 6 events, and no error", got)
@@ -190,9 +181,7 @@ func TestSequencersAreNotSeededTwiceUnderOneName(t *testing.T) {
 // And the same command, run again after it was interrupted, fails.
 func TestRecoverCanBeRepeatedWithASurvivingStore(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	n.awaitSealed(n.count(counter))
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup, counter := n.backUpACall()
 	later := n.count(counter)
 	n.awaitSealed(later)
 	n.Stop()
@@ -203,9 +192,7 @@ func TestRecoverCanBeRepeatedWithASurvivingStore(t *testing.T) {
 		t.Fatalf("the sealed transactions in a surviving store can no longer be recovered: %s", said)
 	}
 	n.restoreAndStart(backup, out)
-	if now := n.differs(later); now != "" {
-		t.Errorf("the receipt is now %s", now)
-	}
+	n.expectReceipts(later)
 }
 
 // A slowBucket is an S3 server that can take its time over one upload of a segment, whose whole body it has got.
@@ -265,9 +252,7 @@ func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 			saved := n.count(counter)
 			testnet.Within(25*time.Second, func() bool { return n.pruned(saved) })
 			n.Restart("role:gateway")
-			if now := n.differs(saved); now != "" {
-				t.Errorf("a transaction that was saved after the recovery, at position %s, now has the receipt %s", saved.Get("position"), now)
-			}
+			n.expectReceipts(saved)
 			if ghost, err := n.client.Try("eth_getTransactionReceipt", lost.Get("transactionHash").Str); err == nil && ghost.Raw != "null" {
 				t.Errorf("a transaction that the recovery lost, and that has no effect, has a receipt at position %s", ghost.Get("position"))
 			}
@@ -281,9 +266,7 @@ func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 // The operator presses Ctrl-C while "weft recover" waits, because the sequencers' disks have turned up, and starts the old network again.
 func TestAnInterruptedRecoverLeavesTheOldLogAsItIs(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 10 * time.Second})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	n.awaitSealed(n.count(counter))
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup, counter := n.backUpACall()
 	n.Do(launch.Kill, launch.All)
 
 	recovering := exec.Command(n.Binary(), "recover", "--from", backup, "--out", t.TempDir())
@@ -306,14 +289,9 @@ func TestAnInterruptedRecoverLeavesTheOldLogAsItIs(t *testing.T) {
 // One bit has changed in the backup's copy of a segment. The history nodes have good copies, and recover is even given one.
 func TestABackupWithADamagedSegmentIsNoticedOrMended(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	n.awaitSealed(n.count(counter))
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup, counter := n.backUpACall()
 	path := filepath.Join(backup, "history", refsIn(filepath.Join(backup, "history"), segment.Segments)[0].Name())
-	data, err := os.ReadFile(path)
-	n.Must(err)
-	data[20] ^= 1
-	n.Must(os.WriteFile(path, data, 0o644))
+	n.flipIn(path, func(size int) int { return 20 })
 
 	n.awaitSealed(n.count(counter))
 	if _, err := n.TryWeft("backup", "--cluster", n.ClusterFile, "--to", backup); err != nil {
@@ -332,19 +310,13 @@ func TestABackupWithADamagedSegmentIsNoticedOrMended(t *testing.T) {
 // A surviving store that has a gap is copied into the backup before it is checked, and then the backup alone no longer recovers either.
 func TestAFailedRecoverLeavesTheBackupUsable(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	n.awaitSealed(n.count(counter))
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup, counter := n.backUpACall()
 	inGap := n.count(counter)
 	n.awaitSealed(inGap)
 	n.awaitSealed(n.count(counter))
 	n.Stop()
 	survivor := filepath.Join(launch.NodeFolder(n.Dir, "history-0"), "history")
-	for _, ref := range refsIn(survivor, segment.Segments) {
-		if ref.FirstBlock <= blockOf(inGap) && blockOf(inGap) <= ref.LastBlock {
-			n.Must(os.Remove(filepath.Join(survivor, ref.Name())))
-		}
-	}
+	n.removeSegments(survivor, func(ref segment.Ref) bool { return ref.FirstBlock <= blockOf(inGap) && blockOf(inGap) <= ref.LastBlock })
 	if _, err := n.TryWeft("recover", "--from", backup, "--out", t.TempDir(), "--history", survivor); err == nil {
 		return
 	}
@@ -356,24 +328,17 @@ func TestAFailedRecoverLeavesTheBackupUsable(t *testing.T) {
 // "weft recover" refuses while a network runs, but it looks only at the addresses from before the last recovery.
 func TestRecoverRefusesWhileTheRecoveredNetworkRuns(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	n.awaitSealed(n.count(counter))
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup, counter := n.backUpACall()
 	n.Do(launch.Wipe, launch.All)
 
-	var elsewhere node.Ports
-	address, err := elsewhere.Next()
-	n.Must(err)
-	base := int(netip.MustParseAddrPort(address).Port())
-	machines := filepath.Join(t.TempDir(), "machines.txt")
-	n.Must(os.WriteFile(machines, []byte("127.0.0.1\n"), 0o644))
+	elsewhere, release := n.otherMachine()
 	recoverTo := func(out string) error {
-		_, err := n.TryWeft("recover", "--from", backup, "--out", out, "--machines", machines, "--base-port", fmt.Sprint(base), "--port", fmt.Sprint(base+20))
+		_, err := n.TryWeft(append([]string{"recover", "--from", backup, "--out", out}, elsewhere...)...)
 		return err
 	}
 	out := t.TempDir()
 	n.Must(recoverTo(out))
-	elsewhere.Release()
+	release()
 	n.restoreAndStart(backup, out)
 	n.awaitSealed(n.count(counter))
 

@@ -4,16 +4,12 @@ package operator_test
 
 import (
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
-
-	ethrpc "github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/testnet"
 )
 
 // A recovered log's clock goes on from the backup's teams, so for a while it is behind that of a sequencer which was not at hand.
@@ -23,10 +19,7 @@ func TestASecondRecoveryKeepsTheNewLogsTeams(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
-			keyOf := func(team string) string {
-				return regexp.MustCompile(`weft_\w{20,}`).FindString(n.Weft("team", "add", team, "--cluster", n.ClusterFile))
-			}
-			backup, counter, stolen := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), keyOf("old")
+			backup, counter, stolen := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), n.addTeam("old")
 			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
 			time.Sleep(20 * time.Second) // longer than the second log will run
 			n.awaitSealed(n.count(counter))
@@ -36,7 +29,7 @@ func TestASecondRecoveryKeepsTheNewLogsTeams(t *testing.T) {
 			n.Weft("recover", "--from", backup, "--out", second)
 			n.restoreAndStart(backup, second)
 			n.Weft("team", "revoke", "old", "--cluster", n.ClusterFile)
-			fresh := keyOf("new")
+			fresh := n.addTeam("new")
 			receipt := n.count(counter)
 			n.awaitSealed(receipt)
 			again := []string{"recover", "--from", backup, "--out", third}
@@ -53,21 +46,8 @@ func TestASecondRecoveryKeepsTheNewLogsTeams(t *testing.T) {
 			n.Weft(again...)
 			n.restoreAndStart(backup, third)
 			n.count(counter)
-			if now := n.differs(receipt); now != "" {
-				t.Errorf("the second log's receipt is now %s", now)
-			}
-			try := func(key string) error {
-				client, err := ethrpc.Dial(n.URLs()[0] + "/?key=" + key)
-				n.Must(err)
-				defer client.Close()
-				return client.Call(new(string), "eth_blockNumber")
-			}
-			if !testnet.Within(5*time.Second, func() bool { return try(fresh) == nil }) {
-				t.Errorf("the new team's key is refused: %v", try(fresh))
-			}
-			if try(stolen) == nil {
-				t.Error("the revoked key works again")
-			}
+			n.expectReceipts(receipt)
+			n.expectKeys(fresh, stolen)
 		})
 	}
 }

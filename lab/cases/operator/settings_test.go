@@ -32,8 +32,7 @@ func TestARunningBackupSavesSettingsThatChange(t *testing.T) {
 		})
 	}
 	awaitRounds(1)
-	file, err := cluster.Load(n.ClusterFile)
-	n.Must(err)
+	file := n.LoadFile()
 	n.Must(os.WriteFile(n.ClusterFile, []byte("{"), 0o644)) // an editor is halfway through
 	awaitRounds(2)
 	file.Limits.RequireKey = true

@@ -6,6 +6,12 @@ package operator_test
 import (
 	"context"
 	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,9 +21,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/testnet"
 )
@@ -136,8 +144,7 @@ func (n *network) restoreAndStart(backup, out string) {
 // store returns the folder that the history nodes share.
 func (n *network) store() string {
 	n.T.Helper()
-	file, err := cluster.Load(n.ClusterFile)
-	n.Must(err)
+	file := n.LoadFile()
 	return file.HistoryStore()
 }
 
@@ -150,5 +157,110 @@ func (n *network) counterIn(group int64) *common.Address {
 		if n.Must(err); host.Int() == group {
 			return counter
 		}
+	}
+}
+
+// expectReceipts demands that each transaction still has the receipt that its sender got.
+func (n *network) expectReceipts(receipts ...gjson.Result) {
+	n.T.Helper()
+	for _, receipt := range receipts {
+		if now := n.differs(receipt); now != "" {
+			n.T.Fatalf("the receipt at position %s, in block %d, is now %s", receipt.Get("position"), blockOf(receipt), now)
+		}
+	}
+}
+
+func (n *network) expectCount(counter *common.Address, want uint64) {
+	n.T.Helper()
+	if count, err := n.countOf(counter); err != nil || count != want {
+		n.T.Errorf("the counter is at %d, not %d: %v", count, want, err)
+	}
+}
+
+func (n *network) newBackup() string {
+	backup := filepath.Join(n.T.TempDir(), "backup")
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	return backup
+}
+
+// backUpACall makes a backup once one call of a new counter is sealed.
+func (n *network) backUpACall() (backup string, counter *common.Address) {
+	counter = n.deployCounter()
+	n.awaitSealed(n.count(counter))
+	return n.newBackup(), counter
+}
+
+// recoverFrom recovers into a new folder, and starts the network there.
+func (n *network) recoverFrom(backup string, flags ...string) {
+	n.T.Helper()
+	out := n.T.TempDir()
+	n.Weft(append([]string{"recover", "--from", backup, "--out", out}, flags...)...)
+	n.restoreAndStart(backup, out)
+}
+
+// otherMachine returns the flags that have weft recover use other ports. They are reserved until release is called.
+func (n *network) otherMachine() (flags []string, release func()) {
+	var ports node.Ports
+	address, err := ports.Next()
+	n.Must(err)
+	base, machines := int(netip.MustParseAddrPort(address).Port()), filepath.Join(n.T.TempDir(), "machines.txt")
+	n.Must(os.WriteFile(machines, []byte("127.0.0.1\n"), 0o644))
+	return []string{"--machines", machines, "--base-port", fmt.Sprint(base), "--port", fmt.Sprint(base + 20)}, ports.Release
+}
+
+func (n *network) removeSegments(store string, isLost func(segment.Ref) bool) {
+	for _, ref := range refsIn(store, segment.Segments) {
+		if isLost(ref) {
+			n.Must(os.Remove(filepath.Join(store, ref.Name())))
+		}
+	}
+}
+
+// flipIn flips one bit of a file, in place.
+func (n *network) flipIn(path string, offset func(size int) int) {
+	data, err := os.ReadFile(path)
+	n.Must(err)
+	data[offset(len(data))] ^= 1
+	n.Must(os.WriteFile(path, data, 0o644))
+}
+
+// copySettings returns a folder with a cluster file and the present certificates, as on another machine.
+func (n *network) copySettings(file *cluster.File) string {
+	etc := n.T.TempDir()
+	n.Must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
+	n.Must(file.Save(devnet.ClusterFile(etc)))
+	return etc
+}
+
+// settingsThatMiss is copySettings with a wrong address for the first node of a role.
+func (n *network) settingsThatMiss(role cluster.Role) string {
+	astray := *n.File
+	astray.Nodes = slices.Clone(astray.Nodes)
+	astray.Nodes[slices.IndexFunc(astray.Nodes, func(m cluster.Node) bool { return m.Role == role })].Addr = "127.0.0.1:1"
+	return n.copySettings(&astray)
+}
+
+// runApart runs a node on such settings, without the launcher.
+func (n *network) runApart(etc, name, dir string) (stop func()) {
+	process := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", name, "--dir", dir)
+	n.Must(process.Start())
+	stop = func() { _ = process.Process.Kill(); _ = process.Wait() }
+	n.T.Cleanup(stop)
+	return stop
+}
+
+// addTeam returns its key.
+func (n *network) addTeam(name string) string {
+	return regexp.MustCompile(`weft_\w{20,}`).FindString(n.Weft("team", "add", name, "--cluster", n.ClusterFile))
+}
+
+func (n *network) expectKeys(valid, revoked string) {
+	n.T.Helper()
+	try := func(key string) error { return n.ClientAt(0, 1, key).Get(new(string), "eth_blockNumber") }
+	if !testnet.Within(5*time.Second, func() bool { return try(valid) == nil }) {
+		n.T.Errorf("the new team's key is refused: %v", try(valid))
+	}
+	if try(revoked) == nil {
+		n.T.Error("the revoked key works again")
 	}
 }

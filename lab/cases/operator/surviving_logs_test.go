@@ -49,18 +49,12 @@ func TestOneSurvivingLogKeepsEveryReceipt(t *testing.T) {
 			n.Weft("recover", "--from", backup, "--out", out, "--log", folder)
 			n.restoreAndStart(backup, out)
 			n.AwaitReady("history-0")
-			for _, receipt := range receipts {
-				if now := n.differs(receipt); now != "" {
-					t.Errorf("the receipt at position %s is now %s", receipt.Get("position"), now)
-				}
-			}
+			n.expectReceipts(receipts...)
 			if again := n.send(last); again.Raw != receipts[len(receipts)-1].Raw {
 				t.Errorf("the last transaction, sent again, has the receipt %s", again.Raw)
 			}
 			n.awaitSealed(n.send(sender.Sign(later, nil)))
-			if count, err := n.countOf(later); count != 12 {
-				t.Errorf("the counter is at %d, not 12: %v", count, err)
-			}
+			n.expectCount(later, 12)
 			n.Weft("verify", "--cluster", n.ClusterFile)
 		})
 	}

@@ -72,15 +72,9 @@ func goneBackAfter(t *testing.T, runFirst func(n *network, backup string, first 
 func (n *network) hasOnly(kept, lost *side) {
 	n.T.Helper()
 	n.AwaitReady("role:history")
-	for _, receipt := range kept.receipts {
-		if now := n.differs(receipt); now != "" {
-			n.T.Errorf("the receipt at position %s is %s", receipt.Get("position"), now)
-		}
-	}
+	n.expectReceipts(kept.receipts...)
 	for s, want := range map[*side]int{kept: len(kept.receipts), lost: 0} {
-		if count, err := n.countOf(s.counter); err != nil || count != uint64(want) {
-			n.T.Errorf("a counter is at %d, not %d: %v", count, want, err)
-		}
+		n.expectCount(s.counter, uint64(want))
 	}
 }
 
@@ -91,9 +85,7 @@ func TestARecoveryDoesNotSpliceTwoSidesOfHistory(t *testing.T) {
 	n.Until("the second side is sealed", func() bool { return n.sealed("history-1") >= blockOf(last) })
 	n.Stop()
 	command := []string{"recover", "--from", backup, "--out", out, "--log", n.Dir}
-	if said, err := n.TryWeft(command...); err == nil || !strings.Contains(said, "are of different sides") {
-		t.Fatal("it does not refuse the two sides")
-	}
+	n.Refuses("are of different sides", command...)
 	n.Must(os.RemoveAll(n.ownStore("history-0")))
 	n.Weft(command...)
 	n.restoreAndStart(backup, out)
@@ -148,11 +140,7 @@ func TestTwoSidesThatAreMergedByHandChangeNoReceipt(t *testing.T) {
 		n.Must(os.Remove(path))
 	}
 	n.AwaitReady("history-1")
-	for _, receipt := range second.receipts {
-		if now := n.differs(receipt); now != "" {
-			t.Errorf("with one side, the receipt at position %s is %s", receipt.Get("position"), now)
-		}
-	}
+	n.expectReceipts(second.receipts...)
 }
 
 func TestAHistoryNodeDoesNotCopyTheOtherSide(t *testing.T) {
@@ -184,11 +172,7 @@ func TestARecoveryDoesNotJoinTwoSidesAcrossAGap(t *testing.T) {
 	for _, ref := range refsIn(n.ownStore("history-1"), segment.Segments) {
 		end = max(end, ref.LastBlock)
 	}
-	for _, ref := range refsIn(filepath.Join(backup, "history"), segment.Segments) {
-		if ref.FirstBlock <= end+1 {
-			n.Must(os.Remove(filepath.Join(backup, "history", ref.Name())))
-		}
-	}
+	n.removeSegments(filepath.Join(backup, "history"), func(ref segment.Ref) bool { return ref.FirstBlock <= end+1 })
 	if _, err := n.TryWeft("recover", "--from", backup, "--out", out, "--history", n.ownStore("history-1")); err != nil {
 		return // a refusal is right
 	}
@@ -308,11 +292,7 @@ func TestNoNodeOrRecoveryJoinsTwoSidesAcrossALongGap(t *testing.T) {
 	n.Do(launch.Kill, "history-1")
 	for _, store := range []string{n.ownStore("history-1"), filepath.Join(backup, "history")} {
 		n.Must(os.RemoveAll(filepath.Join(store, segment.Indexes)))
-		for _, ref := range refsIn(store, segment.Segments) {
-			if ref.FirstBlock <= end+entry.AncestryDepth+1 {
-				n.Must(os.Remove(filepath.Join(store, ref.Name())))
-			}
-		}
+		n.removeSegments(store, func(ref segment.Ref) bool { return ref.FirstBlock <= end+entry.AncestryDepth+1 })
 	}
 	n.Do(launch.Start, "role:history")
 	time.Sleep(6 * time.Second) // several rounds of copying
@@ -324,9 +304,7 @@ func TestNoNodeOrRecoveryJoinsTwoSidesAcrossALongGap(t *testing.T) {
 		t.Error("the second side's node has copied the first")
 	}
 	command := []string{"recover", "--from", backup, "--out", t.TempDir()}
-	if said, err := n.TryWeft(append(command, "--history", n.ownStore("history-0"), "--join-gaps")...); err == nil || !strings.Contains(said, "are of different sides") {
-		t.Fatalf("the recovery says %s", said)
-	}
+	n.Refuses("are of different sides", append(command, "--history", n.ownStore("history-0"), "--join-gaps")...)
 	n.Weft(command...)
 }
 
@@ -353,11 +331,7 @@ func recoverAcrossAGap(t *testing.T, vouches bool) {
 	n.Stop()
 	n.Must(os.RemoveAll(filepath.Join(backup, "history", segment.Indexes)))
 	n.Must(os.Mkdir(filepath.Join(backup, "history", segment.Indexes), 0o755))
-	for _, ref := range refsIn(filepath.Join(backup, "history"), segment.Segments) {
-		if ref.FirstBlock <= end+1 {
-			n.Must(os.Remove(filepath.Join(backup, "history", ref.Name())))
-		}
-	}
+	n.removeSegments(filepath.Join(backup, "history"), func(ref segment.Ref) bool { return ref.FirstBlock <= end+1 })
 	command := []string{"recover", "--from", backup, "--out", out, "--history", older}
 	if vouches {
 		command = append(command, "--join-gaps")

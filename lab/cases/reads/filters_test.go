@@ -120,8 +120,7 @@ func TestAFilterOutlivesTheRestartOfEveryNode(t *testing.T) {
 	var polled []string
 	for i, killed := range [][]string{n.Role(cluster.Gateway), slices.Concat(n.Role(cluster.Gateway), n.Role(cluster.Sequencer), n.Role(cluster.Host))} {
 		c.emit(from, 1+i)
-		n.Do(launch.Kill, killed...)
-		n.Do(launch.Start, killed...)
+		n.StartAfter(launch.Kill, killed...)
 		for _, name := range killed {
 			n.AwaitReady(name)
 		}

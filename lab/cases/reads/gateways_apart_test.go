@@ -58,8 +58,7 @@ func TestAFilterIsNotCalledLostWhileAKeeperRuns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, clients, filter, emit := startFilter(t)
 			mend := partGateways(n, apart)
-			n.Do(launch.Kill, "gateway-0")
-			n.Do(launch.Start, "gateway-0")
+			n.StartAfter(launch.Kill, "gateway-0")
 			n.Must(n.WaitReady(t.Context(), "gateway-0"))
 			emit(1)
 			events, err := clients[0].Try("eth_getFilterChanges", filter)

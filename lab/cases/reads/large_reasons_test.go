@@ -26,8 +26,7 @@ func TestLongRevertReasonsLeaveABlockItsReceipts(t *testing.T) {
 		c.Call("eth_getBlockByNumber", receipt.Get("blockNumber").Str, false) // waits for its end
 		receipts = append(receipts, receipt)
 	}
-	file, err := cluster.Load(n.ClusterFile)
-	n.Must(err)
+	file := n.LoadFile()
 	file.Limits.ReplyBytes = 250_000
 	n.Must(file.Save(n.ClusterFile))
 	n.Restart("gateway-0")

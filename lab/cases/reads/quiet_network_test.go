@@ -37,9 +37,7 @@ func TestTheEndOfAQuietLogIsReadWithoutHistory(t *testing.T) {
 	if !isPruned {
 		t.Fatal("setting up: the relays never pruned the block")
 	}
-	n.Do(launch.Kill, "gateway-0") // so that it forgets the block
-	n.Do(launch.Start, "gateway-0")
-	n.AwaitReady("gateway-0")
+	n.Restart("gateway-0") // so that it forgets the block
 	c = n.client(0)
 
 	n.Do(launch.Kill, "role:history")

@@ -17,8 +17,7 @@ import (
 // A reply has room for 32 entries' events or 7 blocks' opening logs. So pages end among empty blocks, and within full ones.
 func TestPollsWithLittleRoomGiveEachOpeningLogAndEventOnce(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 2}})
-	file, err := cluster.Load(n.ClusterFile)
-	n.Must(err)
+	file := n.LoadFile()
 	file.Limits.ReplyBytes = 25_000
 	n.Must(file.Save(n.ClusterFile))
 	for _, name := range n.Role(cluster.Gateway) {
