@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/teamadmin"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/hostile"
 )
@@ -99,12 +98,9 @@ func attacks(s *stage) {
 func (s *stage) operate(promise, what string, within time.Duration, do func(context.Context, *peers.Network) error) {
 	ctx, cancel := context.WithTimeout(s.ctx, within)
 	defer cancel()
-	operator, err := node.Dial(s.network.ClusterFile)
-	if err == nil {
-		defer operator.Close()
-		err = do(ctx, operator)
-	}
-	s.operated(promise, err, what)
+	operator := s.dial()
+	defer operator.Close()
+	s.operated(promise, do(ctx, operator), what)
 }
 
 // addTenant returns the new team's key.

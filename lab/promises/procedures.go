@@ -19,7 +19,6 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/fault"
 )
 
@@ -202,10 +201,7 @@ func (s *stage) backup() *backup.Backup {
 }
 
 func (s *stage) backUp(ctx context.Context, schedule backup.Schedule) error {
-	operator, err := node.Dial(s.network.ClusterFile)
-	if err != nil {
-		return err
-	}
+	operator := s.dial()
 	defer operator.Close()
 	return s.backup().Keep(ctx, operator, schedule)
 }

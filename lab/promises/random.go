@@ -19,7 +19,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/workload"
 )
@@ -235,10 +234,7 @@ func (s *stage) takeDown(g int, seconds float64) {
 
 // longOutage keeps a group down until every relay has pruned the time at which it went.
 func longOutage(s *stage) {
-	operator, err := node.Dial(s.network.ClusterFile)
-	if s.check(err); err != nil {
-		return
-	}
+	operator := s.dial()
 	defer operator.Close()
 	s.calm()
 	head, err := operator.Latest(s.ctx)

@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/membership"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/mover"
 )
 
@@ -27,10 +26,7 @@ func rangeMoves(s *stage) {
 	}
 	s.edit(Fault{What: "a group is added", Class: tolerated}, func(ctx context.Context, e *membership.Editor) error { return e.Add(ctx, added, "", true) })
 	s.copyDisks(s.group(groups)...)
-	operator, err := node.Dial(s.network.ClusterFile)
-	if s.check(err); err != nil {
-		return
-	}
+	operator := s.dial()
 	defer operator.Close()
 	s.during(Fault{What: "ranges move", Class: severe, Move: true}, func() {
 		moving, stop := context.WithCancel(s.ctx)
@@ -76,10 +72,7 @@ func rangeMoves(s *stage) {
 
 // moveAtRandom asks for moves until the context ends, and cancels a third. Many are refused, since they overlap another.
 func (s *stage) moveAtRandom(ctx context.Context, r *rand.Rand) {
-	operator, err := node.Dial(s.network.ClusterFile)
-	if s.check(err); err != nil {
-		return
-	}
+	operator := s.dial()
 	defer operator.Close()
 	for ctx.Err() == nil {
 		var span entry.Range

@@ -7,7 +7,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/node"
 )
 
 // mostBehind is the 5 s by which a ready node may trail the log, and one more for a host to store what it has executed.
@@ -33,10 +32,7 @@ func stragglers(s *stage) {
 
 // watchReadiness waits until the log's present end is mostBehind old. For some seconds it then demands that a node has that, or is not ready.
 func (s *stage) watchReadiness(name, leader string, seconds float64) {
-	operator, err := node.Dial(s.network.ClusterFile)
-	if s.check(err); err != nil {
-		return
-	}
+	operator := s.dial()
 	defer operator.Close()
 	health := func(name string) (*protocol.HealthReply, error) {
 		ctx, cancel := context.WithTimeout(s.ctx, mostBehind)

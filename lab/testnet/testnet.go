@@ -12,6 +12,7 @@ package testnet
 import (
 	"cmp"
 	"context"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -24,6 +25,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -141,6 +143,15 @@ func (n *Net) Dial() *peers.Network {
 	n.Must(err)
 	n.T.Cleanup(operator.Close)
 	return operator
+}
+
+// Editor returns what "weft node" changes the list of nodes with.
+func (n *Net) Editor() *membership.Editor {
+	n.T.Helper()
+	editor, err := membership.Open(n.T.Context(), n.ClusterFile, io.Discard)
+	n.Must(err)
+	n.T.Cleanup(editor.Close)
+	return editor
 }
 
 // Must ends the test if a step of its setting has failed.

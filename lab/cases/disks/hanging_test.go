@@ -5,7 +5,6 @@ package disks_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -22,7 +21,6 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/lab/testnet"
 )
@@ -79,9 +77,7 @@ func TestALeaderWhoseDiskHangsDoesNotStopTheLog(t *testing.T) {
 		return err
 	}
 	leader := n.leader()
-	editor, err := membership.Open(t.Context(), n.ClusterFile, io.Discard)
-	n.Must(err)
-	defer editor.Close()
+	editor := n.Editor()
 	n.Disks.Set(testnet.Condition{Syncs: true}, leader)
 	time.Sleep(2 * time.Second)
 	n.Must(count(testnet.Patience))

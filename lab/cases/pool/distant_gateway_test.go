@@ -24,9 +24,7 @@ func TestATransactionThatReadsTheBlockNumberRunsAtADistantGateway(t *testing.T) 
 		diary:   {Code: program.New().Op(vm.NUMBER, vm.CALLER, vm.SSTORE).Bytes()},
 	}}, testnet.Distant("gateway-0", 75*time.Millisecond))
 	s, began := n.Socket(0, 1), time.Now()
-	if err := s.Send(testnet.Call(control, nil), 20*time.Second); err != nil {
-		t.Fatal(err)
-	}
+	n.Must(s.Send(testnet.Call(control, nil), 20*time.Second))
 	t.Logf("the control took %v", time.Since(began).Round(time.Millisecond))
 	if err := s.Send(testnet.Call(diary, nil), 45*time.Second); err != nil {
 		t.Errorf("a transaction that stores block.number: %v\n%s", err, n.Metrics("gateway-0", "weft_gateway_waiting", "weft_gateway_late"))

@@ -4,7 +4,6 @@ package pool_test
 
 import (
 	"context"
-	"io"
 	"testing"
 	"time"
 
@@ -40,9 +39,7 @@ func TestAGroupThatReturnsOnOtherMachinesIsUsedAgain(t *testing.T) {
 func groupReturns(t *testing.T, bringBack func(context.Context, *testnet.Net, *membership.Editor) error) {
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: groups, Gateways: 2, Replicas: 3}})
 	used, idle := n.Socket(0, 1), n.Socket(1, 1)
-	if err := used.Send(testnet.Call(testnet.AddressIn(1, groups, "before"), nil), 10*time.Second); err != nil {
-		t.Fatal(err)
-	}
+	n.Must(used.Send(testnet.Call(testnet.AddressIn(1, groups, "before"), nil), 10*time.Second))
 	n.Do(launch.Kill, launch.Group(1))
 	if err := used.Send(testnet.Call(testnet.AddressIn(1, groups, "during"), nil), time.Second); err == nil {
 		t.Fatal("a transaction ran while its group was down")
@@ -50,14 +47,8 @@ func groupReturns(t *testing.T, bringBack func(context.Context, *testnet.Net, *m
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	editor, err := membership.Open(ctx, n.ClusterFile, io.Discard)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer editor.Close()
-	if err := bringBack(ctx, n, editor); err != nil {
-		t.Fatal(err)
-	}
+	editor := n.Editor()
+	n.Must(bringBack(ctx, n, editor))
 
 	// The control: a gateway that had no fetch open.
 	if err := idle.Send(testnet.Call(testnet.AddressIn(1, groups, "control"), nil), 10*time.Second); err != nil {

@@ -3,7 +3,6 @@
 package reads_test
 
 import (
-	"io"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -21,9 +19,7 @@ import (
 func TestAnOldNonceOfAGenesisAccountNeverChanges(t *testing.T) {
 	holder := common.Address{0: 0xaa}
 	n := start(t, devnet.Config{Shape: smallest, Retention: 2 * time.Second, Genesis: map[common.Address]cluster.Account{holder: {Nonce: 5}}})
-	editor, err := membership.Open(t.Context(), n.ClusterFile, io.Discard)
-	n.Must(err)
-	defer editor.Close()
+	editor := n.Editor()
 	n.Must(editor.Add(t.Context(), []cluster.Node{{Name: "archive-0", Role: cluster.Host, Archive: true}}, "", true))
 
 	c, from := n.client(0), newAccount()

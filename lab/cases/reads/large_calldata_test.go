@@ -17,7 +17,6 @@ func TestABlocksCalldataDoesNotCountAgainstItsReceiptsOrTraces(t *testing.T) {
 	file.Limits.ReplyBytes = 200_000
 	n.Must(file.Save(n.ClusterFile))
 	n.Restart("gateway-0")
-	n.AwaitReady("gateway-0")
 
 	c := n.client(0)
 	receipt := c.Call("eth_sendRawTransactionSync", testnet.Dev.Sign(testnet.NewKey(), 0, &emitter, 2_000_000, make([]byte, 120_000)))

@@ -30,7 +30,6 @@ func TestLongRevertReasonsLeaveABlockItsReceipts(t *testing.T) {
 	file.Limits.ReplyBytes = 250_000
 	n.Must(file.Save(n.ClusterFile))
 	n.Restart("gateway-0")
-	n.AwaitReady("gateway-0")
 	c = n.client(0)
 
 	// check reports whether a block's receipts have the whole of one. If not, they must say what they lack.

@@ -4,26 +4,21 @@ package reads_test
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -91,9 +86,7 @@ func TestGetLogsCoversAGroupThatWasAdded(t *testing.T) {
 	// The operator adds a group and a gateway, and moves the contract to that group.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	editor, err := membership.Open(ctx, n.ClusterFile, io.Discard)
-	n.Must(err)
-	defer editor.Close()
+	editor := n.Editor()
 	added := []cluster.Node{{Name: "host-2-0", Role: cluster.Host, Group: 2}, {Name: "gateway-2", Role: cluster.Gateway}}
 	n.Must(editor.Add(ctx, added, "", true))
 	n.File = editor.File
@@ -134,12 +127,7 @@ func TestEventsGoOnWhileAGroupIsCutOffFromTheLog(t *testing.T) {
 			n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1}, Genesis: genesis}, testnet.WithLinks)
 			c, from, busy := n.client(0), newAccount(), newAccount()
 			c.emit(from, 1)
-			socket, err := rpc.Dial(strings.Replace(n.URLs()[0], "http", "ws", 1))
-			n.Must(err)
-			defer socket.Close()
-			events := make(chan json.RawMessage, 16)
-			subscription, err := socket.EthSubscribe(t.Context(), events, "logs", object{"topics": []any{common.Hash{31: 2}}})
-			n.Must(err)
+			events, subscription := n.subscribe(0, object{"topics": []any{common.Hash{31: 2}}})
 
 			// One transaction on the other group's contract is saved just after that group has stopped hearing the log.
 			c.Call("eth_sendRawTransactionSync", busy.Sign(&other, nil))

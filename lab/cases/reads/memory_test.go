@@ -57,9 +57,7 @@ func isClosed(c <-chan struct{}) bool {
 // One WebSocket sends batches of 2 kB, each of a thousand elements that are no calls, and reads every reply.
 func TestSmallBatchesKeepWithinTheGatewaysMemory(t *testing.T) {
 	n := start(t, devnet.Config{Shape: smallest})
-	conn, _, err := websocket.DefaultDialer.Dial(strings.Replace(n.URLs()[0], "http", "ws", 1), nil)
-	n.Must(err)
-	defer conn.Close()
+	conn := n.bareSocket(0)
 	go func() { _, _ = io.Copy(io.Discard, conn.NetConn()) }()
 
 	passed, began, sent := watchMemory(n), time.Now(), 0
@@ -105,9 +103,7 @@ func TestWaitingCallsKeepWithinTheGatewaysMemory(t *testing.T) {
 	contract := common.Address{0: 0xc0}
 	n := start(t, devnet.Config{Shape: smallest})
 	n.Do(launch.Pause, "group:0")
-	conn, _, err := websocket.DefaultDialer.Dial(strings.Replace(n.URLs()[0], "http", "ws", 1), nil)
-	n.Must(err)
-	defer conn.Close()
+	conn := n.bareSocket(0)
 	go func() { _, _ = io.Copy(io.Discard, conn.NetConn()) }()
 
 	const code, calls = "0x5f54620c35005ff3", 4000 // PUSH0 SLOAD PUSH3 800000 PUSH0 RETURN

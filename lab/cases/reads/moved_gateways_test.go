@@ -14,13 +14,6 @@ import (
 	"weft.dev/weft/lab/testnet"
 )
 
-func (n *network) editor() *membership.Editor {
-	editor, err := membership.Open(n.T.Context(), n.ClusterFile, n.T.Output())
-	n.Must(err)
-	n.T.Cleanup(editor.Close)
-	return editor
-}
-
 func TestFiltersOutlastRemovalsThatAreForcedOrAtOnce(t *testing.T) {
 	for name, forced := range map[string]bool{"forced": true, "at once": false} {
 		t.Run(name, func(t *testing.T) {
@@ -32,7 +25,7 @@ func TestFiltersOutlastRemovalsThatAreForcedOrAtOnce(t *testing.T) {
 			}
 			c.emit(testnet.NewAccount(), 7)
 			var commands sync.WaitGroup
-			for i, editor := range []*membership.Editor{n.editor(), n.editor(), n.editor(), n.editor(), n.editor(), n.editor()} {
+			for i, editor := range []*membership.Editor{n.Editor(), n.Editor(), n.Editor(), n.Editor(), n.Editor(), n.Editor()} {
 				commands.Go(func() {
 					if err := editor.Remove(t.Context(), fmt.Sprint("gateway-", i), forced); err != nil {
 						t.Error(err)

@@ -4,7 +4,6 @@ package reads_test
 
 import (
 	"context"
-	"io"
 	"math"
 	"math/big"
 	"strings"
@@ -72,9 +71,7 @@ func TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed(t *testing.T) {
 	defer thief.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	editor, err := membership.Open(ctx, n.ClusterFile, io.Discard)
-	n.Must(err)
-	defer editor.Close()
+	editor := n.Editor()
 	c, from := n.client(0), newAccount()
 	c.Call("eth_sendRawTransactionSync", from.Sign(&silent, nil))
 

@@ -3,11 +3,8 @@
 package reads_test
 
 import (
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/placement"
@@ -21,12 +18,7 @@ func TestASubscriptionAtAGatewayThatIsCutOffDoesNotStaySilent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Lanes: 1, Gateways: 2}}, testnet.WithLinks)
-			socket, err := rpc.Dial(strings.Replace(n.URLs()[1], "http", "ws", 1))
-			n.Must(err)
-			defer socket.Close()
-			events := make(chan object, 1)
-			subscription, err := socket.EthSubscribe(t.Context(), events, "logs", object{"address": emitter})
-			n.Must(err)
+			events, subscription := n.subscribe(1, object{"address": emitter})
 
 			mend := n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Sequencer))
 			n.client(0).emit(testnet.NewAccount(), 1)
@@ -53,12 +45,7 @@ func TestASubscriptionAtAGatewayThatHearsNoHostDoesNotStaySilent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: groups, Replicas: 1, Lanes: 1, Gateways: 2}}, testnet.WithLinks)
-			socket, err := rpc.Dial(strings.Replace(n.URLs()[1], "http", "ws", 1))
-			n.Must(err)
-			defer socket.Close()
-			events := make(chan object, 1)
-			subscription, err := socket.EthSubscribe(t.Context(), events, "logs", object{"address": emitter})
-			n.Must(err)
+			events, subscription := n.subscribe(1, object{"address": emitter})
 
 			n.Links.Part([]string{"gateway-1"}, n.Hosts(placement.ByHash(emitter, groups)))
 			n.client(0).emit(testnet.NewAccount(), 1)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -44,9 +43,7 @@ func TestAReplyThatWasOvertakenIsNeverFinished(t *testing.T) {
 			return response.Body
 		},
 		"WebSocket": func(n *network, request []byte) io.Reader {
-			conn, _, err := websocket.DefaultDialer.Dial(strings.Replace(n.URLs()[1], "http", "ws", 1), nil)
-			n.Must(err)
-			n.T.Cleanup(func() { conn.Close() })
+			conn := n.bareSocket(1)
 			n.Must(conn.WriteMessage(websocket.TextMessage, request))
 			_, reply, err := conn.NextReader()
 			n.Must(err)

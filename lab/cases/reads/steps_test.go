@@ -6,10 +6,13 @@ package reads_test
 import (
 	"context"
 	"math/big"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -81,4 +84,22 @@ func newAccount() *testnet.Account {
 	account := testnet.NewAccount()
 	account.Gas = 1_000_000
 	return account
+}
+
+// bareSocket returns a WebSocket to a gateway, which ends with the test.
+func (n *network) bareSocket(gateway int) *websocket.Conn {
+	conn, err := n.Client(gateway).WebSocket()
+	n.Must(err)
+	n.T.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func (n *network) subscribe(gateway int, query object) (<-chan object, *rpc.ClientSubscription) {
+	socket, err := rpc.Dial(strings.Replace(n.URLs()[gateway], "http", "ws", 1))
+	n.Must(err)
+	n.T.Cleanup(socket.Close)
+	events := make(chan object, 16)
+	subscription, err := socket.EthSubscribe(n.T.Context(), events, "logs", query)
+	n.Must(err)
+	return events, subscription
 }
