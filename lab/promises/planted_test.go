@@ -40,7 +40,7 @@ var planted = []plantedBug{
 		{"evm/statedb.go", "w.mark(*to, warm)", "w.mark(*to, warm); w.callee = *to"},
 		{"evm/statedb.go", "current, _ := w.GetStateAndCommittedState(a, key)",
 			"current, before := w.GetStateAndCommittedState(a, key); if a == w.callee && len(w.snapshots) > 2 { return before }"}}},
-	{"a sequencer that forgot votes without hearing the others", "L7", "forget", []edit{
+	{"a sequencer that forgot votes without hearing the others", "P7", "forget", []edit{
 		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		r.commit = 0\n		n.join(t.term, n.last(), false)\n	case enough && !voter:"},
 		noProofs, noProofsShown}},
 	{"a host answers from an old disk", "P7", "stale-host", []edit{

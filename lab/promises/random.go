@@ -328,7 +328,26 @@ func killWriter(s *stage) {
 		s.strike(Fault{Class: tolerated, Nodes: all[max(i, 0):][:1], NoHistory: len(all) == 1}, pick(s.r, []mishap{killed, powerless}), s.briefly())
 		s.rest(s.briefly())
 	}
-	s.strike(Fault{Class: tolerated, Nodes: all, NoHistory: true}, killed, s.outlasting())
+	s.during(Fault{What: "history is dead for longer than the retention", Class: tolerated, Nodes: all, NoHistory: true}, func() {
+		s.do(launch.Kill, all...)
+		s.outlastRelays()
+		s.start(all...)
+	}, all...)
+}
+
+// outlastRelays waits until relays could have pruned the present, and have dropped it from their memory too.
+func (s *stage) outlastRelays() {
+	const batchesInMemory = 2048
+	operator := s.dial()
+	defer operator.Close()
+	began, err := operator.Latest(s.ctx)
+	s.check(err)
+	s.rest(s.outlasting())
+	s.until("the log had grown by what relays keep in memory", func(int) bool {
+		s.rest(0.5)
+		head, err := operator.Latest(s.ctx)
+		return err == nil && head.Seq > began.Seq+batchesInMemory
+	})
 }
 
 // storeAway hides history's folders for longer than the retention, as a lost mount would, and may restart the nodes meanwhile.
@@ -349,7 +368,7 @@ func storeAway(s *stage) {
 		if restarts {
 			killed.do(s, nodes, time.Second)
 		}
-		if s.rest(s.outlasting()); restarts { // a process that may lose power has to begin with all its files
+		if s.outlastRelays(); restarts { // a process that may lose power has to begin with all its files
 			s.do(launch.Kill, nodes...)
 		}
 		for i, folder := range folders {

@@ -134,7 +134,9 @@ func catch(t *testing.T, bug plantedBug) {
 		}
 		v := judgeRecord(r, 1)
 		t.Logf("seed %d (%v):", seed, err)
-		if v.print(t.Output(), false); v.of[bug.breaks].broken > 0 {
+		v.print(t.Output(), false)
+		// H3 also breaks if the network merely does not answer in the end.
+		if examples := v.of[bug.breaks].examples; len(examples) > 0 && (bug.breaks != "H3" || strings.Contains(examples[0], "pruned")) {
 			return
 		}
 	}
