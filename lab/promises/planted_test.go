@@ -16,8 +16,8 @@ type plantedBug struct {
 }
 
 var planted = []plantedBug{
-	{"the log is acknowledged before it is synced", "P1", "blackout", []edit{
-		{"sequencer/raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<17 { return nil }; return l.file.SyncData()"}, noProofs, noProofsShown}},
+	{"the log is acknowledged before it is synced", "O3", "blackout", []edit{
+		{"sequencer/raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<17 { return nil }; return l.file.SyncData()"}}},
 	{"nobody adopts a dead gateway's void attempts", "S1", "gateway-void", []edit{
 		{"gateway/submit/submit.go", "go p.adoptOrphans(ctx)", ""}}},
 	{"a witness that is slightly out of date is believed", "P2", "", []edit{
@@ -42,7 +42,9 @@ var planted = []plantedBug{
 			"current, before := w.GetStateAndCommittedState(a, key); if a == w.callee && len(w.snapshots) > 2 { return before }"}}},
 	{"a sequencer that forgot votes without hearing the others", "P7", "forget", []edit{
 		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		r.commit = 0\n		n.join(t.term, n.last(), false)\n	case enough && !voter:"},
-		noProofs, noProofsShown}},
+		// Or else the other nodes' proofs would stop the log.
+		{"sequencer/proof.go", "return p.Seq > 0 &&", "return false &&"},
+		{"platform/peers/proof.go", "if p.Seq == 0 ||", "if true ||"}}},
 	{"a host answers from an old disk", "P7", "stale-host", []edit{
 		{"host/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.current() {"},
 		{"host/serve.go", "if !e.follower.placed {", "if false {"},
@@ -53,12 +55,6 @@ var planted = []plantedBug{
 	{"a client may take all", "L10", "abuser", []edit{{"gateway/share/share.go", "!fair.HasRoom(p.held[client], p.free)", "!fair.HasRoom(0, p.free)"}}},
 	{"the EVM allows one more code", "S7", "abuser", []edit{{"evm/codelimit.go", "len(c.different) > limits.Codes", "len(c.different) > limits.Codes+1"}}},
 }
-
-// Without these two, the other nodes' proofs would stop a log that has lost records, before it could give a wrong answer.
-var (
-	noProofs      = edit{"sequencer/proof.go", "return p.Seq > 0 &&", "return false &&"}
-	noProofsShown = edit{"platform/peers/proof.go", "if p.Seq == 0 ||", "if true ||"}
-)
 
 var hastyPruning = edit{"relay/sealed.go", "if len(nodes) == 0 {", "if true {"}
 
