@@ -227,7 +227,7 @@ With 400 groups that each have totals for all 9,000 teams, a report of 100 teams
 
 ### Tests
 
-- `TestEachClearedKeyIsCreditedOnceToItsOwner` compares two stores with a model, through moves with stale pages, restarts, the switch of rules and a rebuild from results.
+- `TestEachClearedKeyIsCreditedOnceToItsOwner` compares two stores with a model, through moves with stale pages, restarts, the switch of rules and a rebuild from results. It failed for each of three planted mistakes: trusting a page's owner, giving an older contract a usual owner, and keeping a cleared key's record.
 - `TestCreditsAreExactWhateverBecomesOfTheReports` loses, repeats and reorders reports.
 - On real processes, `TestOwnersOutlastAMoveAndTheLossOfDisks` has three teams clear each other's slots, and `TestARecoveredAccountIsThatOfTheRecoveredLog` now clears slots too.
 - A network of the release was killed under load, after 6,196 transactions of two teams, and started with the new binary. Both accounts were exactly those of their receipts. After a move, ten new slots were credited to their payer, and forty old ones with 2,991 and 1,009 bytes, for holdings of about three to one.
@@ -237,4 +237,4 @@ With 400 groups that each have totals for all 9,000 teams, a report of 100 teams
 - A team's state is too high by what was cleared in the last second or so, and for as long as that group is down.
 - An IP address is not in the log, so hosts can't say whose share a credit belongs to. The addresses that have cleared state share their team's credits in proportion.
 - The replicas' audit compares state and outcomes, and not owners.
-- [A recovery](#a-recovery-counts-again) still can't charge for history that is gone, and says so.
+- [A recovery](#a-recovery-counts-again) still can't charge for history that is gone, and says so. If a team's addition is lost with that history, the next new team takes its number, and is credited for any of its slots that a snapshot has kept.
