@@ -206,18 +206,24 @@ func (n *resumed) header(block uint64) gjson.Result {
 	return header
 }
 
-// expectBlockHashesAcrossTheSwitch must come soon after it: BLOCKHASH reaches back 25.6 s.
+// expectBlockHashesAcrossTheSwitch should come soon after it: a transaction's BLOCKHASH reaches back 25.6 s.
 func (n *resumed) expectBlockHashesAcrossTheSwitch() {
 	n.T.Helper()
 	last := n.stored.BackupBlock // of version 1
 	for common.HexToHash(n.header(last+1).Get("mixHash").Str) == (common.Hash{}) {
 		last++
 	}
+	n.header(last + 3)
 	for block := last - 2; block <= last+2; block++ {
 		if parent, hash := n.header(block+1).Get("parentHash").Str, n.header(block).Get("hash").Str; parent != hash {
 			n.T.Errorf("block %d has the hash %s, but its child names %s", block, hash, parent)
 		}
 		n.probe(block)
+		// A call in an earlier block reaches across the switch however long this test has taken.
+		call := testnet.Object{"to": n.stored.Probe, "input": common.HexToHash(hexutil.EncodeUint64(block))}
+		if got, want := n.client.Call("eth_call", call, hexutil.Uint64(last+3)).Str, n.header(block).Get("hash").Str; !strings.HasPrefix(got, want) {
+			n.T.Errorf("a call in block %d got %s for BLOCKHASH(%d), not %s", last+3, got, block, want)
+		}
 	}
 	n.probe(last - 256)
 }

@@ -12,6 +12,7 @@ import (
 
 // From1 returns a machine that goes on where version 1's stands, with the same table. It changes nothing of that machine,
 // and gives the same result on every sequencer. What is not named here is as New makes it.
+// A sequencer that restarts soon after the switch converts again, so this function is among the rules of version 2.
 func From1(old *order1.State) *Machine {
 	m := New(&cluster.File{Groups: old.Groups})
 	m.setTable(old.Table)
