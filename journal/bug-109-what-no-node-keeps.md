@@ -32,3 +32,5 @@ Of 194 receipts, 156 were right and 38 were errors; none was wrong or null. With
 A second developer looked for a fix, and found none.
 - *Old state could be worked out from history on demand.* No index leads from a key to its writers, so one read would replay a group from the genesis or search all its entries. To keep the result is what an archive host does.
 - *The sequencers' nonces could stand in for a lost index.* They tell whether a sender's nonce was used, and so serve a transaction that is sent again. A hash alone names no sender.
+
+Both marked tests were run again after [the fifth fix of bug 266](bug-266-a-recovery-spliced-two-sides.md#the-fifth-fix-readers-follow-the-hashes). Each ends in an error that names its cause, and neither in null or a value.

@@ -20,3 +20,5 @@ The gaps that can be filled are: from the relays, from another node's store, and
 A second developer agrees that finite disks leave only the choice between refusing new transactions and dropping the only copies of saved ones.
 To have the relays seal segments themselves would need the store that is away, or else their own disks, which would only move the limit.
 What could be wrong is a refusal that comes too early. A tester found one, which is [bug 233](bug-233-a-restarted-relay-counts-all-as-unsealed.md).
+
+The marked test was run again after [history began to wait for settlements](bug-108-history-keeps-what-it-sealed.md#the-second-fix-no-block-is-sealed-without-its-settlements). It ends in the refusal "the network takes no new transactions", and in nothing worse.

@@ -152,3 +152,4 @@ Deleted: seams and their notes, a store's word for both ends of a gap, and the c
 To go wrong there takes a release that computes wrongly, a fork that ends just at that place, and the loss of the segments beside it. An index that version 1 merged from two sides is not noticed either.
 
 The tests are in `catalog/links_test.go`, with `TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord` and `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer`. On real processes, `TestAReceiptBeforeAGapIsGivenOnlyOnTheOperatorsWord` takes the place of the two tests that joined one side across a long gap. `TestTwoSidesThatAreMergedByHandChangeNoReceipt` merges the two sides of a real log into a running node.
+`TestTenuresOutlastARecoveryAndTheLossOfAllHistory` relied on tenures as a link. It now compares the two lists itself, and gives the recovery the operator's word.

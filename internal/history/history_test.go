@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -155,6 +156,10 @@ type sender func(to *common.Address, data []byte) hexutil.Bytes
 
 func newSender() sender {
 	key, _ := crypto.GenerateKey()
+	return signerWith(key)
+}
+
+func signerWith(key *ecdsa.PrivateKey) sender {
 	var nonce uint64
 	return func(to *common.Address, data []byte) hexutil.Bytes {
 		nonce++

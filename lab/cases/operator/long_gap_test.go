@@ -10,6 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -18,7 +22,7 @@ import (
 )
 
 // The only history node loses its whole store, so it must have the tenures from a relay, and that from the recovery.
-// A store from before the recovery is then linked with the new one, across all that is lost.
+// A store from before the recovery can then be compared with the new one, across all that is lost.
 func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
 	t.Parallel()
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second})
@@ -52,7 +56,20 @@ func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
 	second, again := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", second)
 	n.Stop()
-	n.Weft("recover", "--from", second, "--out", again, "--history", older)
+	before, after := n.lastTenures(older), n.lastTenures(filepath.Join(second, "history"))
+	if len(before) == 0 || len(after) < len(before)+2 || !slices.Equal(after[:len(before)], before) {
+		t.Errorf("the older store has the tenures %v, and the new one %v", before, after)
+	}
+	n.Weft("recover", "--from", second, "--out", again, "--history", older, "--join-gaps") // no hashes link the two
 	n.restoreAndStart(second, again)
 	n.Until("the receipts are back", func() bool { return n.differs(early) == "" && n.differs(late) == "" })
+}
+
+// lastTenures returns those that a store's last segment lists.
+func (n *network) lastTenures(store string) entry.Tenures {
+	sealed := catalog.New(objects.Folder(vfs.Default, store), n.File)
+	n.Must(sealed.Refresh(n.T.Context(), true))
+	end, err := sealed.EndOf(n.T.Context(), sealed.End())
+	n.Must(err)
+	return end.Tenures
 }
