@@ -147,7 +147,7 @@ func teamSetCommand() *cobra.Command {
 
 func teamRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a team's API keys, and close their connections; its contracts stay", Args: cobra.ExactArgs(1)}
-	cmd.Long = cmd.Short + ".\nOnce this has succeeded no gateway honours those keys. It takes " + protocol.KeyLease.String() + " if a gateway is down or cut off."
+	cmd.Long = cmd.Short + ".\nOnce this has succeeded no gateway honours those keys. It takes " + protocol.Lease.String() + " if a gateway is down or cut off."
 	id := cmd.Flags().String("key", "", "revoke only the key with this ID")
 	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) error {
 		if args[0] == cluster.Anonymous {

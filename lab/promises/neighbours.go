@@ -163,7 +163,7 @@ func quotas(s *stage) {
 	if s.ctx.Err() != nil {
 		return
 	}
-	s.operate("X3", "a revocation", patience+protocol.KeyLease, func(ctx context.Context, operator *peers.Network) error {
+	s.operate("X3", "a revocation", patience+protocol.Lease, func(ctx context.Context, operator *peers.Network) error {
 		_, err := teamadmin.Revoke(ctx, operator, tenant, []common.Hash{protocol.KeyDigest(key)})
 		return err
 	})

@@ -17,7 +17,7 @@ import (
 func (m *Meter) renew(askedAt time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.leaseEnd.Store(int64(askedAt + protocol.KeyLease))
+	m.leaseEnd.Store(int64(askedAt + protocol.Lease))
 	if m.renewed != nil && !m.lapsed() {
 		close(m.renewed)
 		m.renewed = nil
@@ -41,7 +41,7 @@ func (m *Meter) checkLease() <-chan struct{} {
 
 // watchLease ends the lease on time for connections that ask nothing. It polls, because timers stop while a machine is suspended.
 func (m *Meter) watchLease(ctx context.Context) {
-	for wait.For(ctx, protocol.KeyLeaseMargin/2) {
+	for wait.For(ctx, protocol.LeaseMargin/2) {
 		m.mu.Lock()
 		m.checkLease()
 		m.mu.Unlock()

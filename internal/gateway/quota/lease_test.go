@@ -29,7 +29,7 @@ func withKey(t *testing.T) (*network, *Meter, *identity.Grant) {
 func TestAKeyStopsWorkingWhenTheLeaseEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, m, grant := withKey(t)
-		if n.ms += protocol.KeyLease.Milliseconds() - 1; !grant.Holds() {
+		if n.ms += protocol.Lease.Milliseconds() - 1; !grant.Holds() {
 			t.Error("the lease has ended early")
 		}
 		if n.ms++; grant.Holds() {
@@ -46,9 +46,9 @@ func TestAKeyStopsWorkingWhenTheLeaseEnds(t *testing.T) {
 func TestAnIdleConnectionEndsWithTheLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, m, grant := withKey(t)
-		n.ms += protocol.KeyLease.Milliseconds()
+		n.ms += protocol.Lease.Milliseconds()
 		go m.watchLease(t.Context())
-		if time.Sleep(protocol.KeyLeaseMargin); !errors.Is(context.Cause(grant.Valid), identity.ErrKeysUnconfirmed) {
+		if time.Sleep(protocol.LeaseMargin); !errors.Is(context.Cause(grant.Valid), identity.ErrKeysUnconfirmed) {
 			t.Errorf("the grant has ended with %v", context.Cause(grant.Valid))
 		}
 	})
@@ -58,7 +58,7 @@ func TestAReplyThatWasLongOnItsWayGivesNoLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, m, _ := withKey(t)
 		askedAt, reply := m.uptime(), n.registry.Read(&protocol.TeamsRequest{}, n.ms)
-		n.ms += protocol.KeyLease.Milliseconds()
+		n.ms += protocol.Lease.Milliseconds()
 		m.update(reply)
 		m.renew(askedAt)
 		if _, err := m.Grant(t.Context(), "key"); err == nil {

@@ -16,7 +16,7 @@ var (
 var GiveUp = rpc.Define[GiveUpRequest, None](12, "GiveUp", operator)
 
 // Hail tells a sequencer that a gateway reaches it. The lead goes to one that most gateways reach.
-var Hail = rpc.Define[HailRequest, None](13, "Hail", gateway)
+var Hail = rpc.Define[HailRequest, None](13, "Hail", gateway).WithoutLease()
 
 // Echo is answered once the callee has pinged the caller. So it crosses both connections, as a record and its acknowledgement do.
 var Echo = rpc.Define[EchoRequest, None](22, "Echo", sequencer).Batched()

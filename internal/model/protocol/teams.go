@@ -3,7 +3,6 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -27,13 +26,6 @@ var (
 	ExportTeams = rpc.Define[None, TeamsExport](29, "ExportTeams", operator)
 	// ChangeSponsorship is ChangeTeam for what a team may ask for itself.
 	ChangeSponsorship = rpc.Define[Sponsorship, TeamChanged](28, "ChangeSponsorship", gateway)
-)
-
-const (
-	// KeyLease is how long a gateway honours API keys after it has last asked for Teams and been answered.
-	KeyLease = 10 * time.Second
-	// KeyLeaseMargin is what the operator waits beyond that: clocks differ in pace, and idle connections are closed a little later.
-	KeyLeaseMargin = 500 * time.Millisecond
 )
 
 // A Team is a client that the operator knows by name.

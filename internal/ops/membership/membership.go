@@ -86,7 +86,8 @@ func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, 
 
 // Remove takes a node off the list, unless the network needs it.
 func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
-	if _, err := e.File.Node(name); err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
+	leaving, err := e.File.Node(name)
+	if err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
 		return err
 	}
 	if err := e.change(ctx, &protocol.ChangeRequest{Remove: name, Force: force}); err != nil {
@@ -96,8 +97,15 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 	if e.dev == nil {
 		fmt.Fprintln(e.out, "  It does not exit: stop it, as the next node on its machine may be given its ports.")
 	}
-	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.Version >= e.File.Version }); len(late) > 0 {
-		fmt.Fprintf(e.out, "These nodes did not confirm that, and may accept its certificate until they hear from the others: %s.\n", strings.Join(late, ", "))
+	patience, meanwhile := confirmTime, "may accept its certificate"
+	if leaving.Role == cluster.Gateway || leaving.Role == cluster.Lane { // whose calls are taken only under a lease
+		patience, meanwhile = protocol.Lease+protocol.LeaseMargin, "give no data to any gateway or lane"
+	}
+	if late := e.unaware(ctx, patience, func(r *protocol.Roster) bool { return r.Version >= e.File.Version }); len(late) > 0 {
+		if ctx.Err() != nil {
+			meanwhile = "may accept its certificate"
+		}
+		fmt.Fprintf(e.out, "These nodes did not confirm that, and %s until they hear from the others: %s.\n", meanwhile, strings.Join(late, ", "))
 	}
 	return nil
 }

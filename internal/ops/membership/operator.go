@@ -50,7 +50,7 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 		next = certs.NextSerial(roster.Log, roster.OldestOperator)
 	}
 	fmt.Fprintf(out, "%s has the operator's new certificate, and all earlier ones are revoked. Restart any tool that keeps running, such as \"weft backup\".\n", dir)
-	if late := e.unaware(ctx, func(r *protocol.Roster) bool { return r.OldestOperator >= roster.OldestOperator }); len(late) > 0 {
+	if late := e.unaware(ctx, confirmTime, func(r *protocol.Roster) bool { return r.OldestOperator >= roster.OldestOperator }); len(late) > 0 {
 		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
 	}
 	return nil
@@ -72,8 +72,8 @@ func rosterAsAuthority(ctx context.Context, path string, out io.Writer) (*protoc
 }
 
 // unaware returns the nodes that do not confirm in time that their roster has a change.
-func (e *Editor) unaware(ctx context.Context, has func(*protocol.Roster) bool) (names []string) {
-	ctx, cancel := context.WithTimeout(ctx, confirmTime)
+func (e *Editor) unaware(ctx context.Context, patience time.Duration, has func(*protocol.Roster) bool) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	late := slices.Clone(e.network.Members())
 	for len(late) > 0 && wait.For(ctx, pollInterval) {

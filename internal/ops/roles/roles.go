@@ -54,6 +54,7 @@ func Serve(ctx context.Context, config node.Config) error {
 // Run is the node.Role of any node.
 func Run(ctx context.Context, env *node.Env) error {
 	registerEVMMetrics(env)
+	env.RequireLease()
 	if env.Self.Role != cluster.Sequencer {
 		if err := env.AwaitLog(ctx); err != nil {
 			return err

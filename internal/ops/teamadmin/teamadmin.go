@@ -65,7 +65,7 @@ func Change(ctx context.Context, n *peers.Network, change *protocol.TeamChange) 
 }
 
 // ErrLeaseLeft means that keys are revoked in the log, but that Revoke was cut short.
-var ErrLeaseLeft = fmt.Errorf("the keys are revoked, but a gateway that is cut off may honour them for up to %v more", protocol.KeyLease)
+var ErrLeaseLeft = fmt.Errorf("the keys are revoked, but a gateway that is cut off may honour them for up to %v more", protocol.Lease)
 
 // Revoke revokes some of a team's keys. Once it has succeeded no gateway honours them, or any key that was
 // revoked before: each has confirmed that, or its lease has run out. It returns the gateways that were waited out.
@@ -75,7 +75,7 @@ func Revoke(ctx context.Context, n *peers.Network, team string, keys []common.Ha
 		return nil, err
 	}
 	// A lease that rests on an earlier reading of the teams began before now.
-	leases, cancel := context.WithTimeout(ctx, protocol.KeyLease+protocol.KeyLeaseMargin)
+	leases, cancel := context.WithTimeout(ctx, protocol.Lease+protocol.LeaseMargin)
 	defer cancel()
 	knowsAll := n.UpdateNodes(leases) == nil
 	if lapsed = awaitGateways(leases, n, changed.Version); knowsAll && lapsed == nil {

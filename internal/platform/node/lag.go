@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/uptime"
 )
 
 const (
@@ -78,11 +79,14 @@ func (l *Lag) Watch(ctx context.Context, env *Env, has func(*protocol.Head) bool
 	}
 }
 
-// askEnd asks each sequencer once. Network.Latest would keep trying, and so would all hosts together throughout an election.
+// askEnd asks each sequencer once, and renews the node's lease.
+// Network.Latest would keep trying, and so would all hosts together throughout an election.
 func askEnd(env *Env, now time.Time, answers chan<- savedEnd) {
+	leaseEnd := uptime.Now() + protocol.Lease
 	for _, m := range env.Network.WithRole(cluster.Sequencer) {
 		protocol.Latest.Go(m.Peer, &protocol.None{}, func(head *protocol.Head, err error) {
 			if err == nil {
+				env.extendLease(head.Roster, leaseEnd)
 				select {
 				case answers <- savedEnd{head, now}:
 				default:

@@ -40,6 +40,7 @@ type Env struct {
 	memoPath   string
 	clockError func() time.Duration
 	roster     rosterKeeper
+	lease      rosterLease
 	wrongGroup error                 // the cluster file and the certificate disagree on a host's group; overrides trouble and state
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state

@@ -215,6 +215,7 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 	if learns {
 		servers.Go(func() { e.watchRoster(member) })
 		servers.Go(func() { e.crossCheckRoster(member) })
+		servers.Go(func() { e.shareLease(member) })
 	}
 	if member.Err() == nil {
 		err = role(member, e)

@@ -72,6 +72,7 @@ type admission struct {
 
 	members atomic.Pointer[map[string]cluster.Role]
 	rules   atomic.Uint32
+	lease   atomic.Pointer[func() error]
 }
 
 // SetMembers refuses, from now on, all callers but the operator and these nodes, on open connections too.
@@ -89,6 +90,16 @@ func (a *admission) RequireRules(v compat.Version) {
 	for old := a.rules.Load(); old < uint32(v) && !a.rules.CompareAndSwap(old, uint32(v)); {
 		old = a.rules.Load()
 	}
+}
+
+// RequireLease refuses, from now on, new calls of gateways and lanes with the error that lapsed returns, if any.
+func (a *admission) RequireLease(lapsed func() error) { a.lease.Store(&lapsed) }
+
+func (a *admission) checkLease(c *caller) error {
+	if lapsed := a.lease.Load(); lapsed != nil && (c.role == cluster.Gateway || c.role == cluster.Lane) {
+		return (*lapsed)()
+	}
+	return nil
 }
 
 // admit is asked before a call runs, and again before its reply leaves.

@@ -74,6 +74,7 @@ type Method[Request, Reply any] struct {
 	name           string
 	callers        []cluster.Role
 	anyCertificate bool
+	withoutLease   bool
 }
 
 var (
@@ -133,7 +134,13 @@ func (m *Method[Request, Reply]) Batched() *Method[Request, Reply] {
 
 // ForAnyCertificate declares that nodes which are not on the server's list may call the method too.
 func (m *Method[Request, Reply]) ForAnyCertificate() *Method[Request, Reply] {
-	m.anyCertificate = true
+	m.anyCertificate, m.withoutLease = true, true
+	return m
+}
+
+// WithoutLease declares that the method is answered although the server's lease on its list has run out.
+func (m *Method[Request, Reply]) WithoutLease() *Method[Request, Reply] {
+	m.withoutLease = true
 	return m
 }
 
@@ -205,7 +212,11 @@ func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context
 			c.reply(id, nil, Errorf(Denied, "a %s may not call %s", c.role, m.name))
 			return
 		}
-		if err := s.admit(c, m.anyCertificate); err != nil {
+		err := s.admit(c, m.anyCertificate)
+		if err == nil && !m.withoutLease {
+			err = s.checkLease(c)
+		}
+		if err != nil {
 			c.reply(id, nil, err)
 			return
 		}

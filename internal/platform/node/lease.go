@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/uptime"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+const (
+	// A Lag renews the lease each second. Once less than borrowBelow is left, the node asks one more relay in each borrowEvery.
+	borrowBelow = protocol.Lease - 3*time.Second
+	borrowEvery = 100 * time.Millisecond
+)
+
+// A rosterLease says until when a node that keeps data may trust its list of gateways and lanes. Those are the nodes that
+// clients reach. All other callers need no lease, since they copy, mend or restart the log, and must do so while it is down.
+//
+// Invariant: when protocol.Lease was left until end, the log had no roster that this node lacks.
+type rosterLease struct {
+	mu  sync.Mutex   // of those who write
+	end atomic.Int64 // an uptime
+}
+
+func (l *rosterLease) left() time.Duration { return time.Duration(l.end.Load()) - uptime.Now() }
+
+// extendLease takes the word that the log's roster was at a revision when a lease with this end began.
+func (e *Env) extendLease(revision uint64, end time.Duration) {
+	e.lease.mu.Lock()
+	defer e.lease.mu.Unlock()
+	if e.Network.Revision() >= revision {
+		e.lease.end.Store(max(e.lease.end.Load(), int64(end)))
+	}
+}
+
+// RequireLease has the node take calls from gateways and lanes only under its lease.
+// Gateways and lanes themselves need none: the leader checks the list behind all that they submit.
+func (e *Env) RequireLease() {
+	if e.trustsSenders() {
+		return
+	}
+	code := rpc.NotReady
+	if e.Self.Role == cluster.Sequencer { // or else a submission would seem to have perhaps been taken
+		code = rpc.NotLeader
+	}
+	lapsed := rpc.Errorf(code, "%s has had no word of a leading sequencer for %v, so it can't tell whether the caller is still on the list of nodes", e.Self.Name, protocol.Lease)
+	e.Server.RequireLease(func() error {
+		if e.lease.left() <= 0 {
+			return lapsed
+		}
+		return nil
+	})
+}
+
+// shareLease passes the lease on, and takes one from the relays while the leader is out of reach, until the context ends.
+// So a group that is cut off from the leader alone keeps working. A lease that is passed on never grows.
+func (e *Env) shareLease(ctx context.Context) {
+	if e.trustsSenders() {
+		return
+	}
+	protocol.ShareLease.HandleInline(e.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.RosterLease, error)) {
+		left := e.lease.left() // before the revision, which only grows
+		reply(&protocol.RosterLease{Revision: e.Network.Revision(), LeftMs: left.Milliseconds()}, nil)
+	})
+	for turn := 0; wait.For(ctx, borrowEvery); turn++ {
+		if e.lease.left() >= borrowBelow {
+			continue
+		}
+		if sources := e.Network.Others(e.Network.Relays()); len(sources) > 0 {
+			askedAt := uptime.Now()
+			protocol.ShareLease.Go(sources[turn%len(sources)].Peer, new(protocol.None), func(theirs *protocol.RosterLease, err error) {
+				if err == nil {
+					e.extendLease(theirs.Revision, askedAt+time.Duration(theirs.LeftMs)*time.Millisecond)
+				}
+			})
+		}
+	}
+}
