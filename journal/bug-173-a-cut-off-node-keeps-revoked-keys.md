@@ -1,6 +1,6 @@
 # Bug 173: a node that is cut off keeps revoked keys and the old list of nodes
 
-**Open for a node that hears nobody who knows.** That can't be mended without refusing good clients whenever the log has stopped. Two cases in which somebody could tell it are fixed.
+**Fixed by [leases](#leases).** The sections before that tell of the first, partial fix, and of why leases were turned down then.
 
 ## How it showed
 The documents admitted it, and the reviewer of the known limits listed it. A gateway that was cut off from the sequencers served a key that had been revoked meanwhile, and refused it once the cut was mended.
@@ -33,3 +33,40 @@ A second developer attacked the argument. It did not cover a node that still hea
 - **The command tells nodes of a new list, as it does of keys.** A list gives rights as well as taking them, and nodes pass it on. Whoever had the old operator's certificate could give a false one to the very node that has not heard of its revocation, and from there it would reach all.
 
 A tester then cut a real gateway off from the sequencers alone, and revoked a key. The command named that gateway, and it refused the key at once. After a restart within the cut it took no key, and afterwards it still refused that one. The second fix was only read.
+
+## Leases
+The review above dismissed a lease because "a revoked key would still work for that minute, unless each revocation waited it out". But a revocation has to wait only for a gateway that does not confirm it, and 10 s will do.
+Then the promise is whole: **once `weft team revoke` has succeeded, no gateway honours the key.** `RevokeKeys`, which mended one case with a protocol of its own, is gone.
+
+- **The lease runs from the question, not the answer.** A gateway reads the teams twice a second, from a leader that a quorum confirms after the question has come. So the reply has every revocation from before the question, however long it took.
+- **The clock counts suspension, and each call looks at it.** A timer would not do: a gateway that wakes would serve the calls in its sockets before the timer has run.
+- **When the lease ends, keyed WebSockets are closed** with 1013, "try again later", since subscriptions would go on otherwise. A new request waits up to 5 s for the lease, and then gets 503.
+- **A transaction that already waits** at a gateway, for a nonce or a group, would have outlived all that. So each submission names its key, and the rules turn it down unless the transaction is saved already.
+  That takes the path of "the log is full", through `refuse`, so a refusal still means that the submission never executes. If the team has sent the same bytes under another key, the transaction goes on under that.
+
+| Option for the key's check | Why not, or why |
+|---|---|
+| The gateway drops what waits when it hears of the revocation | It may be the one that is cut off, and an attempt may be on its way or at the lane |
+| The leader checks before it proposes | A revocation may be among its uncommitted records |
+| **The rules check** | Chosen. It costs 8 bytes in each submission, and one lookup for each keyed one |
+
+### The list of nodes
+Sequencers, relays, hosts and history nodes take calls from gateways and lanes only under the same lease, and `weft node remove` waits it out for those two roles.
+They already asked the leader for the log's end each second, and the answer has the list's revision, so a healthy network sends nothing more.
+
+| Option | Why not, or why |
+|---|---|
+| Every caller needs the lease, but for Raft and the operator | Ten seconds after the sequencers were lost, history and hosts could no longer fetch the last batches from the relays. Those may be the only copies |
+| Only the leader renews it | A group that is cut off from the leader alone works today, through the relays, and would stop |
+| **Gateways and lanes need it, and relays pass it on** | Chosen. Those are the nodes that clients reach, and so the likeliest to lose their keys. A lease that is passed on never grows |
+
+A sequencer without a lease answers "not the leader". Any other error would make a submission that it never took seem ambiguous.
+
+### What it costs, and what is left
+Once the log has been down for 10 s, keyed calls fail, and so do the few reads that needed no leader, such as an old receipt. Gateways are not ready then anyway.
+A node that is cut off still takes the calls that copy and mend data from a removed sequencer, relay, host or history node, and from an old certificate of the operator. The commands name such nodes.
+A gateway that was itself removed in the last 10 s, and is cut off, is not waited for by `weft team revoke`.
+
+### Tests
+`TestAGatewayThatHearsNeitherTheLogNorTheOperatorRefusesARevokedKey` has lost its mark, and the two tests of `RevokeKeys` are gone. `TestAHostThatIsCutOffRefusesARemovedGateway` also runs real processes.
+`gateway/quota/lease_test.go` has the lease's edges. With the rule taken out, `TestWhatWaitedUnderARevokedKeyIsRefused` and `TestATransactionThatWaitedUnderARevokedKeyNeverRuns` fail. The judge's X3 now asks every gateway, not only those that confirmed.

@@ -1,6 +1,6 @@
 # Bug 174: the authority's key can't be revoked
 
-**Open, and outside the fault model:** nodes may not lie, and whoever has `ca.key` can be any node.
+**A limit, and no longer listed as a bug:** nodes may not lie, and whoever has `ca.key` can be any node.
 
 ## How it showed
 The operators' guide admitted it, and the reviewer of the known limits listed it. It is still so. After `weft operator replace`, a copy of `ca.key` made a newer certificate, which added a team.
@@ -10,10 +10,13 @@ That key is all that tells the operator from anybody else. A message that replac
 The new authority has to reach each machine by the way that the first did. [Recovering the network](../docs/recovery.md#a-whole-network) does that: it makes a new one, and keeps the state and history. No node needs `ca.key`, so it can be kept off the network's machines.
 
 ## Tests
-`TestAStolenAuthorityCanBeShutOut` shows it, and is expected to fail.
+`TestAStolenAuthorityCanBeShutOut` demanded what no system can give, and was expected to fail. `TestARecoveryShutsOutTheOldAuthorityAndAdmitsTheOperator` has replaced it, and asserts what is kept:
+after a recovery no node answers the newest certificate that the old key can make, and the operator is admitted.
 
 ## Review
 A second developer attacked the argument, and it holds for a network with one secret. Considered, and not built:
 
 - **A second key, kept apart, that alone can replace the authority.** It helps only if it is kept better than `ca.key`, which no node needs and so can be kept as well already. And every node would need a new certificate while it runs.
 - **The log lists each certificate that it accepts,** so that a newly signed one is of no use. Then an operator who has lost the certificate could not get back in, and a thief who took the folder has that certificate too, and may use it first.
+
+A third look agreed. The thief and the operator hold the same secret, so whatever one can send the other can, and no node can prefer either. A threshold of several keys only moves the question to the theft of that many.

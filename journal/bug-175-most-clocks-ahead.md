@@ -1,6 +1,6 @@
 # Bug 175: once most clocks have been ahead, `block.timestamp` needs 64 times the error to return
 
-**Open. The step can't be told from a right one, and can't be taken back.**
+**Fixed: see [the fix](#the-fix).** The sections before that argue that no fix can work, and are kept to show where that went wrong.
 
 ## How it showed
 [The page on time](time.md) admitted it, and the reviewer of the known limits listed it. It is still so. Three sequencers started with clocks a year ahead, and then again with right ones. The log's time stayed a year ahead.
@@ -23,3 +23,46 @@ A second developer looked for a fix, by reading, and found none.
 - **A quicker return** is possible, and the page passes over it too lightly: a time that ran at half speed would be right after twice the error. But every auction, vesting and rate of interest would then run at half speed meanwhile, and so would blocks.
   That is a choice between two wrong times, and no fix. The test's error of a year would last two.
 - **Going back** on the operator's word breaks B3, and contracts that subtract an earlier timestamp from the present one would revert.
+
+## The fix
+Two steps of the argument above were wrong.
+
+- *"The step can't be told from a right one."* It can, by any sequencer that kept running: its monotonic clock says how much time has really passed. Only after every sequencer has restarted is there no witness.
+- *"Blocks would stop with a time that stood still."* They need not. The rules begin a block whenever the stamp is in **another** 100 ms interval, and take the **highest** second as its time.
+  So a stamp that steps back already gives blocks at their usual pace with a time that stands still, and gateways already predict that. We expected a new field in each record and a new rule, and needed neither.
+  What had made a standing time harmful, [pruning by it](time.md), has gone by blocks since.
+
+Now each sequencer *reckons* the time from the leader's live stamps and its own monotonic clock, which counts suspension, and sends that with each message. Stamps jump forward only as far as most of those who kept running have reckoned.
+
+| Case | Before | Now |
+|---|---|---|
+| All clocks jump a year ahead under a running log, and stay there | a year ahead after 30 s | right, and the status names the clocks |
+| The same, while the sequencers restart in turn | the same | right |
+| All sequencers start with clocks a year ahead | a year ahead | the log waits, and goes on once the clocks are mended |
+| All start with clocks up to an hour ahead, which are then mended | 1/64 slow, for up to 64 hours | stands still, for as long as the error and 40 s |
+| All were stopped for over an hour, or come from an older backup | goes on | waits for `weft time confirm` |
+| A laptop under `weft dev` has slept | behind for 30 s | right at once, since the monotonic clock has counted the sleep |
+| Slow clocks are set forward by over 5 s | follows after 30 s | stays behind until `weft time confirm`; the status says so |
+
+The last row and the fifth are the price. The rows come from the tests of `sequencer/clock`, on a clock of their own; no real machine was suspended.
+
+### Choices
+- **The operator's word carries the time on the operator's machine,** and counts only if the sequencers' clocks agree within a minute. A bare "yes" would let an operator in a hurry confirm a wrong year. The word is for one jump, and is stored nowhere.
+- **Only sequencers count as having kept running.** Hosts and gateways could measure an outage of all sequencers too. But that needs a survey of them before the log opens, and lets nodes that clients reach sway the time.
+- **A record can't start a reckoning,** since nothing says how old it is: a sequencer that had replayed yesterday's records would "confirm" that it is still yesterday. Only a leader's message does.
+- **A reckoning never falls.** Otherwise clocks that were behind for a minute would need the operator's word to come back.
+- **To step back takes a majority that says so, for 10 s.** The old code counted a clock that is not heard as behind, which was safe while the log only slowed by 1/64. With a step it would have let one slow clock stop the time whenever another sequencer was down. Late messages look like slow clocks too, hence the 10 s.
+- **Up to 5 s is taken unconfirmed.** Two leaders' clocks may each be a second from the median, and the status complains only beyond 5 s.
+
+### What the fix nearly broke
+- The first version measured the gap from the last stamp. After stamps had stepped back with wrong clocks, right clocks then seemed far ahead. It counts from the highest now.
+- A log that waited for mended clocks waited 30 s more, because each sequencer distrusts a step of its own clock. A step back before any stamp, or onto the reckoned time, is now believed at once.
+- `wasLeftBy`, in `sequencer/proof.go`, tells two branches of a log apart by how their times and blocks relate. While the time stands still that would call a lost branch a stray one, so it is not asked about such times.
+
+### What is left
+If every sequencer restarts with most clocks ahead by less than an hour, less the outage, the log takes that. A new log takes any time. So does an operator whose own clock is as wrong.
+
+### Tests and cost
+`TestTheLogsTimeReturnsOnceEveryClockIsRightAgain` has lost its mark. It submitted a transaction under the wrong clocks, and now demands that the log waits there. `TestANetworkThatWasStoppedForADayWaitsForTheOperatorsWord` runs the commands on real processes.
+The judge of the promises no longer excuses a block's time after a lasting jump forward.
+Each Raft message has two more numbers. Reading the clock that counts suspension is a system call, of 0.27 to 0.30 µs in three runs on a busy machine.

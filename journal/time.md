@@ -19,3 +19,5 @@ second of the true time for the minute that it was watched, and a relay's archiv
 
 **What is left.** If most clocks are ahead for over 30 s, or from the sequencers' start, the log follows, and needs 64 times that error to be right
 again. It keeps moving meanwhile. After a laptop has slept, `weft dev` is behind for 30 s.
+
+[The fix of bug 175](bug-175-most-clocks-ahead.md#the-fix) has since replaced the last paragraph: a jump must be confirmed, and a time that is ahead stands still.

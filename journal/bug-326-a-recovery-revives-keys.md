@@ -1,0 +1,32 @@
+# Bug 326: a recovery revived keys that were revoked after the backup
+
+**Fixed.**
+
+## How it showed
+A reviewer read it in the output of `weft recover`: "Repeat any later change, above all a key's revocation". Changes of teams were only in Raft's records. So without a sequencer's disk, a recovery kept every transaction
+up to history's end, but the teams of the backup's last round. A revoked key worked again, and new teams, keys, quotas and sponsorships were lost. A lost team's number, which entries and hosts refer to, would go to the next new team.
+
+## The fix
+Each batch has the whole settings of the teams that it changed, with the keys that it revoked. Relays and history get them with the batch, and a segment keeps each team's last in its footer.
+A recovery reads the footers from the backup's position on, in every store, and then the survivors' committed batches. It does so beyond a gap too: `--until-gap` gives up transactions, but a revocation there still stands.
+
+| Option | Why not, or why |
+|---|---|
+| The backup saves the teams more often | The window stays, and a backup that runs nightly has a day's |
+| Each change is an entry with a position | It would show in blocks, and hosts would need a rule for it |
+| Batches hold the requests, and a recovery applies them again | One lost change spoils those after it, and whether a team may sponsor a contract depends on accounts that are counted later |
+| The ledger sums the settings up, as it does nonces | It ends where the recovered log ends, so it misses what is beyond a gap |
+| **Whole settings, in the footer** | Chosen. They are right alone and in any order, and a footer can be read though its segment's pages are damaged |
+
+Versions decide which settings are newer, but a revocation counts whatever its version. The only surviving Raft log may be a deposed leader's, whose uncommitted changes have used the versions that the log gave to a revocation later.
+A repeated recovery keeps what an earlier try found, even without that try's survivors.
+
+**No secret travels.** The network has only ever had the SHA-256 of a key, which has 130 random bits, and a gateway hashes what it is shown. Relays, history nodes and whoever reads history's store now see those digests, and teams' names, quotas and sponsored contracts. No method that a client can call returns them.
+
+## What is left
+A change is lost if the transactions of that moment are: no store and no survivor has its batch. Batches of rules 1 have no settings. In both cases `weft recover` says as of when the teams are.
+A team whose addition follows a lost one can't keep its number. It is left out with a warning, so its keys do not work.
+
+## Tests and cost
+`TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup` takes the changes from history, from beyond a gap, and from a relay alone. All three fail without the fix. `sequencer/teams/settings_test.go` has the deposed leader and the lost changes.
+A batch without a change of a team grows by one byte. A recovery reads one more footer for each segment since the backup.
