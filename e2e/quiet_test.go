@@ -29,7 +29,7 @@ func TestIndexersFollowAQuietChain(t *testing.T) {
 
 	var want strings.Builder // of Subsquid
 	opened := uint64(0)
-	for range 4 { // Ponder reads the first event as history, and the last as it comes
+	for range 3 { // Ponder reads the first event as history, and the last as it comes
 		receipt := user.send(&coin, token.Call("transfer", common.Address{1}, common.Big1))
 		for ; opened < receipt.BlockNumber.Uint64(); opened++ {
 			fmt.Fprintf(&want, "%d 0 %#x\n", opened+1, entry.Emitter)

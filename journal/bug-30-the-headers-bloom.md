@@ -1,4 +1,4 @@
-# Bug 30: a header's bloom says that its block has no logs (still open)
+# Bug 30: a header's bloom says that its block has no logs
 
 ## How it showed
 Every header's `logsBloom` is zero. A tool that skips blocks by it misses every log, with no error.
@@ -73,3 +73,39 @@ A second developer went through the four demands, and looked for ways to decide 
 - **Leave a block's bloom all ones, and show Ponder a log only if it asks by hash without a filter.** That is an invented log, and other readers ask the same way.
 
 So the argument stands while Ponder keeps its check.
+
+## The fix: all ones, and a log in each opening transaction
+The sections above describe rules 1, whose blocks keep their zero bloom for ever. Rules 2 take the third way of the table.
+
+That way was turned down because its logs were "a wrong answer to every reader". They are no wrong answer if a contract really emits them, and if every reader sees the same logs.
+A zero bloom loses events without an error, and an extra log costs a reader without a filter one line to skip.
+
+| Way | Why or why not |
+|---|---|
+| All ones alone | Ponder 0.18 has dropped its check. But Ponder 0.16 has it, and Subsquid 1.27 too if it is asked for logs alone |
+| A header that is sealed after its block's outcomes | Exact, but a receipt could no longer name its block's hash, and `BLOCKHASH` would wait for seals. Reasoned, not built |
+| A genesis contract, called by a real entry in each block | An upgraded network has no such contract, and every unfiltered query would wait for its group |
+| **A contract that the rules define** | Chosen. Nothing is stored, ordered or run for it |
+
+- **The emitter, at `0x…b10c`, has real code,** which `eth_getCode` and the `EXTCODE` opcodes give in blocks of rules 2. It logs only if the system's address calls it, and reverts otherwise. So no entry ever has its log, and no host's index needs it.
+- **The opening's receipt has its true gas,** about 22,250, so that a fork which replays the transaction gets the same. Its trace is a real run, on an empty state.
+- **The opening's nonce is 0, and its block is in its input.** A block's number passes 2³¹−1, which is Ponder's limit for a nonce, in under seven years.
+- **A block's rules are read off its ancestry.** Every entry, head and stored block has one, so no other field can disagree with the header.
+- **A range of opening logs costs one round trip for 257 blocks.** An ancestry gives their hashes and times. Only their positions were lacking, so `Block` also lists where each block begins.
+  In a range of rules 1 the gateway bisects for the switch. 4,001 logs, nearly all from history, took 0.2 s with the client's parsing.
+- **A range with a position at either end has no opening logs.** Any number of empty blocks can follow one position, so the same range would give more logs each time, and a reader that pages by position would get some twice.
+- **A subscription's round fetches the opening logs itself,** and only if somebody wants them. A subscriber may come between that decision and the round's plan, and would miss them. The round is then repeated.
+
+### What it costs users
+A query without an address or a topic gets ten more logs a second, so over more than 50,000 blocks, or 83 minutes, it must be split even on an idle network. A tool that tests blooms can skip no block.
+
+### Tried
+| Tool, on its defaults | Result |
+|---|---|
+| Ponder 0.16.10, and Subsquid 1.27.3 with logs alone | `TestIndexersFollowAQuietChain`. `TestIndexers` no longer excuses Ponder's warning about the bloom |
+| Ponder 0.18.9, on a network that was upgraded from rules 1 | 1,699 of 1,699 events in 4,000 mostly empty blocks, without a warning |
+| Envio 2.32.12, on the same network | 1,699 events with 1,699 IDs |
+| `cast run` of an opening transaction | 22,254 gas and the same log as its receipt |
+
+`TestEveryReaderGetsTheOpeningLogs` compares ranges, blocks by hash, a filter and a subscription with the receipts. `TestPlainGoEthereumGivesTheOpeningItsReceipt` replays an opening as a fork does.
+The judge of `lab/promises` demands the opening logs of every query, filter and subscription that selects them.

@@ -49,6 +49,9 @@ func TestBlockFiltersShareTheRoomOfABatchOfPolls(t *testing.T) {
 			page := *poll.Result.(*json.RawMessage)
 			bytes += len(page)
 			for _, change := range gjson.ParseBytes(page).Array() {
+				if change.Get("transactionIndex").Str == "0x0" { // an opening log
+					continue
+				}
 				if given[i] = append(given[i], change); !isDone[i] && (change.Str == lastHash || len(given[i]) == events) {
 					isDone[i], left = true, left-1
 				}

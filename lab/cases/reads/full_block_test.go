@@ -43,8 +43,8 @@ func (c *client) fillBlock(least, most int) (block string, logs int) {
 func TestOneBlocksLogsAreNotBoundAsARangesAre(t *testing.T) {
 	c := start(t, devnet.Config{Shape: smallest}).client(0)
 	block, logs := c.fillBlock(limits.Events, 2*limits.Events)
-	if found, err := c.Try("eth_getLogs", object{"fromBlock": block, "toBlock": block}); found.Get("#").Int() != int64(logs) {
-		t.Errorf("the block has %d logs, and its client got %d: %v", logs, found.Get("#").Int(), err)
+	if found, err := c.Try("eth_getLogs", object{"fromBlock": block, "toBlock": block}); found.Get("#").Int() != int64(1+logs) {
+		t.Errorf("the block has its opening log and %d more, and its client got %d: %v", logs, found.Get("#").Int(), err)
 	}
 }
 

@@ -61,7 +61,7 @@ func TestGetLogsOfTheLatestBlockFollowsAMove(t *testing.T) {
 	wrong := 0
 	for number, given := range answers {
 		inReceipts := 0
-		for _, receipt := range sender.Call("eth_getBlockReceipts", number).Array() {
+		for _, receipt := range sender.Call("eth_getBlockReceipts", number).Array()[1:] { // after the opening transaction
 			inReceipts += len(receipt.Get("logs").Array())
 		}
 		if given != inReceipts {
@@ -142,7 +142,7 @@ func TestEventsGoOnWhileAGroupIsCutOffFromTheLog(t *testing.T) {
 			block, began := c.emit(from, 2).Get("blockNumber").Str, time.Now()
 
 			found, err := c.Try("eth_getLogs", object{"fromBlock": block, "toBlock": block})
-			if !slices.Equal(numbersOf(found), []int{2}) {
+			if !slices.Equal(numbersOf(found.Get(`#(transactionIndex!="0x0")#`)), []int{2}) {
 				t.Errorf("eth_getLogs of block %s gave %v after %v, with error %v", block, numbersOf(found), time.Since(began).Round(time.Second), err)
 			}
 			select {
