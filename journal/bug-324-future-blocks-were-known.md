@@ -56,8 +56,19 @@ Hosts also see the keys that a prediction asks for, and a key may be a future va
 And the open block's mix is public, so a draw must commit to a later block.
 
 ## Cost
-COSTS
+An ancestry grows from at most 50 bytes to at most 88, and by 34 more for the 256 blocks after an epoch's end, which is 6% of the time. With epochs of 1,024 that would be 25%.
+The times are from `BenchmarkAncestry`, on a machine that was busy with other work, so they are rough. Throughput was not measured.
+
+| Step | How often | Time |
+|---|---|---|
+| `Mix` | Each run | 5 ns |
+| `Hash` of a recent block | Each receipt | 9 ns |
+| `Next` | Each block | 11 µs |
+| An epoch's hash chain | Every 7 minutes, at sequencers, gateways and lanes | 3 to 4 ms |
+
+`Next` first made 264 allocations where rules 1 made 4, because hashing a slice of an argument put it on the heap even when the cache had the answer. It now makes 6.
 
 ## Tests
 `TestNoAnswerForetellsABlock` asks for 30 later blocks from one old block, in every way, and looks for their true values in the answers. `TestPrevrandaoIsTheServedMix` demands one attempt of a transaction
 whose slot is its mix. `entry` tests a chain through the switch, recoveries and an epoch's end against plain headers, and `order` that the seed outlives leaders and snapshots, stays out of the log, and changes in a recovery.
+The first two fail on `470fde3b`. On real processes, 211 blocks had an unbroken hash chain while each of three sequencers was killed in turn, and `BLOCKHASH` of a block of rules 1 was right after an upgrade.
