@@ -9,7 +9,7 @@ are still of use, but not as a guide to the code.
 
 ## Bugs
 
-Each numbered bug has a page, `bug-NN-….md`: how it showed, its cause, the fix and its tests, what that cost, and what a reviewer tried. [docs/bugs.md](../docs/bugs.md#numbered-bugs) lists them.
+Each numbered bug has a page, `bug-NN-….md`: how it showed, its cause, the fix and its tests, what that cost, and what a reviewer tried. [The list](bugs.md#numbered-bugs) has them all.
 Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who had written none of the code, and who read and attacked `5f19178`.
 
 ## Ordering and delivery
@@ -82,6 +82,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - The first core's results, on [one machine](first-core-results.md) and on [separate machines](first-core-scale.md). †
 - The second core's [first results](second-core-results.md) and [its last](second-core-last-results.md). †
 - [The first results of gateways and lanes](lanes-first-results.md)
+- [The first release's results](results-of-the-first-release.md), with every run and target.
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
 - [Cold hosts, wake-ups and the tail of `eth_call`](cold-hosts.md)
@@ -97,6 +98,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [What anvil and geth hold](peers.md)
 - [Chaos: what was tested, and what broke](chaos.md) † In part: the lane's bugs.
 - [The simulation](simulation.md)
+- [The reviews and checks of the first release](review.md)
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
 - [Tests that failed by chance](flaky-tests.md)

@@ -11,7 +11,7 @@ The new core assumes nothing in advance. Everything is let in, up to a bound in 
 
 ## What it missed
 
-Tests and reviews by others found each of these. [Testing the pool](testing-the-pool.md), [reads](reads.md) and [the review](../docs/review.md) have the figures.
+Tests and reviews by others found each of these. [Testing the pool](testing-the-pool.md), [reads](reads.md) and [the review](review.md) have the figures.
 
 - A long run held a busy key's lock until its block came.
 - Where every attempt was slow, the window stayed at its least, and the backlog never drained.

@@ -1,7 +1,7 @@
 # Bug 141: a page of a replay could take longer than its host waits, again and again
 
 ## How it showed
-In [the check of the promises](../docs/review.md), a group replayed history for over 45 s on overloaded cores. Reading that code for the cause gave two ways in which a replay never ends, and a test with a fake clock showed each.
+In [the check of the promises](review.md), a group replayed history for over 45 s on overloaded cores. Reading that code for the cause gave two ways in which a replay never ends, and a test with a fake clock showed each.
 Whether that run met one of them is not known.
 
 - One page has up to 8,192 records, and in a large network each lies in another part of the store. From a slow store or on starved cores, reading them takes over 10 s. The host gives up, and asks for the same page.

@@ -1,7 +1,7 @@
 # Bug 156: one client's thousands of subscriptions held up others' events (partly open)
 
 ## How it showed
-An earlier [review](../docs/review.md#what-only-a-quota-or-a-revoked-key-answers) had listed it as a limit, and a developer of the gateway showed that it was still so, on real processes.
+An earlier [review](review.md#what-only-a-quota-or-a-revoked-key-answers) had listed it as a limit, and a developer of the gateway showed that it was still so, on real processes.
 One client kept making 19,000 subscriptions to all events, and emitting some hundreds. Another's events came up to 2.3 s after their receipts, in place of 0.1 s.
 
 ## Cause

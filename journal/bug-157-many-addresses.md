@@ -1,7 +1,7 @@
 # Bug 157: a client with many addresses has many shares (still open)
 
 ## How it showed
-An earlier [review](../docs/review.md#what-only-a-quota-or-a-revoked-key-answers) had listed it as a limit, and a developer of the gateway showed that it is still so. Each address may take half of what is free.
+An earlier [review](review.md#what-only-a-quota-or-a-revoked-key-answers) had listed it as a limit, and a developer of the gateway showed that it is still so. Each address may take half of what is free.
 So about twenty use up any limit of a gateway, and a newcomer is refused. Each also has a core for costly reads, and a share of a shared quota. No answer is wrong.
 
 ## Cause

@@ -36,7 +36,7 @@ A chain of 300 nonces took 0.57 s, where it takes 0.03 s below the bound. Once t
 ## Cost
 
 - **Speed, while the log is crowded:** the writers of a busy key, and a sender's nonces, take turns of a round trip or two. On the scripted network, with round trips of 1 ms, 200 mints and 50 nonces took 0.8 s.
-  A busy contract that is offered more is overloaded until the group is back, and many addresses together can still bring that about. A fair share of the log would need it to say whose a transaction is ([bug 145](bug-145-accounts-are-not-exact.md)), and addresses are easy to come by ([known issue 157](../README.md#known-issues)).
+  A busy contract that is offered more is overloaded until the group is back, and many addresses together can still bring that about. A fair share of the log would need it to say whose a transaction is ([bug 145](bug-145-accounts-are-not-exact.md)), and addresses are easy to come by ([known issue 157](../docs/known-issues.md)).
 - A client that has 16 MiB of voids waiting is refused at that gateway even for transactions that do not touch the group. That takes about 20,000 ordinary ones.
 - **Format and protocol:** `Proposal` and `Submission` each have a new field, so Raft's records have changed. The golden files were recorded again.
 

@@ -43,6 +43,6 @@ To keep the lineage in the store, under its log's name, would have been right to
 A tester, on separate processes, recovered four networks four times each, from backups that were picked at random among all earlier ones, so that the logs made a tree. Further recoveries were repeated, and 48 were killed at random moments.
 Every earlier store was merged into the backup before its restore, and into the running nodes' stores. In between, all nodes lost their labels at once, or the sequencers or the history nodes lost their disks in turn.
 After each recovery every kept receipt, its block and the events were right, and every other log's transaction was null. A network with a bucket was recovered three times, each from a new backup, and kept all 66 receipts.
-The cases of bugs 169, 170, 178, 190 and 191 were run again and passed, and that of 208 is in the test. [The replaced tests are as strict](../docs/review.md#the-tests-that-changed-with-the-lineage).
+The cases of bugs 169, 170, 178, 190 and 191 were run again and passed, and that of 208 is in the test. [The replaced tests are as strict](review.md#the-tests-that-changed-with-the-lineage).
 
 A network that the code before this change had recovered was also started on the new code. Old receipts were errors, never null, and came back with the next recovery. Only read: every place that gives a node its log's name gives it the lineage too.

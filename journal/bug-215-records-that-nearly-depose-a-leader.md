@@ -31,5 +31,5 @@ See bug 186. A leader that is borne is replaced after two to four seconds, and n
 A tester who had not written it found [bug 253](bug-253-a-bare-majority-on-slow-links.md) in the first part, since fixed. [Bug 186](bug-186-a-distant-leader-keeps-the-lead.md#review) has what was tried on the second.
 
 - With real processes, a lone leader on links of 60 kB a second lost the lead beside large transactions, of three sequencers and of five. No small one waited over 0.4 s.
-- The changed check of `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced` was [not as strict](../docs/review.md#a-changed-check-of-a-slow-leader), and the old one is back.
+- The changed check of `TestALeaderWhoseLinksAloneBecomeSlowIsReplaced` was [not as strict](review.md#a-changed-check-of-a-slow-leader), and the old one is back.
 - This fix's two tests were not run without it.

@@ -36,4 +36,4 @@ Every wait still grows as cores get scarce. A hold's run is still counted by its
 
 ## Review
 A tester saw the new test fail with either half of the fix taken out. On real processes, 16 calls of 11 million gas were kept waiting on one busy contract. Beside them 1,864 light ones, of which half read their block, took 49 ms at most.
-Those cores were not starved, and `overload` was not run again. [The review](../docs/review.md#the-tests-that-changed-with-bugs-196-216-217-and-221) has the verdict on the test that was replaced.
+Those cores were not starved, and `overload` was not run again. [The review](review.md#the-tests-that-changed-with-bugs-196-216-217-and-221) has the verdict on the test that was replaced.

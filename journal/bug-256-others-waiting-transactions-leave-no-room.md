@@ -21,7 +21,7 @@ The tester's case was run again, and all 16 committed.
 
 ## Cost
 During an outage the spare room is in use more often, so a gateway may hold more, within the same bound. No format or protocol changes.
-Many addresses can still fill the spare room too, but only by an overload of their own ([known issue 157](../README.md#known-issues)).
+Many addresses can still fill the spare room too, but only by an overload of their own ([known issue 157](../docs/known-issues.md)).
 
 ## Review
 Another tester ran the first case twice on real processes. All of the newcomer's heavy calls committed, as did those of the first and the last address that had filled the room. The test fails without the fix.

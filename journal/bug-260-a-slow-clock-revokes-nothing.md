@@ -39,4 +39,4 @@ Another tester tried the second on real networks of three sequencers.
 - The leader was killed 4 times and paused twice, just as a certificate had been written. The command finished each time, and the old certificate was refused.
 - Two ran at once 16 times, half of them in one folder. There, one of the two failed in 3 cases, over a file that the other was writing, and the folder's certificate worked. In two folders both always reported success: twice they ended with one number, and otherwise only the higher worked. A further replacement revoked both.
 
-Nothing locked the operator out. But the fix caused [bug 270](bug-270-an-authority-from-an-earlier-log.md). No clock was set wrong, and no kill was aimed between the key and its certificate. [The changed tests](../docs/review.md#the-tests-that-changed-with-bug-260) are as strict.
+Nothing locked the operator out. But the fix caused [bug 270](bug-270-an-authority-from-an-earlier-log.md). No clock was set wrong, and no kill was aimed between the key and its certificate. [The changed tests](review.md#the-tests-that-changed-with-bug-260) are as strict.

@@ -11,7 +11,7 @@ On those three records the replay alone took 42 to 60 s of a core. It asks the n
 The clock stands still during the replay. The network still has one minute in all, and no check, load or seed has changed.
 
 ## Tests
-`TestTheJudgesOwnTimeIsNotTheNetworks` covers the clock, with a fake time. No test has a whole run with a slow judge. [The review](../docs/review.md) has the later runs of these seeds.
+`TestTheJudgesOwnTimeIsNotTheNetworks` covers the clock, with a fake time. No test has a whole run with a slow judge. [The review](review.md) has the later runs of these seeds.
 
 ## Cost
 None to the network.

@@ -16,7 +16,7 @@ Relays always prune with `PruneAlone`. To do so only once something has been dro
 
 ## Cost
 What bug 31 costs without history, it now costs every network. Each pruning reads ten more seconds of the log, and a relay, also one in a sequencer, runs on one core the entries of chains that have lasted for over an eighth of the retention.
-If clients keep up more such chains than one core can run, pruning falls behind. Under `hot-pool` with a short retention, [all the fixes together](../docs/results.md#what-the-fixes-cost) left the p99 as it was. Heavy chains were not measured.
+If clients keep up more such chains than one core can run, pruning falls behind. Under `hot-pool` with a short retention, [all the fixes together](results-of-the-first-release.md#what-the-fixes-cost) left the p99 as it was. Heavy chains were not measured.
 
 ## Review
 A tester sent the chain through a gateway, on real processes with history, a retention of 8 s and a round trip of 20 ms. Clients called a factory whose each child's code is a hash of the previous child's, some 50 links a second.

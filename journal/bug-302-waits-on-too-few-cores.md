@@ -12,7 +12,7 @@ Three runs of the check of the promises failed, with seed 5, on four cores that 
 | `overload` | 2 cores | L5: neither flood drained in 45 s. L4: others waited for up to 37 s. S5: gaps were refused late. S4 and K5: 410 of the flood's sends, and `weft verify`, had not ended when the check gave up | Only L5, in the first flood |
 
 At `ae94d7a`, `torrents` broke L5 too: its backlog took just over 45 s, and the run had 9,637 void attempts. It had passed at `df3925c`.
-Other runs there went a little over a bound, with every core of the machine in use. [The review](../docs/review.md#the-whole-check-at-ae94d7a) lists them. Their cause was not traced.
+Other runs there went a little over a bound, with every core of the machine in use. [The review](review.md#the-whole-check-at-ae94d7a) lists them. Their cause was not traced.
 
 ## Cause
 The check's load is the same on any machine, so on too few cores every queue grows. In the first two runs calls of all kinds were slow, also before the faults at which they were judged.

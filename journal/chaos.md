@@ -1,6 +1,6 @@
 # Chaos: what was tested, and what broke
 
-The promises and their checks are in [docs/promises.md](../docs/promises.md), the bugs in [docs/bugs.md](../docs/bugs.md).
+The promises and their checks are in [docs/promises.md](../docs/promises.md), the bugs in [docs/bugs.md](bugs.md).
 The checker was written from the design and the public API, after the system and apart from it.
 
 ## Decisions

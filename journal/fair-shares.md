@@ -1,6 +1,6 @@
 # Four ways to starve others
 
-[The review](../docs/review.md#attacks-on-the-gateways-second-core) left four attacks open. All figures here are from 8 cores of a machine with several times as much work as that, so they show only large differences.
+[The review](review.md#attacks-on-the-gateways-second-core) left four attacks open. All figures here are from 8 cores of a machine with several times as much work as that, so they show only large differences.
 
 ## An attempt claims its gas
 

@@ -1,6 +1,6 @@
 # The review of the first design
 
-What [the second checker](../docs/review.md) found before the gateway's core was replaced. The package `submit` that it speaks of has since been rewritten.
+What [the second checker](review.md) found before the gateway's core was replaced. The package `submit` that it speaks of has since been rewritten.
 
 ## On separate machines, at `cab7aac`
 
@@ -37,7 +37,7 @@ the leader paused, another gateway paused, and all three sequencers killed. **He
 P5 is judged only while one group or the flood is all that is wrong, so in Full and Heavy not from the gateway's death on.
 In the random run the client reached its own limit, and skipped 1,003 errands. At the same commit `weft-lab chaos` passed seeds 9100 to 9159, with 552 faults.
 
-Earlier, scripted and random runs passed at `85ad1d7`, and runs with full gateways on one machine at `88f8ee8`. What those reviews found is in [bugs.md](../docs/bugs.md).
+Earlier, scripted and random runs passed at `85ad1d7`, and runs with full gateways on one machine at `88f8ee8`. What those reviews found is in [bugs.md](bugs.md).
 
 ## The heavy flood on one machine
 

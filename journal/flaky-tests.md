@@ -21,7 +21,7 @@ Then each test that has a clock or a socket ran alone, over and over: 130,000 ru
 
 | Found | Whose fault |
 |---|---|
-| A host crashed when its store closed during a measurement of its contracts | The system's: [bugs.md](../docs/bugs.md) |
+| A host crashed when its store closed during a measurement of its contracts | The system's: [bugs.md](bugs.md) |
 | An open call ended as *failed* when its server stopped, 16 times in 3,000 | The system's: the same page |
 | `TestAskEndsWithItsContext` hung if its set-up took over 20 ms | The test's: its callback blocked |
 | Chaos demands a void, and a short run had as few as 4. It read the count with a time-out of 300 ms. Neither was seen to fail | The test's. A run now goes on until it has had one, and waits for the count |

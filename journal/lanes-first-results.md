@@ -1,6 +1,6 @@
 # The first results of gateways and lanes
 
-[The present results](../docs/results.md) have replaced these.
+[The present results](results-of-the-first-release.md) have replaced these.
 
 A wait runs from the scheduled send to the final receipt, under open-loop load, with three replicas, fsync and TLS. Unless a row says otherwise, every receipt was compared with plain go-ethereum, and none differed.
 R is the rate at which go-ethereum replays the same transactions on one core, with state in memory. A workload *holds* a rate if p99 stays within 100 ms. [bench.md](../docs/bench.md) has the commands, and [workloads.md](../docs/workloads.md) the traffic.

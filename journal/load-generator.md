@@ -81,7 +81,7 @@ the time was one `write` for each call. Calls that are due together now share a 
 ## Setup, again
 
 Uniswap's factory numbers its pairs, so 5,000 of them are a chain of 1,000 transactions. The apps are now deployed beside that chain:
-60,000 contracts took 18 s on 4 groups, with everything on 8 cores. It also found a [prediction that never ended](../docs/bugs.md).
+60,000 contracts took 18 s on 4 groups, with everything on 8 cores. It also found a [prediction that never ended](bugs.md).
 
 ## Filling a group
 

@@ -49,7 +49,7 @@ The second is FAST TCP's rule, with a slow start. It needs neither the lane's ra
 
 ## What is left
 
-- Refusing is not free, and a client that resends everything for ever makes the excess grow without bound. At twice the ceiling the gateways' loops end up mostly answering resends: see [the results](../docs/results.md#overload).
+- Refusing is not free, and a client that resends everything for ever makes the excess grow without bound. At twice the ceiling the gateways' loops end up mostly answering resends: see [the results](results-of-the-first-release.md#overload).
 - A transaction that is run far ahead of its turn finds fewer of its keys, if it depends on its sender's earlier ones, as a Safe's or a bundle's does. The lane then checks its signatures again, and waits for fetches.
   So past their ceiling those still get dearer: `exchange-safes` falls from 12,000 tx/s to about 6,000 on a machine that is short of CPU. Running a sender's waiting transactions on top of each other would end that.
   It has to be done at the lane, since a gateway has only some of them. It is not built.

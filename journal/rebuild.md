@@ -30,7 +30,7 @@ swaps took 0.67 to 0.75 s instead of 0.93 to 1.14 s: **about 165,000 a second** 
 writes were buffered, it was 40,000.) A result is 1.2 KB on the wire, so a link of 100 MB/s allows 84,000. Sending the store's compressed
 packs would need less of it, but would tie the protocol to the disk's format.
 
-That measurement would not repeat at first: after a restart the host always chose the snapshot. Its peer claimed 18 MB for 1,063: see [bugs](../docs/bugs.md).
+That measurement would not repeat at first: after a restart the host always chose the snapshot. Its peer claimed 18 MB for 1,063: see [bugs](bugs.md).
 
 **Filling a group** ran at about 24 MB/s whatever the machines, because `CREATE2` raises its creator's nonce: one filler made all transactions a
 chain. With 256 fillers, senders in the same group, cheaper noise and four hashes of each contract on a host instead of seven, six cores

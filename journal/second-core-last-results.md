@@ -108,11 +108,11 @@ An idle machine with 32 cores, 8 groups, 2 gateways, real Uniswap V2, and no add
 
 | Target | Measured | |
 |---|---|---|
-| **Promises,** checked independently on separate machines | kept in both kinds of run at `907e5c4`. One bug was then fixed, and the run with partitions and power loss passed again at `672eb3a`: [the review](../docs/review.md) | met |
+| **Promises,** checked independently on separate machines | kept in both kinds of run at `907e5c4`. One bug was then fixed, and the run with partitions and power loss passed again at `672eb3a`: [the review](review.md) | met |
 | 200 chaos seeds; planted bugs | all passed at `672eb3a`, and all were caught. Two weaker plants [are not](simulation.md) | met |
-| 10,000 simulated seeds | 9,998 pass. In two, [a light call waits for over a second](../docs/review.md) at an overloaded gateway | **missed** |
-| A reviewer tries to stop the network, get a wrong answer or starve others | no wrong answer; one crash of a gateway and about twenty ways to starve others are fixed, and [some are open](../docs/review.md) | in part |
-| The reproducers; sizes, versions, time, removed nodes, health | they pass, and each has a test: [bugs](../docs/bugs.md) | met |
+| 10,000 simulated seeds | 9,998 pass. In two, [a light call waits for over a second](review.md) at an overloaded gateway | **missed** |
+| A reviewer tries to stop the network, get a wrong answer or starve others | no wrong answer; one crash of a gateway and about twenty ways to starve others are fixed, and [some are open](review.md) | in part |
+| The reproducers; sizes, versions, time, removed nodes, health | they pass, and each has a test: [bugs](bugs.md) | met |
 | A receipt by hash among 50 million, p99 50 ms | 1.9 ms from a folder, 6.9 from S3 on loopback; one contract's logs 167 and 221 ms; 350 to 690 bytes a transaction | met |
 | History keeps up with 25,000 tx/s | it ran beside `market` for ten minutes at 15,000 tx/s, and for 20 s at 25,000 | shown only briefly |
 | Ponder, Subsquid and `ethclient` | pass in e2e | met |

@@ -64,7 +64,7 @@ Eleven mechanisms were taken out, one at a time, and a test failed for each. For
 
 ### Tests whose assertion, bound or scenario changed
 
-No test of `txpool` was dropped without a successor. [An independent review](../docs/review.md#the-tests-that-changed-when-lanes-replaced-locks) found one of `submit` that was,
+No test of `txpool` was dropped without a successor. [An independent review](review.md#the-tests-that-changed-when-lanes-replaced-locks) found one of `submit` that was,
 and a few changes that are not listed here. It also brought back some of what this table gives up.
 
 | Old test | What changed | Why |

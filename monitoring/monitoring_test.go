@@ -33,7 +33,7 @@ func TestEveryMetricExists(t *testing.T) {
 		_, _ = io.Copy(&served, response.Body) // what is lost will be missed below
 		response.Body.Close()
 	}
-	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/operators.md"} {
+	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/operators.md", "../docs/monitoring.md"} {
 		text, err := os.ReadFile(file)
 		if err != nil || file == "dashboard.json" && !json.Valid(text) {
 			t.Fatalf("%s is unreadable: %v", file, err)

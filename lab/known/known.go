@@ -1,6 +1,6 @@
 // Package known marks tests that show a bug which is still open, and so are expected to fail.
 //
-// Each such bug has a row in the README's known issues, which lab/lint checks.
+// Each such bug has a row in docs/known-issues.md, which lab/lint checks.
 package known
 
 import (

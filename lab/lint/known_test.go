@@ -15,14 +15,12 @@ var (
 )
 
 func TestEachKnownIssueHasARowAndATest(t *testing.T) {
-	readme, err := fs.ReadFile(root, "README.md")
+	page, err := fs.ReadFile(root, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed, marked := map[string]bool{}, map[string]bool{}
-	addNumbers(listed, knownRow, section)
+	addNumbers(listed, knownRow, string(page))
 
 	err = fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
@@ -41,7 +39,7 @@ func TestEachKnownIssueHasARowAndATest(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !maps.Equal(listed, marked) {
-		t.Errorf("the README's known issues are %v, but tests are marked for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+		t.Errorf("the known issues are %v, but tests are marked for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
 	}
 }
 

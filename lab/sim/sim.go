@@ -3,7 +3,7 @@
 //
 // The cores are the real ones: txpool, serial, finish, consensus, raftlog, order, schedule,
 // execute, evm, dryrun and store. What drives them with goroutines and sockets in production
-// is replaced here; docs/simulation.md says what that leaves out.
+// is replaced here; docs/testing.md says what that leaves out.
 //
 // The seed chooses the network's shape, its transactions and its faults. A run
 // then heals everything, demands progress, and checks all that was logged, told

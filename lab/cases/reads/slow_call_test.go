@@ -16,7 +16,7 @@ import (
 )
 
 // docs/developers.md: "While a group is down, whatever needs its accounts' state waits, a read for up to 30 s."
-// docs/review.md: "A read is told pruned only if it is older than the retention." journal/history.md has this as seed 19.
+// journal/review.md: "A read is told pruned only if it is older than the retention." journal/history.md has this as seed 19.
 //
 // The call reads a slot of group 0, which is paused for 24 s, and then calls the contract of group 1 that the slot names.
 func TestACallAtLatestIsNotToldThatItIsPruned(t *testing.T) {

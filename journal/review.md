@@ -19,7 +19,7 @@ through another gateway. What is told to try again does so three times in four. 
 
 | Flag | |
 |---|---|
-| `load --market 1000` | So many more transactions a second of [`market`](workloads.md), or of `--workload`, on 1,000 contracts. One in twenty goes to every gateway, and three in twenty are left to the network once it calls them saved |
+| `load --market 1000` | So many more transactions a second of [`market`](../docs/workloads.md), or of `--workload`, on 1,000 contracts. One in twenty goes to every gateway, and three in twenty are left to the network once it calls them saved |
 | `load --hostile KEY` | A team sends four of the heaviest transactions a second, some of which end in the busiest contract, and as many requests that are costly, malformed or never finished |
 | `load --noisy KEY`, `check --noisy-gas N` | A team sends about 10 million gas a second against its quota, and sends again what anybody has had saved |
 | `check --retention 20s` | The network's, so that old state may have been pruned, and old receipts come from history |
@@ -35,8 +35,8 @@ To fill the gateways, put `"limits": {"waiting": 300}` in the cluster file befor
 
 ## What is promised
 
-From [promises.md](promises.md), the [README](../README.md), [the architecture](architecture.md), and the guides for [developers](developers.md) and on [differences](differences.md),
-[history](history.md), [teams](teams.md) and [upgrades](upgrades.md).
+From [promises.md](../docs/promises.md), the [README](../README.md), [the architecture](../docs/architecture.md), and the guides for [developers](../docs/developers.md) and on [differences](../docs/differences.md),
+[history](../docs/history.md), [teams](../docs/teams.md) and [upgrades](../docs/upgrades.md).
 
 | | Promise | What the record must show |
 |---|---|---|
@@ -101,7 +101,7 @@ Earlier runs passed at `22bb9c1`, `0cced0f` and `404fe06`. At the last, Cuts had
 | Check | Result |
 |---|---|
 | `weft-lab chaos` | Seeds 1 to 200 passed, on a machine with up to four times as much work as cores |
-| `weft-lab sim --seeds 10000` | **9,998 passed, and seeds 5857 and 6000 fail:** a light call has no receipt within a second. Both cases are [tests that pass](simulation.md#overload) now. No answer was wrong |
+| `weft-lab sim --seeds 10000` | **9,998 passed, and seeds 5857 and 6000 fail:** a light call has no receipt within a second. Both cases are [tests that pass](../docs/testing.md#the-simulation) now. No answer was wrong |
 | `WEFT_PLANTED=1 go test ./lab/chaos ./lab/sim` | Every planted bug was caught |
 
 **What it found.** At `907e5c4`, three of the first 57 seeds of `weft-lab chaos` failed, on a machine with nearly three times as much work as cores. A call that needed much code got an error, because a group had
@@ -142,7 +142,7 @@ These failed:
 - 40,000 nonces of one sender in falling order; 40,000 senders with a gap, each of which takes a lease; reverts of 230 KB. Others' p99 stayed below 130 ms.
 - Overrides at the ends of their ranges, and traces of huge memory, endless loops and megabyte inputs.
 
-The review left four attacks open, which have since been [closed](../journal/fair-shares.md) as follows.
+The review left four attacks open, which have since been [closed](fair-shares.md) as follows.
 
 | Attack | Before | Now |
 |---|---|---|
@@ -195,7 +195,7 @@ These failed:
 
 An independent review of the changed tests found that every check of a *right answer* is as strict as at `3e7bb84`, or stricter,
 but that several checks of *how long others wait* are weaker. It read each change to the tests of the pool, `submit`, `fair`, the sequencer's feed and rules,
-the host's engine, `lab/chaos` and `lab/sim`, and ran the old scenarios on the new code. [The journal's table](../journal/testing-the-pool.md#tests-whose-assertion-bound-or-scenario-changed)
+the host's engine, `lab/chaos` and `lab/sim`, and ran the old scenarios on the new code. [The journal's table](testing-the-pool.md#tests-whose-assertion-bound-or-scenario-changed)
 is true of the tests that it lists. Those that it does not list are marked below.
 
 ### Weaker than before
@@ -237,7 +237,7 @@ The twelve hostile clients and livelocks that once broke `43fd3cd` all passed, e
 ## Gateways and lanes, on one machine
 
 This check of the new transaction path stopped at its first finding, which [has been fixed](#after-the-fix). It ran at `9441c04`, on a machine with two to four times as much work as cores.
-The network had 5 sequencers, 3 gateways, 4 groups of 3 hosts and a history node, 2 ms apart. The promises are those of the table above, and those of [events](events.md).
+The network had 5 sequencers, 3 gateways, 4 groups of 3 hosts and a history node, 2 ms apart. The promises are those of the table above, and those of [events](../docs/events.md).
 
 The client was `lab/review`, with the hostile team and the noisy one. It sends again after 8 s, and listens for 3 s at a time, which could hide a lost transaction or a late gap.
 So it got these additions, which are not in the repository:
@@ -283,7 +283,7 @@ At `14a2d44`, 9,999 of 10,000 simulated seeds passed. In seed 9728 a gateway's w
 ## Gateways and lanes, on separate machines
 
 This check ran at `664a8a7`, by a reviewer who wrote none of the code, and found no broken promise. It was [repeated](#on-the-last-commit) after the later changes to the lane.
-It used the client of the section above, with its additions, the hostile team and the noisy one, and judged the promises that [are listed above](#what-is-promised) and those of [events](events.md).
+It used the client of the section above, with its additions, the hostile team and the noisy one, and judged the promises that [are listed above](#what-is-promised) and those of [events](../docs/events.md).
 Twelve machines of 4 cores, about 3 ms apart, held 5 sequencers, 3 gateways, 2 lane nodes, a relay, 3 history nodes, 6 groups of 3 hosts and the client. The retention was 60 s.
 
 Each workload ran once, for 305 s, at 500 tx/s beside about 600 of the client's own. Both met the same faults, in this order:
@@ -295,7 +295,7 @@ Each workload ran once, for 305 s, at 500 tx/s beside about 600 of the client's 
    In three of these cuts, and after pauses, both lane nodes reported at once that they were the lane.
 4. The lane's machine lost power, and then a gateway's. Two machines with a sequencer and three hosts each lost power: one returned with a disk 170 s old, and one with an empty disk. The lane was killed again.
    The machines of all five sequencers lost power. Then 5% of all packets were lost for 6 s.
-5. All 32 nodes restarted on the next release, one at a time as [the guide](upgrades.md) says, and the log switched its rules. A sequencer, a host, a history node and the relay then returned with disks from before the switch, as the lane was killed.
+5. All 32 nodes restarted on the next release, one at a time as [the guide](../docs/upgrades.md) says, and the log switched its rules. A sequencer, a host, a history node and the relay then returned with disks from before the switch, as the lane was killed.
 6. Every machine but the client's lost power, and the lane was killed once more.
 
 | | `market` | `hot-pool` |
@@ -315,7 +315,7 @@ Each workload ran once, for 305 s, at 500 tx/s beside about 600 of the client's 
 | `weft verify`, from history: voids; mismatches | 4,991; 0 | 4,682; 0 |
 
 No node crashed, and nothing was left in a gateway or lane. `weft verify` compared the hosts' state, but hardly any outcomes, which had been pruned by then.
-In each run two filters gave events again, 1,064 and 884 in all. Each time the poll had gone to the gateway in the minority, which [the promise](events.md#filters) allows. None was skipped.
+In each run two filters gave events again, 1,064 and 884 in all. Each time the poll had gone to the gateway in the minority, which [the promise](../docs/events.md#filters) allows. None was skipped.
 
 **The checker can fail.** On one machine, ten single answers of a record that had passed were falsified, four of them to listeners, and ten checks failed. Nodes built so that a read sees the next position and a time-out is a refusal broke P3 and P4.
 Two bugs were also planted on the separate machines. With a log that is acknowledged before it is synced, a loss of power lost saved transactions, and the sequencers refused to go on: so that fault does drop unsynced writes.
@@ -351,8 +351,8 @@ Each was run once or twice. **They found one halt and two ways to lose data, and
 
 | Found | What it did | Now |
 |---|---|---|
-| `eth_getLogs` that matches nothing, for 5 s | **No transaction finished for 208 s** | Others' p99 is 17 to 19 ms. A search is [charged by its time](reads.md#reads-that-cost-other-nodes) |
-| Polls of a large filter; lookups and duplicates of a large transaction; a long `eth_feeHistory`; subscribing and leaving | Others' transactions or events waited for 1.4 to 5 s | Mostly under 0.1 s. [The journal](../journal/costly-reads.md) has each figure |
+| `eth_getLogs` that matches nothing, for 5 s | **No transaction finished for 208 s** | Others' p99 is 17 to 19 ms. A search is [charged by its time](../docs/reads.md#reads-that-cost-other-nodes) |
+| Polls of a large filter; lookups and duplicates of a large transaction; a long `eth_feeHistory`; subscribing and leaving | Others' transactions or events waited for 1.4 to 5 s | Mostly under 0.1 s. [The journal](costly-reads.md) has each figure |
 | `weft node replace` of the only history node, while that is paused | **It succeeded, and said that the old folder was no longer needed.** The new node had none of the past | It is refused |
 | Replacing history nodes or sequencers beside `weft backup` | The backup copied nothing until its next snapshots | It follows within 20 s |
 
@@ -372,7 +372,7 @@ Not tried: an upgrade, a bucket, revoking a key, and any new attack on the lane'
 | A client can | The operator can |
 |---|---|
 | Use many addresses. Each has its own core for costly reads: eight of them took others' p99 to 0.8 s on six cores. They also have many shares of filters, of subscriptions and of a shared quota | Block them at the proxy, or require keys |
-| Hold thousands of subscriptions that match the same events. Matching is not charged until an event is delivered: 19,000 held up others' events at that gateway for up to 1.5 s. Since [bug 156](../journal/bug-156-many-subscriptions-hold-up-others.md) that spares each client's first 32 | Lower its `--calls`, or `limits.subscriptions` |
+| Hold thousands of subscriptions that match the same events. Matching is not charged until an event is delivered: 19,000 held up others' events at that gateway for up to 1.5 s. Since [bug 156](bug-156-many-subscriptions-hold-up-others.md) that spares each client's first 32 | Lower its `--calls`, or `limits.subscriptions` |
 | Send a transaction with a huge receipt again and again, if its calls are unlimited. | Give it a rate of calls, or revoke its key |
 | Emit events faster than the rate of those who subscribe to them, which closes their connections | Lower its `--gas` |
 
@@ -402,13 +402,13 @@ The test also passes with the counting of bug 211 put back, three times of three
 
 ## The tests that changed with the lineage
 
-The fix of [bug 209](../journal/bug-209-another-recoverys-segments.md) removed a store's directory `ends`, and the tests that wrote to it. A tester who did not make that change compared them case by case. **The new ones are as strict.**
+The fix of [bug 209](bug-209-another-recoverys-segments.md) removed a store's directory `ends`, and the tests that wrote to it. A tester who did not make that change compared them case by case. **The new ones are as strict.**
 
 | Was | Is | Verdict |
 |---|---|---|
 | `ends_test.go`: objects beyond a log's end | The same name, in `catalog/lineage_test.go` | The same demands, and one more foreign index |
 | `foreign_test.go`: nine mixtures, one expected to fail | Ten, in `lineage_test.go` | Each mixture of segments is there, one of them with a longer past. No gap is allowed any more, and a running catalog may give only one answer in place of two |
-| `ends_test.go`: a copy, a copy of that, and a store lost under its catalog get the ends | `operator/merged_stores_test.go`, and `TestALogsPastGoesWhereverItsNameDoes` | There is nothing left to copy. The new tests demand what the ends were for, on real processes. They restart the node whose store is lost, so the tester ran [that case](../journal/bug-190-a-store-refilled-under-its-node.md) without a restart |
+| `ends_test.go`: a copy, a copy of that, and a store lost under its catalog get the ends | `operator/merged_stores_test.go`, and `TestALogsPastGoesWhereverItsNameDoes` | There is nothing left to copy. The new tests demand what the ends were for, on real processes. They restart the node whose store is lost, so the tester ran [that case](bug-190-a-store-refilled-under-its-node.md) without a restart |
 | `links_test.go`: `store/ends` | `store/network` | No recovery reads `ends` any more. The error must still name that very link |
 | `label_test.go`, and `catalogOf` in `survivors_test.go` | They mark a log as ended, and open the store, in the new way | No assertion changed |
 
@@ -450,7 +450,7 @@ The answers to the hostile team's requests are not judged, only its receipts and
 the review's own contracts and `market`'s plain transfers, whose groups are known on any state. A client can't see a vote, so P7 for
 sequencers shows only as nothing being lost. The next release differs in one rule of the log, and in no message or layout; nobody goes back to the old one, as [the rehearsal](../lab/upgrade/upgrade_test.go) does.
 
-[The journal](../journal/first-review.md) has the review of the first design.
+[The journal](first-review.md) has the review of the first design.
 
 ## The check of every promise
 
@@ -501,7 +501,7 @@ The second reviewer had four cores, with one network at a time. The machine's lo
 | `8460f1d` | 8, for two networks; 28 to 51 | `pairs`, `gateways`, `events`, `outage`, `lanes`, `overload` | 23 | passed |
 
 **The judge changed twice.** Since `1a71eb8` it excuses a poll's wait while a gateway that was answering a poll of the same filter is paused or cut off. That is looser than before: it is the price of bug 126's fix,
-without which such a poll could repeat events. That excuse has since been [narrowed](../journal/bug-155-a-filter-waits-for-a-silent-gateway.md#what-the-check-of-the-promises-excuses). And a repeat now counts as documented only if its gateway died, and a lost filter never does; under `-strict` both failed before, too.
+without which such a poll could repeat events. That excuse has since been [narrowed](bug-155-a-filter-waits-for-a-silent-gateway.md#what-the-check-of-the-promises-excuses). And a repeat now counts as documented only if its gateway died, and a lost filter never does; under `-strict` both failed before, too.
 
 ### The whole check, at `c8af626`
 
@@ -556,7 +556,7 @@ Afterwards a tester ran `overload` twice at `f5023b3`, which has the fix of bug 
 | `f5023b3` | `overload` | 31 | passed | |
 | `f5023b3` | `overload` | 5 | **L4**: 35 sends got their receipts only after 5.1 to 11.0 s | Bug 216. They began 6 to 15 s after the group returned, and none was refused as in bug 213 |
 
-To see whether that fix was the cause, a developer then made that run three times with it and three times without. [Bug 216](../journal/bug-216-waits-beside-a-flood-after-an-outage.md) has them: the longest waits were alike, and under 5 s.
+To see whether that fix was the cause, a developer then made that run three times with it and three times without. [Bug 216](bug-216-waits-beside-a-flood-after-an-outage.md) has them: the longest waits were alike, and under 5 s.
 
 A developer followed up the waits that were left, with busy loops beside the network on its four cores.
 
@@ -629,7 +629,7 @@ All runs had `-strict`. **None gave a client a wrong answer or lost anything, bu
 
 | Commit | Scenario | Seed | Broken | Cause |
 |---|---|---|---|---|
-| `820a53e` | `overload` | 5 | **L5**, **L4** (37 s), **S4**, **S5**, **K5** | Bug 288, and too few cores ([bug 302](../journal/bug-302-waits-on-too-few-cores.md)) |
+| `820a53e` | `overload` | 5 | **L5**, **L4** (37 s), **S4**, **S5**, **K5** | Bug 288, and too few cores ([bug 302](bug-302-waits-on-too-few-cores.md)) |
 | `9c61cad` | `three-sequencers`; `disks` | 5 | **L1** and **O4**: 5.6 s; 12.9 s | Bug 302. Both passed at `ae94d7a` |
 | `ae94d7a` | `overload` | 5 | **L5**: a flood took over 45 s to drain | Bug 288. A control at `714f2f6`, which is not counted, broke L5, L4 and S5 |
 | `ae94d7a` | `overload` | 83 | **L5** likewise. **L4**: 6.3 s, as the lane was killed | Bug 288. L4 was not traced (302) |
@@ -658,7 +658,7 @@ Other testers then attacked each fix, and found bugs 289, 290, 296 to 298, 300 a
 
 | Check | Commit | Result |
 |---|---|---|
-| `weft-lab chaos` | `90afac5` | Eight seeds passed, and 28, 30 and 31 failed, on a machine far too busy: [bug 283](../journal/bug-283-chaos-timed-its-own-judge.md), in the test itself |
+| `weft-lab chaos` | `90afac5` | Eight seeds passed, and 28, 30 and 31 failed, on a machine far too busy: [bug 283](bug-283-chaos-timed-its-own-judge.md), in the test itself |
 | | `f2594c7`, `820a53e`, `f03633f` | Seeds 1 to 99 and 170 to 179, each at one of these. **108 passed, and 174 broke P5:** bug 304. It passed with that fix, on a quieter machine. The other 91 of the first 200 were not run |
 | `weft-lab sim` | `ae94d7a` | 10,000 seeds passed |
 | Planted bugs | `f03633f` | The simulation caught all of its own. Those of `lab/chaos` were not run again |
@@ -682,7 +682,7 @@ A tester ran all 45 scenarios with seed 211 and `-strict -scale 0.5`, before the
 | `move` | **P5**; **L2**; **L9** | 4.5 s; 2.6 s; 15 s |
 | `outage-and-more` | **L2** | 1.75 s |
 
-Apart from those polls, the waits were not traced ([bug 302](../journal/bug-302-waits-on-too-few-cores.md)). Each of the nine passed when it was run again alone, with the same seed. That does not show what caused them.
+Apart from those polls, the waits were not traced ([bug 302](bug-302-waits-on-too-few-cores.md)). Each of the nine passed when it was run again alone, with the same seed. That does not show what caused them.
 
 Ten more runs had `-rovers`, and eight of them were of three scenarios of the tester's own, which are not in the check. **Seven passed, and in three a node crashed.** None gave a wrong answer. An eleventh, of `ranges`, was stopped and has no verdict.
 
@@ -690,7 +690,7 @@ Ten more runs had `-rovers`, and eight of them were of three scenarios of the te
 |---|---|---|
 | Whole groups for longer than a retention of 2 s, amid moves, in odd shapes | 1, 2, 7 | passed |
 | Disks that mix old and new files, or lack some | 1, 2, 7 | Seed 1 broke **L11**, **L6** and **K5**: a host panicked in Pebble and did not come back. Seed 7 broke **L11**: a relay and a sequencer crashed. These led to bugs 310 and 316 |
-| Limits on open files and on a file's size | 1, 2 | Seed 1 broke **L11**: a host panicked in Pebble while no file could exceed 60 kB. It came back at a restart. That is not mended, and is on [the page of bug 316](../journal/bug-316-a-flipped-bit-in-a-relays-code.md) |
+| Limits on open files and on a file's size | 1, 2 | Seed 1 broke **L11**: a host panicked in Pebble while no file could exceed 60 kB. It came back at a restart. That is not mended, and is on [the page of bug 316](bug-316-a-flipped-bit-in-a-relays-code.md) |
 | `shuttle`, `storm` | 7 | passed |
 
 ### 41 of the 45 scenarios, at `bc5c964`

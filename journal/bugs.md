@@ -6,329 +6,329 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 
 | Bug | What happened | Now |
 |---|---|---|
-| [1](../journal/bug-01-copies-spread-damage.md) | A rebuild copied its source's damage | fixed |
-| [2](../journal/bug-02-ready-before-the-log.md) | A sequencer was ready before its relay had the log | fixed |
-| [3](../journal/bug-03-a-stopping-sequencer-drops-values.md) | A stopping sequencer dropped values at random, and went on with later ones | fixed |
-| [4](../journal/bug-04-an-old-disk-leads-a-second-log.md) | One old disk, from before sequencers were added, led a second log | fixed |
-| [5](../journal/bug-05-an-empty-disk-founds-a-second-log.md) | One empty disk founded a second log | fixed |
-| [6](../journal/bug-06-a-log-that-has-gone-back-is-continued.md) | A log that had gone back was continued | fixed |
-| [7](../journal/bug-07-a-survey-adds-up-stale-reports.md) | The survey added up stale reports, and a committed record was overwritten | fixed |
-| [8](../journal/bug-08-pruning-after-the-store-is-lost.md) | Relays pruned the last copy after history had lost its store | fixed |
-| [9](../journal/bug-09-pruning-over-damage.md) | Relays pruned over a damaged segment | fixed |
-| [10](../journal/bug-10-replace-removes-the-last-history.md) | `weft node replace` removed the last copy of history | fixed |
-| [11](../journal/bug-11-scrub-ends-at-a-bad-sector.md) | History's scrub ended at the first read error | fixed |
-| [12](../journal/bug-12-dev-resumes-on-an-empty-store.md) | `weft dev` resumed on a new, empty history store | fixed |
-| [13](../journal/bug-13-sequencers-seeded-twice.md) | Sequencers were seeded twice under one name | fixed |
-| [14](../journal/bug-14-an-index-of-lost-blocks.md) | An old index hid a recovered log's blocks | fixed |
-| [15](../journal/bug-15-a-late-segment-of-the-old-log.md) | A late segment of the old log passed the recovery's fence | fixed |
-| [16](../journal/bug-16-recovery-ignores-survivors.md) | A recovery lost transactions that survivors held | fixed |
-| [17](../journal/bug-17-a-backup-without-history.md) | A backup succeeded without history | fixed |
-| [18](../journal/bug-18-a-new-group-blocks-recovery.md) | A new group made the network unrecoverable | fixed |
-| [19](../journal/bug-19-no-backup-after-a-gap.md) | After one gap in history, no backup could recover the network | fixed |
-| [20](../journal/bug-20-recover-leaves-things-worse.md) | A recovery that was interrupted, failed or was repeated left things worse | fixed |
-| [21](../journal/bug-21-logs-after-a-move.md) | `eth_getLogs` of the latest block lacked the events after a move | fixed |
-| [22](../journal/bug-22-an-old-list-of-nodes.md) | A node kept an old list of nodes while its first relay was cut off | fixed |
-| [23](../journal/bug-23-filters-skip-events.md) | Filters skipped events | fixed |
-| [24](../journal/bug-24-filters-repeat-and-vanish.md) | Filters repeated events, and were "not found", while their keepers ran | fixed |
-| [25](../journal/bug-25-an-old-genesis-nonce.md) | A genesis account's old nonce turned into 1 | fixed |
-| [26](../journal/bug-26-arguments-that-were-ignored.md) | Calls ignored arguments, gave overridden code a wrong nonce, and mixed two blocks | fixed |
-| [27](../journal/bug-27-status-and-verify-pass-unchecked.md) | `weft status` and `weft verify` passed for what they had not checked | fixed |
-| [28](../journal/bug-28-a-spared-entry-raises-an-alarm.md) | A host with an old disk raised the alarm that a settlement differs | fixed |
-| [29](../journal/bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | [known issue](../README.md#known-issues) |
-| [30](../journal/bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | [known issue](../README.md#known-issues) |
-| [31](../journal/bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
-| [32](../journal/bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
-| [33](../journal/bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | [known issue](../README.md#known-issues) |
-| [34](../journal/bug-34-a-group-on-other-machines.md) | A group that returned on other machines was never used again | fixed |
-| [35](../journal/bug-35-missing-blob-file.md) | One missing blob file crashed a node at every start | fixed |
-| [36](../journal/bug-36-a-group-that-answers-only-pings.md) | A group that answered only pings blocked transactions that did not touch it | fixed |
-| [37](../journal/bug-37-a-group-whose-disks-hang.md) | A group whose disks hung stopped others, and nobody suspected it | fixed |
-| [38](../journal/bug-38-a-leader-whose-disk-hangs.md) | A leader whose disk hung stopped the network, and such a sequencer was called ready | fixed |
-| [39](../journal/bug-39-copy-from-a-hanging-disk.md) | A copy waited for ever for a source whose disk hung | fixed |
-| [40](../journal/bug-40-a-lane-that-has-lost-some-links.md) | A lane that had lost only some of its links held up every hot contract | fixed |
-| [41](../journal/bug-41-events-of-a-group-that-is-cut-off.md) | A group that was cut off from the log stopped everybody's logs and subscriptions | fixed |
-| [42](../journal/bug-42-receipts-passing-into-history.md) | Receipts that were passing into history waited for a group that was down | fixed |
-| [43](../journal/bug-43-a-stalled-store-stops-sealing.md) | One stalled reply of the store stopped all sealing | fixed |
-| [44](../journal/bug-44-a-cut-off-node-keeps-the-lead.md) | A history node that was cut off from the relays kept the healthy one from sealing | fixed |
-| [45](../journal/bug-45-a-duplicate-waits-for-history.md) | A new transaction at two gateways waited for history | fixed |
-| [46](../journal/bug-46-a-full-leader-keeps-the-lead.md) | A leader with a nearly full disk kept the lead, and refused everything | fixed |
-| [47](../journal/bug-47-a-move-fills-the-sequencers-disks.md) | A move ignored that the log was full | fixed |
-| [48](../journal/bug-48-leader-with-a-gap.md) | A leader whose relay had a gap stranded its follower | fixed |
-| [49](../journal/bug-49-a-majority-waits-for-a-dead-sequencer.md) | A majority of sequencers with whole disks waited for a dead one for ever | [known issue](../README.md#known-issues) |
-| [50](../journal/bug-50-a-distant-log.md) | Far from the log, no transaction that read `block.number` ran for minutes | fixed |
-| [51](../journal/bug-51-a-log-that-becomes-slower.md) | When the log became slower, gateways stopped for a hundred times the delay | fixed |
-| [52](../journal/bug-52-waiting-sends-kept-their-bytes.md) | Requests that waited for a group used up their client's bytes | fixed |
-| [53](../journal/bug-53-parked-on-old-state.md) | A transaction was parked for a group that it would no longer touch | fixed |
-| [54](../journal/bug-54-parked-rivals.md) | Sixteen parked rivals kept out the one that avoids the group | fixed |
-| [55](../journal/bug-55-latest-is-not-pruned.md) | A call at `latest` was told "pruned" | fixed |
-| [56](../journal/bug-56-an-interrupted-node-add.md) | An interrupted `weft node add` could not be run again | fixed |
-| [57](../journal/bug-57-a-move-to-a-group-that-is-lost.md) | A move could not be cancelled if its new group was lost for good | fixed |
-| [58](../journal/bug-58-upgrades-and-history.md) | Upgrades and history | fixed |
-| [59](../journal/bug-59-one-transaction-freezes-the-lane.md) | One saved transaction froze the lane, and never ran | [known issue](../README.md#known-issues) |
-| [60](../journal/bug-60-late-runs-stop-the-lane.md) | A burst of dear calls that read `block.number` stopped the lane | fixed |
-| [61](../journal/bug-61-late-runs-never-drain.md) | A burst of long calls that read `block.number` never drained at a gateway | fixed |
-| [62](../journal/bug-62-a-misled-quota.md) | A quota was asked only about the first prediction | [known issue](../README.md#known-issues) |
-| [63](../journal/bug-63-a-gateways-memory.md) | One client took a gateway to gigabytes | fixed |
-| [64](../journal/bug-64-a-backlog-in-bounded-memory.md) | Small transactions took gigabytes on every host of a group that caught up | fixed |
-| [65](../journal/bug-65-old-nonces.md) | Asking for an old nonce stopped the sequencers | fixed |
-| [66](../journal/bug-66-keys-that-share-a-tag.md) | A client could make two keys share a tag | fixed |
-| [67](../journal/bug-67-many-waits-for-one-transaction.md) | Many waits for one transaction froze a gateway | fixed |
-| [68](../journal/bug-68-calls-that-need-no-witness.md) | Nothing held back calls that need no witness | fixed |
-| [69](../journal/bug-69-sponsor-of-anothers-contract.md) | A team became the sponsor of another team's contract | fixed |
-| [70](../journal/bug-70-subscriptions-that-match-nothing.md) | Subscriptions that matched nothing starved everybody's events | fixed |
-| [71](../journal/bug-71-traces-wait-for-others.md) | Two clients held up everybody's traces and full blocks | fixed |
-| [72](../journal/bug-72-resends-feed-an-overload.md) | Resends feed an overload | [known issue](../README.md#known-issues) |
-| [73](../journal/bug-73-no-chain-id.md) | A transaction without a chain ID ran, and `weft init` took the dev network's ID | fixed |
-| [74](../journal/bug-74-a-lowered-quota.md) | A lowered quota stopped a team for minutes | fixed |
-| [75](../journal/bug-75-a-panic-in-a-trace.md) | A panic in a block's trace would have ended the gateway | fixed |
-| [76](../journal/bug-76-tests-that-fail-by-chance.md) | Five tests failed by chance on busy cores | fixed |
-| [77](../journal/bug-77-checks-that-miss.md) | A planted bug was not caught, and two tests of the pool skip | fixed |
-| [78](../journal/bug-78-a-dev-network-could-not-found-its-log.md) | A dev network whose cluster file was written beforehand could not found its log | fixed |
-| [79](../journal/bug-79-a-lost-branch-passed-unseen.md) | The proof of a lost branch passed while history was down, or was taken for a fork | fixed |
-| [80](../journal/bug-80-a-gateway-is-ready-without-a-log.md) | A gateway or a lane said that it was ready while the log had stopped | fixed |
-| [81](../journal/bug-81-a-leader-that-can-save-no-snapshot.md) | A leader that could save no snapshot kept the lead, and refused everything | fixed |
-| [82](../journal/bug-82-a-leader-that-no-gateway-reaches.md) | A leader that reached the other sequencers, but no gateway, kept the lead | fixed |
-| [83](../journal/bug-83-a-scrub-misses-files.md) | A scrub could miss files, and so forget known damage | fixed |
-| [84](../journal/bug-84-a-slow-reply-repeats-events.md) | A filter's events came twice if a gateway failed while its reply was slow | fixed |
-| [85](../journal/bug-85-subscriptions-that-end-together.md) | Subscriptions that ended together stopped everybody's events | fixed |
-| [86](../journal/bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | [known issue](../README.md#known-issues) |
-| [87](../journal/bug-87-a-stake-taken-out-of-turn.md) | Under a quota, a burst that signed much gas crawled | fixed |
-| [88](../journal/bug-88-a-removed-gateways-witness.md) | A lane used a removed gateway's false witness for others' transactions | fixed |
-| [89](../journal/bug-89-history-ready-on-an-empty-disk.md) | A history node on an empty disk was ready before it had a copy | fixed |
-| [90](../journal/bug-90-a-restart-drops-filters.md) | A rolling restart of gateways lost filters that were in use | fixed |
-| [91](../journal/bug-91-a-block-that-fits-in-no-reply.md) | One block with many logs stops Ponder and Subsquid | [known issue](../README.md#known-issues) |
-| [92](../journal/bug-92-a-code-on-which-viem-drops-its-filter.md) | A starting gateway's error made viem drop its filter | fixed |
-| [93](../journal/bug-93-pages-of-a-large-move.md) | After a large move, nobody could read that part of the log | fixed |
-| [94](../journal/bug-94-a-founder-dies-before-its-first-write.md) | A founder that died before its first write left the new log waiting for ever | fixed |
-| [95](../journal/bug-95-a-host-panics-in-a-page-of-slots.md) | A host panicked while it read a page of slots | fixed |
-| [96](../journal/bug-96-a-log-goes-on-unheard.md) | A log that has gone back goes on while no node that knows better can be heard | [known issue](../README.md#known-issues) |
-| [97](../journal/bug-97-a-stale-collector-percentage.md) | A jump of the live heap multiplied a node's garbage | fixed |
-| [98](../journal/bug-98-waiting-reads-shut-out-others.md) | Reads that waited for a group shut out their client's other calls | fixed |
-| [99](../journal/bug-99-a-new-accounts-nonce.md) | A new wallet could not send while the group of its address was down | fixed |
-| [100](../journal/bug-100-a-poll-too-large-for-viem.md) | A filter with a large backlog never moved again for viem | fixed |
-| [101](../journal/bug-101-a-late-survivor-is-ignored.md) | A repeated recovery ignored a survivor that did not lengthen the log | fixed |
-| [102](../journal/bug-102-a-node-knows-only-removed-sources.md) | A node that knew only removed sequencers waited for ever | fixed |
-| [103](../journal/bug-103-repeated-offers-are-run-again.md) | A lane ran every repeated offer again, on all its cores | fixed |
-| [104](../journal/bug-104-a-store-given-up-for-a-history-with-a-gap.md) | A damaged archive host gave up its store although history had a gap | fixed |
-| [105](../journal/bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
-| [106](../journal/bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
-| [107](../journal/bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | [known issue](../README.md#known-issues) |
-| [108](../journal/bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | [known issue](../README.md#known-issues) |
-| [109](../journal/bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../README.md#known-issues) |
-| [110](../journal/bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../README.md#known-issues) |
-| [111](../journal/bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |
-| [112](../journal/bug-112-two-lists-with-one-version.md) | A cluster file that was edited by hand gave two lists of nodes one version | fixed |
-| [113](../journal/bug-113-a-backup-saves-old-settings.md) | A running backup saved the settings that it had started with | fixed |
-| [114](../journal/bug-114-a-batch-of-polls-too-large-for-viem.md) | Filters that were polled in one batch never moved again for viem | fixed |
-| [115](../journal/bug-115-a-slow-read-made-way.md) | A slow read made way for reads that waited for a group | fixed |
-| [116](../journal/bug-116-a-poll-waits-for-a-dead-gateway.md) | A poll waited for over 5 s after a gateway was killed in one | fixed |
-| [117](../journal/bug-117-a-memo-that-was-left-behind.md) | A sequencer that had moved and come back was vouched for, and saved transactions were lost | fixed |
-| [118](../journal/bug-118-giving-up-on-a-known-old-disk.md) | `weft node give-up` let a disk that was known to be old lead | fixed |
-| [119](../journal/bug-119-an-adopter-that-reaches-no-host.md) | Orphans went only to one gateway, though it reached no host | fixed |
-| [120](../journal/bug-120-a-brake-on-an-outages-backlog.md) | The brake held up first transactions while a group worked off an outage | [known issue](../README.md#known-issues) |
-| [121](../journal/bug-121-waits-for-a-free-stake.md) | Transactions waited for a stake that was free | fixed |
-| [122](../journal/bug-122-large-reads-that-wait.md) | Large reads that waited shut out their client's other large reads | fixed |
-| [123](../journal/bug-123-many-large-requests.md) | One client's many large requests held up all others | fixed |
-| [124](../journal/bug-124-a-store-given-up-for-read-errors.md) | Read errors at a host's start cost its group's last store | fixed |
-| [125](../journal/bug-125-an-empty-node-calls-history-lost.md) | An empty history node said that history was lost, while the others had it | fixed |
-| [126](../journal/bug-126-a-lease-was-broken-after-its-write.md) | A filter's lease was broken after its reply had been written | fixed |
-| [127](../journal/bug-127-a-far-aim-is-hashed-again.md) | A far aim was worked out again at every block | fixed |
-| [128](../journal/bug-128-a-wait-for-a-write-gives-up.md) | A wait for a write gave up before a slow host had answered | fixed |
-| [129](../journal/bug-129-a-store-that-nobody-had-compared.md) | A host answered from a wrong store, because its replicas were slow | fixed |
-| [130](../journal/bug-130-two-segments-that-hang.md) | Two segments in a row that hang kept later ones from being copied | fixed |
-| [131](../journal/bug-131-overlapping-polls-close-a-connection.md) | Polls of one filter that overlapped had their connections closed | fixed |
-| [132](../journal/bug-132-a-majority-moves-and-returns.md) | A majority of sequencers that moves at once, and returns to the disks that it left, vouches for itself | fixed |
-| [133](../journal/bug-133-a-voter-came-and-went.md) | A sequencer that had moved while a voter came and went was vouched for, and saved transactions were lost | fixed |
-| [134](../journal/bug-134-an-old-logs-teams.md) | A second recovery went back to an old log's teams | fixed |
-| [135](../journal/bug-135-a-wait-is-charged-as-work.md) | A wait for history was charged to the client as work | fixed |
-| [136](../journal/bug-136-damage-among-a-last-stores-keys.md) | One flipped bit among its keys cost a last store | fixed |
-| [137](../journal/bug-137-batches-that-wait.md) | Batches that wait shut out their client's other large batches | fixed |
-| [138](../journal/bug-138-old-reads-wait-for-relays.md) | Old reads waited for relays that are behind | fixed |
-| [139](../journal/bug-139-vouched-for-among-other-voters.md) | A laggard vouched for a sequencer among other voters than it had missed, and saved records were lost | fixed |
-| [140](../journal/bug-140-a-replay-stops-a-page-short.md) | A replay stopped a page short of a damaged segment | fixed |
-| [141](../journal/bug-141-a-replay-that-never-arrives.md) | A page of a replay could take longer than its host waits, again and again | fixed |
-| [142](../journal/bug-142-a-damaged-cluster-file.md) | One flipped bit in a node's cluster file gave wrong answers | fixed |
-| [143](../journal/bug-143-a-compaction-meets-a-last-stores-damage.md) | A last store whose damage a compaction met was opened again for ever | fixed |
-| [144](../journal/bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
-| [145](../journal/bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team (fixed in part) | [known issue](../README.md#known-issues) |
-| [146](../journal/bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
-| [147](../journal/bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | [known issue](../README.md#known-issues) |
-| [148](../journal/bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../README.md#known-issues) |
-| [149](../journal/bug-149-others-wait-until-a-stop-is-noticed.md) | Others wait until a group's stop has been noticed | [known issue](../README.md#known-issues) |
-| [150](../journal/bug-150-a-missing-nonce.md) | A missing nonce holds up later ones, for up to a minute | [known issue](../README.md#known-issues) |
-| [151](../journal/bug-151-removing-gateways-loses-filters.md) | Removing or replacing gateways lost filters that were in use | fixed |
-| [152](../journal/bug-152-a-void-that-was-pruned.md) | A saved transaction never ran once its void attempt had been pruned | fixed |
-| [153](../journal/bug-153-a-gap-behind-a-saved-nonce.md) | The nonce after a saved transaction was refused for a gap | fixed |
-| [154](../journal/bug-154-block-filters-in-a-batch-of-polls.md) | A batch that polled block filters too could be too large for viem | fixed |
-| [155](../journal/bug-155-a-filter-waits-for-a-silent-gateway.md) | A filter waits for a gateway that went silent as it wrote a reply | [known issue](../README.md#known-issues) |
-| [156](../journal/bug-156-many-subscriptions-hold-up-others.md) | One client's thousands of subscriptions held up others' events | [known issue](../README.md#known-issues) |
-| [157](../journal/bug-157-many-addresses.md) | A client with many addresses has many shares | [known issue](../README.md#known-issues) |
-| [158](../journal/bug-158-each-link-waits-for-a-suspected-lead.md) | Each link of a chain waited for a lead that was known to be down | fixed |
-| [159](../journal/bug-159-a-damaged-file-of-options.md) | A flipped bit in a file that nothing needs cost a whole store | fixed |
-| [160](../journal/bug-160-a-bad-disk-and-a-new-list.md) | A change of the list of nodes stopped a node whose disk was full or hung | fixed |
-| [161](../journal/bug-161-pruned-for-another-block.md) | Relays pruned blocks for which history had others of the same numbers | fixed |
-| [162](../journal/bug-162-a-lost-label.md) | A history node whose store had lost only its label waited for an operator | fixed |
-| [163](../journal/bug-163-simulated-empty-blocks.md) | Small simulations of empty blocks stopped a gateway for everybody | fixed |
-| [164](../journal/bug-164-dev-after-a-change-of-nodes.md) | After `weft node add`, the same `weft dev` command left the network unable to start | fixed |
-| [166](../journal/bug-166-calls-that-revert-with-much-data.md) | Cheap calls that reverted with much data held up other clients | fixed |
-| [167](../journal/bug-167-the-end-of-a-quiet-log.md) | On a quiet network, a read at the log's last position needed history | fixed |
-| [168](../journal/bug-168-a-move-to-distant-hosts.md) | A move never ended if its hosts were far from the leader | fixed |
-| [169](../journal/bug-169-a-new-groups-lost-snapshot.md) | A recovery left a new group's lost snapshot in use | fixed |
-| [170](../journal/bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
-| [171](../journal/bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
-| [172](../journal/bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
-| [173](../journal/bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | [known issue](../README.md#known-issues) |
-| [174](../journal/bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [known issue](../README.md#known-issues) |
-| [175](../journal/bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | [known issue](../README.md#known-issues) |
-| [176](../journal/bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
-| [177](../journal/bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | [known issue](../README.md#known-issues) |
-| [178](../journal/bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
-| [179](../journal/bug-179-five-neighbouring-groups-down.md) | With five neighbouring groups down, the first one's outcomes never came | fixed |
-| [180](../journal/bug-180-a-payment-overtakes-its-funds.md) | A payment that overtook the nonce which funds it was refused | fixed |
-| [181](../journal/bug-181-a-segment-that-merges-passed-over.md) | A segment that had been damaged was never merged into an index | fixed |
-| [182](../journal/bug-182-a-survivor-that-cannot-be-looked-at.md) | A recovery passed over a survivor's folder that it could not look at | fixed |
-| [183](../journal/bug-183-the-last-archive-host.md) | The last archive host was removed although history could build no other | fixed |
-| [184](../journal/bug-184-the-right-disk-is-back.md) | `weft node give-up` was refused though the right disk was back | fixed |
-| [185](../journal/bug-185-a-healthy-lane-is-passed.md) | Gateways passed a healthy lane while long chains of nonces drained | fixed |
-| [186](../journal/bug-186-a-distant-leader-keeps-the-lead.md) | A leader that had become distant kept the lead, and some calls waited for seconds | fixed |
-| [187](../journal/bug-187-a-reverts-reason-in-a-trace.md) | A revert's reason took a trace past its bound | fixed |
-| [188](../journal/bug-188-a-backup-with-damaged-settings.md) | A backup believed a damaged cluster file, and the recovered network answered wrongly | fixed |
-| [189](../journal/bug-189-a-host-that-mistakes-its-own-group.md) | A host that mistook its own group was ready, with another group's state | fixed |
-| [190](../journal/bug-190-a-store-refilled-under-its-node.md) | A store that was refilled while its node ran got no ends | fixed |
-| [191](../journal/bug-191-a-backup-copied-over-an-earlier-copy.md) | A recovered backup that was copied over an earlier copy had the lost log's snapshots in use | fixed |
-| [192](../journal/bug-192-two-archive-hosts-removed-at-once.md) | Two archive hosts that were removed at once each counted on the other | fixed |
-| [193](../journal/bug-193-a-heavy-call-at-the-end-of-a-quiet-log.md) | A heavy call at the end of a quiet log still needed history | fixed |
-| [194](../journal/bug-194-every-outcome-waits-for-groups-that-are-down.md) | Every outcome waited again for neighbouring groups that were down | fixed |
-| [195](../journal/bug-195-a-resend-hides-a-void-orphan.md) | Resends kept a void orphan from running while history was down | fixed |
-| [196](../journal/bug-196-one-client-fills-the-log.md) | While a group is down, one client can have all new transactions refused | fixed |
-| [197](../journal/bug-197-a-kill-amid-replacing-records.md) | A kill amid a write that replaced Raft records marked a whole disk as old | fixed |
-| [198](../journal/bug-198-an-edited-list-arrives-second.md) | A list that was edited by hand replaced the log's if it arrived second | fixed |
-| [199](../journal/bug-199-a-cut-off-gateways-subscriptions.md) | Subscriptions at a gateway that was cut off stayed open and silent | fixed |
-| [200](../journal/bug-200-a-flood-of-handshakes.md) | One address's TLS handshakes held up a gateway's other clients | fixed |
-| [201](../journal/bug-201-receipts-wait-for-searches.md) | Receipts of transactions with much gas waited for their own client's searches | fixed |
-| [202](../journal/bug-202-a-flipped-version.md) | A flipped digit in one cluster file's version gave every node an old list, for good | fixed |
-| [203](../journal/bug-203-a-restore-into-the-wrong-group.md) | A restore gave a host another group's state, and the host was ready | fixed |
-| [204](../journal/bug-204-a-relay-shares-a-hosts-damaged-file.md) | A host in the wrong group was ready, if a relay shared its damaged file | fixed |
-| [205](../journal/bug-205-verify-with-damaged-settings.md) | `weft verify` believed a damaged cluster file, and blamed healthy hosts | fixed |
-| [206](../journal/bug-206-a-long-chain-is-blamed-on-the-disk.md) | A host that recomputed a long chain said that its disk may hang | fixed |
-| [207](../journal/bug-207-a-link-to-nowhere.md) | A recovery took a link to nowhere for an absent folder | fixed |
-| [208](../journal/bug-208-a-store-that-lost-its-ends.md) | A store that had lost its ends counted the lost log's segments | fixed |
-| [209](../journal/bug-209-another-recoverys-segments.md) | Segments from another recovery of the same backup counted as history | fixed |
-| [210](../journal/bug-210-a-subscription-that-hears-no-host.md) | A subscription stayed open and silent at a gateway that heard no host | fixed |
-| [211](../journal/bug-211-a-lone-slow-leader-keeps-the-lead.md) | A leader whose links alone became slow kept the lead | fixed |
-| [212](../journal/bug-212-a-slow-gateway-holds-up-polls.md) | A gateway on a slow link holds up polls of filters at the others | [known issue](../README.md#known-issues) |
-| [213](../journal/bug-213-a-copy-is-shed-while-its-original-is-at-the-lane.md) | A copy is turned away while its original is at the lane | fixed |
-| [214](../journal/bug-214-the-disk-is-blamed-as-a-chain-ends.md) | As a long chain ended, the host still said that its disk may hang | fixed |
-| [215](../journal/bug-215-records-that-nearly-depose-a-leader.md) | Records that nearly deposed one leader excused the next | fixed |
-| [216](../journal/bug-216-waits-beside-a-flood-after-an-outage.md) | Sends beside a flood wait for seconds on a machine that is short of cores | fixed |
-| [217](../journal/bug-217-a-wait-for-a-settlement-gives-up.md) | A wait for a settlement gave up while its writer waited for hosts | fixed |
-| [218](../journal/bug-218-a-change-of-nodes-spreads-a-damaged-file.md) | A change of nodes spread a damaged cluster file | fixed |
-| [219](../journal/bug-219-a-silent-keeper-knew-of-the-write.md) | A reply came twice, though a keeper had heard that it was written | fixed |
-| [220](../journal/bug-220-copies-of-uninstalled-filters.md) | An uninstalled filter kept its client's room at a former keeper | fixed |
-| [221](../journal/bug-221-a-resend-was-not-told.md) | A resend stayed put off after another call had got its receipt | fixed |
-| [222](../journal/bug-222-forced-or-simultaneous-removals-lose-filters.md) | Removals of gateways that were forced, or made at once, lost filters | fixed |
-| [223](../journal/bug-223-weft-dev-on-an-old-cluster-file.md) | `weft dev` was never ready on a cluster file from before a change of nodes | fixed |
-| [224](../journal/bug-224-a-wrong-sides-receipts.md) | A fork's wrong side gave receipts | fixed |
-| [225](../journal/bug-225-a-dispute-was-left-behind.md) | A copy of history gave a receipt that was known to be disputed | fixed |
-| [226](../journal/bug-226-an-empty-mount-point.md) | A recovery took an empty mount point for a lost disk | fixed |
-| [227](../journal/bug-227-a-flipped-group-in-a-backup.md) | A recovery believed a flipped group in the backup's own cluster file | fixed |
-| [228](../journal/bug-228-a-long-chain-that-history-has.md) | A group that returned recomputed a long chain whose end history had | fixed |
-| [229](../journal/bug-229-a-repeated-move-picks-other-ports.md) | `weft node replace NAME NAME --machine M` could not be run again | fixed |
-| [230](../journal/bug-230-giving-up-a-sequencer-that-no-file-has.md) | A sequencer that the cluster file lacked could not be given up | fixed |
-| [231](../journal/bug-231-keys-were-not-synced.md) | Keys were not synced, so a loss of power could empty them | fixed |
-| [232](../journal/bug-232-a-prediction-missed-its-own-gateways-code.md) | A gateway predicted that a contract it had just created had no code | fixed |
-| [233](../journal/bug-233-a-restarted-relay-counts-all-as-unsealed.md) | Sequencers that restarted while history was away refused every transaction | fixed |
-| [234](../journal/bug-234-abandoned-handshakes.md) | TLS handshakes that their clients had abandoned were still made and charged | fixed |
-| [235](../journal/bug-235-a-poll-outlived-its-client.md) | A poll gave its events to a client that had given up on it | fixed |
-| [236](../journal/bug-236-subsquid-exits.md) | Subsquid exited when its gateway was cut off | fixed |
-| [237](../journal/bug-237-a-block-with-much-calldata.md) | A block with much calldata had no receipts or traces | fixed |
-| [238](../journal/bug-238-a-logs-index-in-a-trace.md) | A log's index in a trace was not its `logIndex` | fixed |
-| [239](../journal/bug-239-a-null-sender.md) | A call with `"from": null` was refused | fixed |
-| [240](../journal/bug-240-a-minority-of-clocks-moves-the-time.md) | A minority of wrong clocks put `block.timestamp` ahead once other sequencers were away | fixed |
-| [241](../journal/bug-241-history-in-a-dead-networks-folder.md) | A recovered dev network kept its history in the dead network's folder | fixed |
-| [242](../journal/bug-242-weft-up-loses-a-removed-node.md) | `weft up` could not stop a removed node once its machine had the new file | fixed |
-| [243](../journal/bug-243-admitted-before-the-teams-were-read.md) | A starting gateway admitted wallets' transactions before it had read the teams | fixed |
-| [244](../journal/bug-244-a-lane-that-keeps-stopping.md) | A lane that kept stopping stayed named | [known issue](../README.md#known-issues) |
-| [245](../journal/bug-245-a-trace-stops-indexers.md) | One cheap transaction stops indexers of call traces | [known issue](../README.md#known-issues) |
-| [246](../journal/bug-246-a-system-transaction-waited-for-history.md) | A recent system transaction's lookup waited for history | fixed |
-| [247](../journal/bug-247-a-price-that-foundry-cannot-read.md) | One signed price kept Foundry from reading its block | fixed |
-| [248](../journal/bug-248-a-host-ready-beside-a-stale-relay.md) | A host that started beside a cut-off relay said that it was ready | fixed |
-| [249](../journal/bug-249-a-leader-without-hosts-stalls-moves.md) | A leader that is cut off from a group's hosts alone stalls its moves | fixed |
-| [250](../journal/bug-250-a-host-took-an-input-from-a-forks-wrong-side.md) | A host took an input from a fork's wrong side | fixed |
-| [251](../journal/bug-251-a-store-in-a-machines-folder.md) | A recovery passed over the store of history in a machine's folder | fixed |
-| [252](../journal/bug-252-a-freeze-during-a-reply.md) | A gateway that froze during a reply still gave its events to nobody | fixed |
-| [253](../journal/bug-253-a-bare-majority-on-slow-links.md) | With a bare majority on slow links, one large transaction stopped the log | fixed |
-| [254](../journal/bug-254-a-backlog-that-no-poll-gets-through.md) | A filter with a long backlog did not get on while its group was down | fixed |
-| [255](../journal/bug-255-history-behind-a-link.md) | A repeated recovery kept a dev network's history in an abandoned folder, and did not say so | fixed |
-| [256](../journal/bug-256-others-waiting-transactions-leave-no-room.md) | Others' transactions that wait for a group left a client no room | fixed |
-| [257](../journal/bug-257-a-host-ready-after-a-pause.md) | A host that went on after a pause, beside a cut-off relay, said that it was ready | fixed |
-| [258](../journal/bug-258-pebble-on-a-full-disk.md) | Pebble crashed on a full disk, at each start too, and left a compaction running | fixed |
-| [259](../journal/bug-259-no-exit-on-a-full-disk.md) | A node on a full disk did not exit on SIGTERM | fixed |
-| [260](../journal/bug-260-a-slow-clock-revokes-nothing.md) | `weft operator replace` on a slow clock left a lost certificate working, and said that it was revoked | fixed |
-| [261](../journal/bug-261-remove-without-the-authority.md) | `weft node remove` without `ca.key` failed after it had taken effect | fixed |
-| [262](../journal/bug-262-recovery-with-the-replicas-of-group-0.md) | `weft recover --machines` gave every group as many hosts as group 0 | fixed |
-| [263](../journal/bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
-| [264](../journal/bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
-| [265](../journal/bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
-| [266](../journal/bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back (open for a release's fork, where history has lost what would show it) | [known issue](../README.md#known-issues) |
-| [267](../journal/bug-267-lost-and-found.md) | A recovery took a disk's `lost+found` for a node | fixed |
-| [268](../journal/bug-268-a-poll-behind-a-pile.md) | A poll behind a pile of calls took its events too late | fixed |
-| [269](../journal/bug-269-damage-that-no-restore-needs.md) | Damage that no restore needs stopped a recovery | fixed |
-| [270](../journal/bug-270-an-authority-from-an-earlier-log.md) | On a new log with an old folder of certificates, `weft operator replace` revoked nothing, and said that it had | fixed |
-| [271](../journal/bug-271-a-node-far-behind-says-ready.md) | A host, relay, sequencer or history node that was far behind said that it was ready | fixed |
-| [272](../journal/bug-272-the-open-block-was-not-announced.md) | A new block filter or `newHeads` subscription passed over the block that was still open | fixed |
-| [273](../journal/bug-273-a-former-keeper-knew-of-the-write.md) | A reply came twice after gateways were added, though a former keeper had heard that it was written | fixed |
-| [274](../journal/bug-274-a-drain-dropped-its-sockets.md) | A stopping gateway dropped its WebSockets unanswered if a call outlasted the drain | fixed |
-| [275](../journal/bug-275-damaged-empty-blocks-in-a-bucket.md) | A damaged segment of empty blocks in a bucket stopped a recovery | fixed |
-| [276](../journal/bug-276-a-shared-refusal-named-a-team.md) | A refusal for a quota went to other clients too, with the team's name and use | fixed |
-| [277](../journal/bug-277-a-node-took-its-replicas-folder.md) | A node started on the folder of another of its role, and overwrote it | fixed |
-| [278](../journal/bug-278-a-stalled-reply-hung-the-backup.md) | One stalled reply of the bucket hung the backup for good | fixed |
-| [279](../journal/bug-279-a-copy-without-empty-directories.md) | A copy of a backup without its empty directories was refused | fixed |
-| [280](../journal/bug-280-long-revert-reasons.md) | Long revert reasons made a block's receipts too large for good | fixed |
-| [281](../journal/bug-281-an-archive-host-copies-no-restored-one.md) | With history dropped, an archive host never copied one that had begun from a backup | fixed |
-| [282](../journal/bug-282-no-code-after-a-creation-in-the-lane.md) | A gateway predicted that a contract which the lane had just created for it had no code | fixed |
-| [283](../journal/bug-283-chaos-timed-its-own-judge.md) | `weft-lab chaos` counted its judge's replay against the network's time | fixed |
-| [284](../journal/bug-284-a-revoked-operator-was-told-that-none-leads.md) | A revoked operator was told that no sequencer leads | fixed |
-| [285](../journal/bug-285-damage-that-a-change-of-nodes-did-not-compare.md) | A change of nodes took a damaged archive flag or metrics address, or a list that lacked a node | fixed |
-| [286](../journal/bug-286-the-status-did-not-name-a-crowded-log.md) | `weft status` did not say that the log is crowded | fixed |
-| [287](../journal/bug-287-the-status-passed-with-nothing-sealed.md) | `weft status` passed while nothing was sealed, if the leader had not heard from history since its start | fixed |
-| [288](../journal/bug-288-a-backlog-of-dear-calls.md) | A backlog of dear calls on one key takes over 45 s | narrowed: [known issue](../README.md#known-issues) |
-| [289](../journal/bug-289-a-copy-stopped-the-original.md) | A copy of a network on the same machine stopped the other's log for good | fixed |
-| [290](../journal/bug-290-a-damaged-last-segment-in-a-bucket.md) | A damaged last segment in a bucket stopped a recovery, though a survivor had its blocks | fixed |
-| [291](../journal/bug-291-dropped-history-had-a-groups-input.md) | Dropping history could remove an input that a stopped group needed | fixed |
-| [292](../journal/bug-292-a-full-quota-was-taken-for-damage.md) | A backup took a full quota for damage to its snapshots | fixed |
-| [293](../journal/bug-293-blockhash-under-an-earlier-number.md) | `BLOCKHASH` was zero in a call whose block number was overridden to an earlier one | fixed |
-| [294](../journal/bug-294-a-lost-logs-index-misled-the-rule-for-dropping.md) | The rule for dropping history counted a lost log's index | fixed |
-| [295](../journal/bug-295-failed-copies-used-up-a-hosts-snapshots.md) | Backups onto a full disk used up the snapshots that a host offers | fixed |
-| [296](../journal/bug-296-an-outvoted-memo-stopped-the-true-log.md) | The memo of an outvoted sequencer stopped the true log | fixed |
-| [297](../journal/bug-297-a-later-disk-met-an-earlier-memo.md) | A sequencer's old disk from another machine was vouched for among fewer voters | fixed |
-| [298](../journal/bug-298-polls-starve-on-a-full-socket.md) | Polls fail on a WebSocket that is kept full | [known issue](../README.md#known-issues) |
-| [299](../journal/bug-299-the-last-archive-host-left-its-machine.md) | `weft node replace NAME NAME` took the last archive host to another machine unchecked | fixed |
-| [300](../journal/bug-300-a-working-group-was-called-down.md) | `weft status` called a group down whose hosts worked from a relay and heard no sequencer | fixed |
-| [301](../journal/bug-301-nodes-could-begin-moves-and-change-teams.md) | A node's certificate could begin a move, and a gateway's or lane's could change teams | fixed |
-| [302](../journal/bug-302-waits-on-too-few-cores.md) | The check's bounds on waits broke on too few cores | [known issue](../README.md#known-issues) |
-| [303](../journal/bug-303-two-archive-hosts-changed-machines-at-once.md) | Two archive hosts that counted on each other could both change machines at once | fixed |
-| [304](../journal/bug-304-code-was-fetched-one-piece-at-a-time.md) | A transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s | [known issue](../README.md#known-issues) |
-| [305](../journal/bug-305-access-lists-differed.md) | `eth_createAccessList` listed new accounts, missed keys, and answered for calls that can't run | fixed |
-| [306](../journal/bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed |
-| [307](../journal/bug-307-a-tracer-crashed-on-a-guessed-nonce.md) | `prestateTracer` crashed on a creation from a contract at an earlier position | fixed |
-| [308](../journal/bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | [known issue](../README.md#known-issues) |
-| [309](../journal/bug-309-unknown-hashes-and-empty-positions.md) | An unknown hash as `fromBlock`, and an empty position, got an answer and no error | fixed |
-| [310](../journal/bug-310-an-old-copy-laid-over-a-folder.md) | An old copy laid over a host's folder made it serve other contracts' code | [known issue](../README.md#known-issues) |
-| [311](../journal/bug-311-a-lane-could-report-usage.md) | A lane's certificate could report usage, or move a filter's cursor | fixed |
-| [312](../journal/bug-312-a-restore-destroyed-old-state.md) | `weft restore` replaced an archive host's store by a pruned one, and a second run deleted it | fixed |
-| [313](../journal/bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | [known issue](../README.md#known-issues) |
-| [314](../journal/bug-314-commands-overwrote-others-files.md) | `weft backup` took over any folder, and `weft certs` replaced the authority's key if `ca.crt` was missing | fixed |
-| [315](../journal/bug-315-a-poll-ended-early.md) | A poll was empty or short, though earlier receipts had events for it | fixed |
-| [316](../journal/bug-316-a-flipped-bit-in-a-relays-code.md) | One flipped bit in a relay's archive made its node panic at every start | fixed |
-| [317](../journal/bug-317-empty-batches-decided-a-repeated-recovery.md) | A repeated recovery preferred a deposed leader's empty batches to a receipt | fixed |
-| [318](../journal/bug-318-a-burst-in-an-outage-was-refused.md) | The fix of bug 288 refused most of a chain of dear calls that was sent while its group was down | fixed |
-| [319](../journal/bug-319-a-kept-archive-could-not-go-on.md) | `weft restore` left an archive host a store that could not catch up, and reported success | [known issue](../README.md#known-issues) |
-| [320](../journal/bug-320-a-failed-write-ends-a-node.md) | A failed write of a blob file ends its node with a panic | [known issue](../README.md#known-issues) |
+| [1](bug-01-copies-spread-damage.md) | A rebuild copied its source's damage | fixed |
+| [2](bug-02-ready-before-the-log.md) | A sequencer was ready before its relay had the log | fixed |
+| [3](bug-03-a-stopping-sequencer-drops-values.md) | A stopping sequencer dropped values at random, and went on with later ones | fixed |
+| [4](bug-04-an-old-disk-leads-a-second-log.md) | One old disk, from before sequencers were added, led a second log | fixed |
+| [5](bug-05-an-empty-disk-founds-a-second-log.md) | One empty disk founded a second log | fixed |
+| [6](bug-06-a-log-that-has-gone-back-is-continued.md) | A log that had gone back was continued | fixed |
+| [7](bug-07-a-survey-adds-up-stale-reports.md) | The survey added up stale reports, and a committed record was overwritten | fixed |
+| [8](bug-08-pruning-after-the-store-is-lost.md) | Relays pruned the last copy after history had lost its store | fixed |
+| [9](bug-09-pruning-over-damage.md) | Relays pruned over a damaged segment | fixed |
+| [10](bug-10-replace-removes-the-last-history.md) | `weft node replace` removed the last copy of history | fixed |
+| [11](bug-11-scrub-ends-at-a-bad-sector.md) | History's scrub ended at the first read error | fixed |
+| [12](bug-12-dev-resumes-on-an-empty-store.md) | `weft dev` resumed on a new, empty history store | fixed |
+| [13](bug-13-sequencers-seeded-twice.md) | Sequencers were seeded twice under one name | fixed |
+| [14](bug-14-an-index-of-lost-blocks.md) | An old index hid a recovered log's blocks | fixed |
+| [15](bug-15-a-late-segment-of-the-old-log.md) | A late segment of the old log passed the recovery's fence | fixed |
+| [16](bug-16-recovery-ignores-survivors.md) | A recovery lost transactions that survivors held | fixed |
+| [17](bug-17-a-backup-without-history.md) | A backup succeeded without history | fixed |
+| [18](bug-18-a-new-group-blocks-recovery.md) | A new group made the network unrecoverable | fixed |
+| [19](bug-19-no-backup-after-a-gap.md) | After one gap in history, no backup could recover the network | fixed |
+| [20](bug-20-recover-leaves-things-worse.md) | A recovery that was interrupted, failed or was repeated left things worse | fixed |
+| [21](bug-21-logs-after-a-move.md) | `eth_getLogs` of the latest block lacked the events after a move | fixed |
+| [22](bug-22-an-old-list-of-nodes.md) | A node kept an old list of nodes while its first relay was cut off | fixed |
+| [23](bug-23-filters-skip-events.md) | Filters skipped events | fixed |
+| [24](bug-24-filters-repeat-and-vanish.md) | Filters repeated events, and were "not found", while their keepers ran | fixed |
+| [25](bug-25-an-old-genesis-nonce.md) | A genesis account's old nonce turned into 1 | fixed |
+| [26](bug-26-arguments-that-were-ignored.md) | Calls ignored arguments, gave overridden code a wrong nonce, and mixed two blocks | fixed |
+| [27](bug-27-status-and-verify-pass-unchecked.md) | `weft status` and `weft verify` passed for what they had not checked | fixed |
+| [28](bug-28-a-spared-entry-raises-an-alarm.md) | A host with an old disk raised the alarm that a settlement differs | fixed |
+| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | [known issue](../docs/known-issues.md) |
+| [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | [known issue](../docs/known-issues.md) |
+| [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
+| [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
+| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | [known issue](../docs/known-issues.md) |
+| [34](bug-34-a-group-on-other-machines.md) | A group that returned on other machines was never used again | fixed |
+| [35](bug-35-missing-blob-file.md) | One missing blob file crashed a node at every start | fixed |
+| [36](bug-36-a-group-that-answers-only-pings.md) | A group that answered only pings blocked transactions that did not touch it | fixed |
+| [37](bug-37-a-group-whose-disks-hang.md) | A group whose disks hung stopped others, and nobody suspected it | fixed |
+| [38](bug-38-a-leader-whose-disk-hangs.md) | A leader whose disk hung stopped the network, and such a sequencer was called ready | fixed |
+| [39](bug-39-copy-from-a-hanging-disk.md) | A copy waited for ever for a source whose disk hung | fixed |
+| [40](bug-40-a-lane-that-has-lost-some-links.md) | A lane that had lost only some of its links held up every hot contract | fixed |
+| [41](bug-41-events-of-a-group-that-is-cut-off.md) | A group that was cut off from the log stopped everybody's logs and subscriptions | fixed |
+| [42](bug-42-receipts-passing-into-history.md) | Receipts that were passing into history waited for a group that was down | fixed |
+| [43](bug-43-a-stalled-store-stops-sealing.md) | One stalled reply of the store stopped all sealing | fixed |
+| [44](bug-44-a-cut-off-node-keeps-the-lead.md) | A history node that was cut off from the relays kept the healthy one from sealing | fixed |
+| [45](bug-45-a-duplicate-waits-for-history.md) | A new transaction at two gateways waited for history | fixed |
+| [46](bug-46-a-full-leader-keeps-the-lead.md) | A leader with a nearly full disk kept the lead, and refused everything | fixed |
+| [47](bug-47-a-move-fills-the-sequencers-disks.md) | A move ignored that the log was full | fixed |
+| [48](bug-48-leader-with-a-gap.md) | A leader whose relay had a gap stranded its follower | fixed |
+| [49](bug-49-a-majority-waits-for-a-dead-sequencer.md) | A majority of sequencers with whole disks waited for a dead one for ever | [known issue](../docs/known-issues.md) |
+| [50](bug-50-a-distant-log.md) | Far from the log, no transaction that read `block.number` ran for minutes | fixed |
+| [51](bug-51-a-log-that-becomes-slower.md) | When the log became slower, gateways stopped for a hundred times the delay | fixed |
+| [52](bug-52-waiting-sends-kept-their-bytes.md) | Requests that waited for a group used up their client's bytes | fixed |
+| [53](bug-53-parked-on-old-state.md) | A transaction was parked for a group that it would no longer touch | fixed |
+| [54](bug-54-parked-rivals.md) | Sixteen parked rivals kept out the one that avoids the group | fixed |
+| [55](bug-55-latest-is-not-pruned.md) | A call at `latest` was told "pruned" | fixed |
+| [56](bug-56-an-interrupted-node-add.md) | An interrupted `weft node add` could not be run again | fixed |
+| [57](bug-57-a-move-to-a-group-that-is-lost.md) | A move could not be cancelled if its new group was lost for good | fixed |
+| [58](bug-58-upgrades-and-history.md) | Upgrades and history | fixed |
+| [59](bug-59-one-transaction-freezes-the-lane.md) | One saved transaction froze the lane, and never ran | [known issue](../docs/known-issues.md) |
+| [60](bug-60-late-runs-stop-the-lane.md) | A burst of dear calls that read `block.number` stopped the lane | fixed |
+| [61](bug-61-late-runs-never-drain.md) | A burst of long calls that read `block.number` never drained at a gateway | fixed |
+| [62](bug-62-a-misled-quota.md) | A quota was asked only about the first prediction | [known issue](../docs/known-issues.md) |
+| [63](bug-63-a-gateways-memory.md) | One client took a gateway to gigabytes | fixed |
+| [64](bug-64-a-backlog-in-bounded-memory.md) | Small transactions took gigabytes on every host of a group that caught up | fixed |
+| [65](bug-65-old-nonces.md) | Asking for an old nonce stopped the sequencers | fixed |
+| [66](bug-66-keys-that-share-a-tag.md) | A client could make two keys share a tag | fixed |
+| [67](bug-67-many-waits-for-one-transaction.md) | Many waits for one transaction froze a gateway | fixed |
+| [68](bug-68-calls-that-need-no-witness.md) | Nothing held back calls that need no witness | fixed |
+| [69](bug-69-sponsor-of-anothers-contract.md) | A team became the sponsor of another team's contract | fixed |
+| [70](bug-70-subscriptions-that-match-nothing.md) | Subscriptions that matched nothing starved everybody's events | fixed |
+| [71](bug-71-traces-wait-for-others.md) | Two clients held up everybody's traces and full blocks | fixed |
+| [72](bug-72-resends-feed-an-overload.md) | Resends feed an overload | [known issue](../docs/known-issues.md) |
+| [73](bug-73-no-chain-id.md) | A transaction without a chain ID ran, and `weft init` took the dev network's ID | fixed |
+| [74](bug-74-a-lowered-quota.md) | A lowered quota stopped a team for minutes | fixed |
+| [75](bug-75-a-panic-in-a-trace.md) | A panic in a block's trace would have ended the gateway | fixed |
+| [76](bug-76-tests-that-fail-by-chance.md) | Five tests failed by chance on busy cores | fixed |
+| [77](bug-77-checks-that-miss.md) | A planted bug was not caught, and two tests of the pool skip | fixed |
+| [78](bug-78-a-dev-network-could-not-found-its-log.md) | A dev network whose cluster file was written beforehand could not found its log | fixed |
+| [79](bug-79-a-lost-branch-passed-unseen.md) | The proof of a lost branch passed while history was down, or was taken for a fork | fixed |
+| [80](bug-80-a-gateway-is-ready-without-a-log.md) | A gateway or a lane said that it was ready while the log had stopped | fixed |
+| [81](bug-81-a-leader-that-can-save-no-snapshot.md) | A leader that could save no snapshot kept the lead, and refused everything | fixed |
+| [82](bug-82-a-leader-that-no-gateway-reaches.md) | A leader that reached the other sequencers, but no gateway, kept the lead | fixed |
+| [83](bug-83-a-scrub-misses-files.md) | A scrub could miss files, and so forget known damage | fixed |
+| [84](bug-84-a-slow-reply-repeats-events.md) | A filter's events came twice if a gateway failed while its reply was slow | fixed |
+| [85](bug-85-subscriptions-that-end-together.md) | Subscriptions that ended together stopped everybody's events | fixed |
+| [86](bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | [known issue](../docs/known-issues.md) |
+| [87](bug-87-a-stake-taken-out-of-turn.md) | Under a quota, a burst that signed much gas crawled | fixed |
+| [88](bug-88-a-removed-gateways-witness.md) | A lane used a removed gateway's false witness for others' transactions | fixed |
+| [89](bug-89-history-ready-on-an-empty-disk.md) | A history node on an empty disk was ready before it had a copy | fixed |
+| [90](bug-90-a-restart-drops-filters.md) | A rolling restart of gateways lost filters that were in use | fixed |
+| [91](bug-91-a-block-that-fits-in-no-reply.md) | One block with many logs stops Ponder and Subsquid | [known issue](../docs/known-issues.md) |
+| [92](bug-92-a-code-on-which-viem-drops-its-filter.md) | A starting gateway's error made viem drop its filter | fixed |
+| [93](bug-93-pages-of-a-large-move.md) | After a large move, nobody could read that part of the log | fixed |
+| [94](bug-94-a-founder-dies-before-its-first-write.md) | A founder that died before its first write left the new log waiting for ever | fixed |
+| [95](bug-95-a-host-panics-in-a-page-of-slots.md) | A host panicked while it read a page of slots | fixed |
+| [96](bug-96-a-log-goes-on-unheard.md) | A log that has gone back goes on while no node that knows better can be heard | [known issue](../docs/known-issues.md) |
+| [97](bug-97-a-stale-collector-percentage.md) | A jump of the live heap multiplied a node's garbage | fixed |
+| [98](bug-98-waiting-reads-shut-out-others.md) | Reads that waited for a group shut out their client's other calls | fixed |
+| [99](bug-99-a-new-accounts-nonce.md) | A new wallet could not send while the group of its address was down | fixed |
+| [100](bug-100-a-poll-too-large-for-viem.md) | A filter with a large backlog never moved again for viem | fixed |
+| [101](bug-101-a-late-survivor-is-ignored.md) | A repeated recovery ignored a survivor that did not lengthen the log | fixed |
+| [102](bug-102-a-node-knows-only-removed-sources.md) | A node that knew only removed sequencers waited for ever | fixed |
+| [103](bug-103-repeated-offers-are-run-again.md) | A lane ran every repeated offer again, on all its cores | fixed |
+| [104](bug-104-a-store-given-up-for-a-history-with-a-gap.md) | A damaged archive host gave up its store although history had a gap | fixed |
+| [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
+| [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
+| [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | [known issue](../docs/known-issues.md) |
+| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | [known issue](../docs/known-issues.md) |
+| [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
+| [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
+| [111](bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |
+| [112](bug-112-two-lists-with-one-version.md) | A cluster file that was edited by hand gave two lists of nodes one version | fixed |
+| [113](bug-113-a-backup-saves-old-settings.md) | A running backup saved the settings that it had started with | fixed |
+| [114](bug-114-a-batch-of-polls-too-large-for-viem.md) | Filters that were polled in one batch never moved again for viem | fixed |
+| [115](bug-115-a-slow-read-made-way.md) | A slow read made way for reads that waited for a group | fixed |
+| [116](bug-116-a-poll-waits-for-a-dead-gateway.md) | A poll waited for over 5 s after a gateway was killed in one | fixed |
+| [117](bug-117-a-memo-that-was-left-behind.md) | A sequencer that had moved and come back was vouched for, and saved transactions were lost | fixed |
+| [118](bug-118-giving-up-on-a-known-old-disk.md) | `weft node give-up` let a disk that was known to be old lead | fixed |
+| [119](bug-119-an-adopter-that-reaches-no-host.md) | Orphans went only to one gateway, though it reached no host | fixed |
+| [120](bug-120-a-brake-on-an-outages-backlog.md) | The brake held up first transactions while a group worked off an outage | [known issue](../docs/known-issues.md) |
+| [121](bug-121-waits-for-a-free-stake.md) | Transactions waited for a stake that was free | fixed |
+| [122](bug-122-large-reads-that-wait.md) | Large reads that waited shut out their client's other large reads | fixed |
+| [123](bug-123-many-large-requests.md) | One client's many large requests held up all others | fixed |
+| [124](bug-124-a-store-given-up-for-read-errors.md) | Read errors at a host's start cost its group's last store | fixed |
+| [125](bug-125-an-empty-node-calls-history-lost.md) | An empty history node said that history was lost, while the others had it | fixed |
+| [126](bug-126-a-lease-was-broken-after-its-write.md) | A filter's lease was broken after its reply had been written | fixed |
+| [127](bug-127-a-far-aim-is-hashed-again.md) | A far aim was worked out again at every block | fixed |
+| [128](bug-128-a-wait-for-a-write-gives-up.md) | A wait for a write gave up before a slow host had answered | fixed |
+| [129](bug-129-a-store-that-nobody-had-compared.md) | A host answered from a wrong store, because its replicas were slow | fixed |
+| [130](bug-130-two-segments-that-hang.md) | Two segments in a row that hang kept later ones from being copied | fixed |
+| [131](bug-131-overlapping-polls-close-a-connection.md) | Polls of one filter that overlapped had their connections closed | fixed |
+| [132](bug-132-a-majority-moves-and-returns.md) | A majority of sequencers that moves at once, and returns to the disks that it left, vouches for itself | fixed |
+| [133](bug-133-a-voter-came-and-went.md) | A sequencer that had moved while a voter came and went was vouched for, and saved transactions were lost | fixed |
+| [134](bug-134-an-old-logs-teams.md) | A second recovery went back to an old log's teams | fixed |
+| [135](bug-135-a-wait-is-charged-as-work.md) | A wait for history was charged to the client as work | fixed |
+| [136](bug-136-damage-among-a-last-stores-keys.md) | One flipped bit among its keys cost a last store | fixed |
+| [137](bug-137-batches-that-wait.md) | Batches that wait shut out their client's other large batches | fixed |
+| [138](bug-138-old-reads-wait-for-relays.md) | Old reads waited for relays that are behind | fixed |
+| [139](bug-139-vouched-for-among-other-voters.md) | A laggard vouched for a sequencer among other voters than it had missed, and saved records were lost | fixed |
+| [140](bug-140-a-replay-stops-a-page-short.md) | A replay stopped a page short of a damaged segment | fixed |
+| [141](bug-141-a-replay-that-never-arrives.md) | A page of a replay could take longer than its host waits, again and again | fixed |
+| [142](bug-142-a-damaged-cluster-file.md) | One flipped bit in a node's cluster file gave wrong answers | fixed |
+| [143](bug-143-a-compaction-meets-a-last-stores-damage.md) | A last store whose damage a compaction met was opened again for ever | fixed |
+| [144](bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
+| [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team (fixed in part) | [known issue](../docs/known-issues.md) |
+| [146](bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
+| [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | [known issue](../docs/known-issues.md) |
+| [148](bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../docs/known-issues.md) |
+| [149](bug-149-others-wait-until-a-stop-is-noticed.md) | Others wait until a group's stop has been noticed | [known issue](../docs/known-issues.md) |
+| [150](bug-150-a-missing-nonce.md) | A missing nonce holds up later ones, for up to a minute | [known issue](../docs/known-issues.md) |
+| [151](bug-151-removing-gateways-loses-filters.md) | Removing or replacing gateways lost filters that were in use | fixed |
+| [152](bug-152-a-void-that-was-pruned.md) | A saved transaction never ran once its void attempt had been pruned | fixed |
+| [153](bug-153-a-gap-behind-a-saved-nonce.md) | The nonce after a saved transaction was refused for a gap | fixed |
+| [154](bug-154-block-filters-in-a-batch-of-polls.md) | A batch that polled block filters too could be too large for viem | fixed |
+| [155](bug-155-a-filter-waits-for-a-silent-gateway.md) | A filter waits for a gateway that went silent as it wrote a reply | [known issue](../docs/known-issues.md) |
+| [156](bug-156-many-subscriptions-hold-up-others.md) | One client's thousands of subscriptions held up others' events | [known issue](../docs/known-issues.md) |
+| [157](bug-157-many-addresses.md) | A client with many addresses has many shares | [known issue](../docs/known-issues.md) |
+| [158](bug-158-each-link-waits-for-a-suspected-lead.md) | Each link of a chain waited for a lead that was known to be down | fixed |
+| [159](bug-159-a-damaged-file-of-options.md) | A flipped bit in a file that nothing needs cost a whole store | fixed |
+| [160](bug-160-a-bad-disk-and-a-new-list.md) | A change of the list of nodes stopped a node whose disk was full or hung | fixed |
+| [161](bug-161-pruned-for-another-block.md) | Relays pruned blocks for which history had others of the same numbers | fixed |
+| [162](bug-162-a-lost-label.md) | A history node whose store had lost only its label waited for an operator | fixed |
+| [163](bug-163-simulated-empty-blocks.md) | Small simulations of empty blocks stopped a gateway for everybody | fixed |
+| [164](bug-164-dev-after-a-change-of-nodes.md) | After `weft node add`, the same `weft dev` command left the network unable to start | fixed |
+| [166](bug-166-calls-that-revert-with-much-data.md) | Cheap calls that reverted with much data held up other clients | fixed |
+| [167](bug-167-the-end-of-a-quiet-log.md) | On a quiet network, a read at the log's last position needed history | fixed |
+| [168](bug-168-a-move-to-distant-hosts.md) | A move never ended if its hosts were far from the leader | fixed |
+| [169](bug-169-a-new-groups-lost-snapshot.md) | A recovery left a new group's lost snapshot in use | fixed |
+| [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
+| [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
+| [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
+| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | [known issue](../docs/known-issues.md) |
+| [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [known issue](../docs/known-issues.md) |
+| [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | [known issue](../docs/known-issues.md) |
+| [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
+| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | [known issue](../docs/known-issues.md) |
+| [178](bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
+| [179](bug-179-five-neighbouring-groups-down.md) | With five neighbouring groups down, the first one's outcomes never came | fixed |
+| [180](bug-180-a-payment-overtakes-its-funds.md) | A payment that overtook the nonce which funds it was refused | fixed |
+| [181](bug-181-a-segment-that-merges-passed-over.md) | A segment that had been damaged was never merged into an index | fixed |
+| [182](bug-182-a-survivor-that-cannot-be-looked-at.md) | A recovery passed over a survivor's folder that it could not look at | fixed |
+| [183](bug-183-the-last-archive-host.md) | The last archive host was removed although history could build no other | fixed |
+| [184](bug-184-the-right-disk-is-back.md) | `weft node give-up` was refused though the right disk was back | fixed |
+| [185](bug-185-a-healthy-lane-is-passed.md) | Gateways passed a healthy lane while long chains of nonces drained | fixed |
+| [186](bug-186-a-distant-leader-keeps-the-lead.md) | A leader that had become distant kept the lead, and some calls waited for seconds | fixed |
+| [187](bug-187-a-reverts-reason-in-a-trace.md) | A revert's reason took a trace past its bound | fixed |
+| [188](bug-188-a-backup-with-damaged-settings.md) | A backup believed a damaged cluster file, and the recovered network answered wrongly | fixed |
+| [189](bug-189-a-host-that-mistakes-its-own-group.md) | A host that mistook its own group was ready, with another group's state | fixed |
+| [190](bug-190-a-store-refilled-under-its-node.md) | A store that was refilled while its node ran got no ends | fixed |
+| [191](bug-191-a-backup-copied-over-an-earlier-copy.md) | A recovered backup that was copied over an earlier copy had the lost log's snapshots in use | fixed |
+| [192](bug-192-two-archive-hosts-removed-at-once.md) | Two archive hosts that were removed at once each counted on the other | fixed |
+| [193](bug-193-a-heavy-call-at-the-end-of-a-quiet-log.md) | A heavy call at the end of a quiet log still needed history | fixed |
+| [194](bug-194-every-outcome-waits-for-groups-that-are-down.md) | Every outcome waited again for neighbouring groups that were down | fixed |
+| [195](bug-195-a-resend-hides-a-void-orphan.md) | Resends kept a void orphan from running while history was down | fixed |
+| [196](bug-196-one-client-fills-the-log.md) | While a group is down, one client can have all new transactions refused | fixed |
+| [197](bug-197-a-kill-amid-replacing-records.md) | A kill amid a write that replaced Raft records marked a whole disk as old | fixed |
+| [198](bug-198-an-edited-list-arrives-second.md) | A list that was edited by hand replaced the log's if it arrived second | fixed |
+| [199](bug-199-a-cut-off-gateways-subscriptions.md) | Subscriptions at a gateway that was cut off stayed open and silent | fixed |
+| [200](bug-200-a-flood-of-handshakes.md) | One address's TLS handshakes held up a gateway's other clients | fixed |
+| [201](bug-201-receipts-wait-for-searches.md) | Receipts of transactions with much gas waited for their own client's searches | fixed |
+| [202](bug-202-a-flipped-version.md) | A flipped digit in one cluster file's version gave every node an old list, for good | fixed |
+| [203](bug-203-a-restore-into-the-wrong-group.md) | A restore gave a host another group's state, and the host was ready | fixed |
+| [204](bug-204-a-relay-shares-a-hosts-damaged-file.md) | A host in the wrong group was ready, if a relay shared its damaged file | fixed |
+| [205](bug-205-verify-with-damaged-settings.md) | `weft verify` believed a damaged cluster file, and blamed healthy hosts | fixed |
+| [206](bug-206-a-long-chain-is-blamed-on-the-disk.md) | A host that recomputed a long chain said that its disk may hang | fixed |
+| [207](bug-207-a-link-to-nowhere.md) | A recovery took a link to nowhere for an absent folder | fixed |
+| [208](bug-208-a-store-that-lost-its-ends.md) | A store that had lost its ends counted the lost log's segments | fixed |
+| [209](bug-209-another-recoverys-segments.md) | Segments from another recovery of the same backup counted as history | fixed |
+| [210](bug-210-a-subscription-that-hears-no-host.md) | A subscription stayed open and silent at a gateway that heard no host | fixed |
+| [211](bug-211-a-lone-slow-leader-keeps-the-lead.md) | A leader whose links alone became slow kept the lead | fixed |
+| [212](bug-212-a-slow-gateway-holds-up-polls.md) | A gateway on a slow link holds up polls of filters at the others | [known issue](../docs/known-issues.md) |
+| [213](bug-213-a-copy-is-shed-while-its-original-is-at-the-lane.md) | A copy is turned away while its original is at the lane | fixed |
+| [214](bug-214-the-disk-is-blamed-as-a-chain-ends.md) | As a long chain ended, the host still said that its disk may hang | fixed |
+| [215](bug-215-records-that-nearly-depose-a-leader.md) | Records that nearly deposed one leader excused the next | fixed |
+| [216](bug-216-waits-beside-a-flood-after-an-outage.md) | Sends beside a flood wait for seconds on a machine that is short of cores | fixed |
+| [217](bug-217-a-wait-for-a-settlement-gives-up.md) | A wait for a settlement gave up while its writer waited for hosts | fixed |
+| [218](bug-218-a-change-of-nodes-spreads-a-damaged-file.md) | A change of nodes spread a damaged cluster file | fixed |
+| [219](bug-219-a-silent-keeper-knew-of-the-write.md) | A reply came twice, though a keeper had heard that it was written | fixed |
+| [220](bug-220-copies-of-uninstalled-filters.md) | An uninstalled filter kept its client's room at a former keeper | fixed |
+| [221](bug-221-a-resend-was-not-told.md) | A resend stayed put off after another call had got its receipt | fixed |
+| [222](bug-222-forced-or-simultaneous-removals-lose-filters.md) | Removals of gateways that were forced, or made at once, lost filters | fixed |
+| [223](bug-223-weft-dev-on-an-old-cluster-file.md) | `weft dev` was never ready on a cluster file from before a change of nodes | fixed |
+| [224](bug-224-a-wrong-sides-receipts.md) | A fork's wrong side gave receipts | fixed |
+| [225](bug-225-a-dispute-was-left-behind.md) | A copy of history gave a receipt that was known to be disputed | fixed |
+| [226](bug-226-an-empty-mount-point.md) | A recovery took an empty mount point for a lost disk | fixed |
+| [227](bug-227-a-flipped-group-in-a-backup.md) | A recovery believed a flipped group in the backup's own cluster file | fixed |
+| [228](bug-228-a-long-chain-that-history-has.md) | A group that returned recomputed a long chain whose end history had | fixed |
+| [229](bug-229-a-repeated-move-picks-other-ports.md) | `weft node replace NAME NAME --machine M` could not be run again | fixed |
+| [230](bug-230-giving-up-a-sequencer-that-no-file-has.md) | A sequencer that the cluster file lacked could not be given up | fixed |
+| [231](bug-231-keys-were-not-synced.md) | Keys were not synced, so a loss of power could empty them | fixed |
+| [232](bug-232-a-prediction-missed-its-own-gateways-code.md) | A gateway predicted that a contract it had just created had no code | fixed |
+| [233](bug-233-a-restarted-relay-counts-all-as-unsealed.md) | Sequencers that restarted while history was away refused every transaction | fixed |
+| [234](bug-234-abandoned-handshakes.md) | TLS handshakes that their clients had abandoned were still made and charged | fixed |
+| [235](bug-235-a-poll-outlived-its-client.md) | A poll gave its events to a client that had given up on it | fixed |
+| [236](bug-236-subsquid-exits.md) | Subsquid exited when its gateway was cut off | fixed |
+| [237](bug-237-a-block-with-much-calldata.md) | A block with much calldata had no receipts or traces | fixed |
+| [238](bug-238-a-logs-index-in-a-trace.md) | A log's index in a trace was not its `logIndex` | fixed |
+| [239](bug-239-a-null-sender.md) | A call with `"from": null` was refused | fixed |
+| [240](bug-240-a-minority-of-clocks-moves-the-time.md) | A minority of wrong clocks put `block.timestamp` ahead once other sequencers were away | fixed |
+| [241](bug-241-history-in-a-dead-networks-folder.md) | A recovered dev network kept its history in the dead network's folder | fixed |
+| [242](bug-242-weft-up-loses-a-removed-node.md) | `weft up` could not stop a removed node once its machine had the new file | fixed |
+| [243](bug-243-admitted-before-the-teams-were-read.md) | A starting gateway admitted wallets' transactions before it had read the teams | fixed |
+| [244](bug-244-a-lane-that-keeps-stopping.md) | A lane that kept stopping stayed named | [known issue](../docs/known-issues.md) |
+| [245](bug-245-a-trace-stops-indexers.md) | One cheap transaction stops indexers of call traces | [known issue](../docs/known-issues.md) |
+| [246](bug-246-a-system-transaction-waited-for-history.md) | A recent system transaction's lookup waited for history | fixed |
+| [247](bug-247-a-price-that-foundry-cannot-read.md) | One signed price kept Foundry from reading its block | fixed |
+| [248](bug-248-a-host-ready-beside-a-stale-relay.md) | A host that started beside a cut-off relay said that it was ready | fixed |
+| [249](bug-249-a-leader-without-hosts-stalls-moves.md) | A leader that is cut off from a group's hosts alone stalls its moves | fixed |
+| [250](bug-250-a-host-took-an-input-from-a-forks-wrong-side.md) | A host took an input from a fork's wrong side | fixed |
+| [251](bug-251-a-store-in-a-machines-folder.md) | A recovery passed over the store of history in a machine's folder | fixed |
+| [252](bug-252-a-freeze-during-a-reply.md) | A gateway that froze during a reply still gave its events to nobody | fixed |
+| [253](bug-253-a-bare-majority-on-slow-links.md) | With a bare majority on slow links, one large transaction stopped the log | fixed |
+| [254](bug-254-a-backlog-that-no-poll-gets-through.md) | A filter with a long backlog did not get on while its group was down | fixed |
+| [255](bug-255-history-behind-a-link.md) | A repeated recovery kept a dev network's history in an abandoned folder, and did not say so | fixed |
+| [256](bug-256-others-waiting-transactions-leave-no-room.md) | Others' transactions that wait for a group left a client no room | fixed |
+| [257](bug-257-a-host-ready-after-a-pause.md) | A host that went on after a pause, beside a cut-off relay, said that it was ready | fixed |
+| [258](bug-258-pebble-on-a-full-disk.md) | Pebble crashed on a full disk, at each start too, and left a compaction running | fixed |
+| [259](bug-259-no-exit-on-a-full-disk.md) | A node on a full disk did not exit on SIGTERM | fixed |
+| [260](bug-260-a-slow-clock-revokes-nothing.md) | `weft operator replace` on a slow clock left a lost certificate working, and said that it was revoked | fixed |
+| [261](bug-261-remove-without-the-authority.md) | `weft node remove` without `ca.key` failed after it had taken effect | fixed |
+| [262](bug-262-recovery-with-the-replicas-of-group-0.md) | `weft recover --machines` gave every group as many hosts as group 0 | fixed |
+| [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
+| [264](bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
+| [265](bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
+| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back (open for a release's fork, where history has lost what would show it) | [known issue](../docs/known-issues.md) |
+| [267](bug-267-lost-and-found.md) | A recovery took a disk's `lost+found` for a node | fixed |
+| [268](bug-268-a-poll-behind-a-pile.md) | A poll behind a pile of calls took its events too late | fixed |
+| [269](bug-269-damage-that-no-restore-needs.md) | Damage that no restore needs stopped a recovery | fixed |
+| [270](bug-270-an-authority-from-an-earlier-log.md) | On a new log with an old folder of certificates, `weft operator replace` revoked nothing, and said that it had | fixed |
+| [271](bug-271-a-node-far-behind-says-ready.md) | A host, relay, sequencer or history node that was far behind said that it was ready | fixed |
+| [272](bug-272-the-open-block-was-not-announced.md) | A new block filter or `newHeads` subscription passed over the block that was still open | fixed |
+| [273](bug-273-a-former-keeper-knew-of-the-write.md) | A reply came twice after gateways were added, though a former keeper had heard that it was written | fixed |
+| [274](bug-274-a-drain-dropped-its-sockets.md) | A stopping gateway dropped its WebSockets unanswered if a call outlasted the drain | fixed |
+| [275](bug-275-damaged-empty-blocks-in-a-bucket.md) | A damaged segment of empty blocks in a bucket stopped a recovery | fixed |
+| [276](bug-276-a-shared-refusal-named-a-team.md) | A refusal for a quota went to other clients too, with the team's name and use | fixed |
+| [277](bug-277-a-node-took-its-replicas-folder.md) | A node started on the folder of another of its role, and overwrote it | fixed |
+| [278](bug-278-a-stalled-reply-hung-the-backup.md) | One stalled reply of the bucket hung the backup for good | fixed |
+| [279](bug-279-a-copy-without-empty-directories.md) | A copy of a backup without its empty directories was refused | fixed |
+| [280](bug-280-long-revert-reasons.md) | Long revert reasons made a block's receipts too large for good | fixed |
+| [281](bug-281-an-archive-host-copies-no-restored-one.md) | With history dropped, an archive host never copied one that had begun from a backup | fixed |
+| [282](bug-282-no-code-after-a-creation-in-the-lane.md) | A gateway predicted that a contract which the lane had just created for it had no code | fixed |
+| [283](bug-283-chaos-timed-its-own-judge.md) | `weft-lab chaos` counted its judge's replay against the network's time | fixed |
+| [284](bug-284-a-revoked-operator-was-told-that-none-leads.md) | A revoked operator was told that no sequencer leads | fixed |
+| [285](bug-285-damage-that-a-change-of-nodes-did-not-compare.md) | A change of nodes took a damaged archive flag or metrics address, or a list that lacked a node | fixed |
+| [286](bug-286-the-status-did-not-name-a-crowded-log.md) | `weft status` did not say that the log is crowded | fixed |
+| [287](bug-287-the-status-passed-with-nothing-sealed.md) | `weft status` passed while nothing was sealed, if the leader had not heard from history since its start | fixed |
+| [288](bug-288-a-backlog-of-dear-calls.md) | A backlog of dear calls on one key takes over 45 s | narrowed: [known issue](../docs/known-issues.md) |
+| [289](bug-289-a-copy-stopped-the-original.md) | A copy of a network on the same machine stopped the other's log for good | fixed |
+| [290](bug-290-a-damaged-last-segment-in-a-bucket.md) | A damaged last segment in a bucket stopped a recovery, though a survivor had its blocks | fixed |
+| [291](bug-291-dropped-history-had-a-groups-input.md) | Dropping history could remove an input that a stopped group needed | fixed |
+| [292](bug-292-a-full-quota-was-taken-for-damage.md) | A backup took a full quota for damage to its snapshots | fixed |
+| [293](bug-293-blockhash-under-an-earlier-number.md) | `BLOCKHASH` was zero in a call whose block number was overridden to an earlier one | fixed |
+| [294](bug-294-a-lost-logs-index-misled-the-rule-for-dropping.md) | The rule for dropping history counted a lost log's index | fixed |
+| [295](bug-295-failed-copies-used-up-a-hosts-snapshots.md) | Backups onto a full disk used up the snapshots that a host offers | fixed |
+| [296](bug-296-an-outvoted-memo-stopped-the-true-log.md) | The memo of an outvoted sequencer stopped the true log | fixed |
+| [297](bug-297-a-later-disk-met-an-earlier-memo.md) | A sequencer's old disk from another machine was vouched for among fewer voters | fixed |
+| [298](bug-298-polls-starve-on-a-full-socket.md) | Polls fail on a WebSocket that is kept full | [known issue](../docs/known-issues.md) |
+| [299](bug-299-the-last-archive-host-left-its-machine.md) | `weft node replace NAME NAME` took the last archive host to another machine unchecked | fixed |
+| [300](bug-300-a-working-group-was-called-down.md) | `weft status` called a group down whose hosts worked from a relay and heard no sequencer | fixed |
+| [301](bug-301-nodes-could-begin-moves-and-change-teams.md) | A node's certificate could begin a move, and a gateway's or lane's could change teams | fixed |
+| [302](bug-302-waits-on-too-few-cores.md) | The check's bounds on waits broke on too few cores | [known issue](../docs/known-issues.md) |
+| [303](bug-303-two-archive-hosts-changed-machines-at-once.md) | Two archive hosts that counted on each other could both change machines at once | fixed |
+| [304](bug-304-code-was-fetched-one-piece-at-a-time.md) | A transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s | [known issue](../docs/known-issues.md) |
+| [305](bug-305-access-lists-differed.md) | `eth_createAccessList` listed new accounts, missed keys, and answered for calls that can't run | fixed |
+| [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed |
+| [307](bug-307-a-tracer-crashed-on-a-guessed-nonce.md) | `prestateTracer` crashed on a creation from a contract at an earlier position | fixed |
+| [308](bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | [known issue](../docs/known-issues.md) |
+| [309](bug-309-unknown-hashes-and-empty-positions.md) | An unknown hash as `fromBlock`, and an empty position, got an answer and no error | fixed |
+| [310](bug-310-an-old-copy-laid-over-a-folder.md) | An old copy laid over a host's folder made it serve other contracts' code | [known issue](../docs/known-issues.md) |
+| [311](bug-311-a-lane-could-report-usage.md) | A lane's certificate could report usage, or move a filter's cursor | fixed |
+| [312](bug-312-a-restore-destroyed-old-state.md) | `weft restore` replaced an archive host's store by a pruned one, and a second run deleted it | fixed |
+| [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | [known issue](../docs/known-issues.md) |
+| [314](bug-314-commands-overwrote-others-files.md) | `weft backup` took over any folder, and `weft certs` replaced the authority's key if `ca.crt` was missing | fixed |
+| [315](bug-315-a-poll-ended-early.md) | A poll was empty or short, though earlier receipts had events for it | fixed |
+| [316](bug-316-a-flipped-bit-in-a-relays-code.md) | One flipped bit in a relay's archive made its node panic at every start | fixed |
+| [317](bug-317-empty-batches-decided-a-repeated-recovery.md) | A repeated recovery preferred a deposed leader's empty batches to a receipt | fixed |
+| [318](bug-318-a-burst-in-an-outage-was-refused.md) | The fix of bug 288 refused most of a chain of dear calls that was sent while its group was down | fixed |
+| [319](bug-319-a-kept-archive-could-not-go-on.md) | `weft restore` left an archive host a store that could not catch up, and reported success | [known issue](../docs/known-issues.md) |
+| [320](bug-320-a-failed-write-ends-a-node.md) | A failed write of a blob file ends its node with a panic | [known issue](../docs/known-issues.md) |
 
 ## Earlier bugs
 
-A row describes the code of its time. The gate, lobbies, turns, crowds, leases, locks, the overlay and hosts' speculation belonged to earlier designs, which [are gone](../journal/README.md). So did the lane that the oldest rows name, which was a part of the gateway.
+A row describes the code of its time. The gate, lobbies, turns, crowds, leases, locks, the overlay and hosts' speculation belonged to earlier designs, which [are gone](README.md). So did the lane that the oldest rows name, which was a part of the gateway.
 
 | What happened | Cause | Reproduce |
 |---|---|---|
@@ -389,7 +389,7 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | Sequencers whose rules differed, if only in a constant, would have derived different logs, and nobody would have noticed. Found by reading | Raft replicates records, and nothing compared what became of them. Batches now form a hash chain that sequencers and relays check, and the rules have a version | `go test ./internal/sequencer -run DerivesAnotherLog`; `go test ./internal/relay -run NeverJoinsTwoLogs`; `go test ./internal/sequencer/order -run Golden` |
 | A host set a healthy store of another release aside as corrupt | No format had a version, so whatever did not decode was damage | `go test ./internal/ops/roles -run AnotherRelease` |
 | `weft status` said "Every node is healthy" while the log stood still for good, and while saved transactions went void for ever | It asked only whether nodes were ready. The leader now tells how long ago the log grew and why, which saved transaction is oldest or most often void, and which gateway it does not hear | `go test ./internal/ops/roles -run TestStatus`; `go test ./monitoring` |
-| In the tests only: `forge script` once hung for 100 s, [on anvil](../journal/a-hang-of-forge-script.md) and not on Weft | anvil never runs a transaction whose predecessor is mined while it enters the pool. The test now has it mine once all are there | That script on `anvil --block-time 0.1 --mixed-mining`, eight at a time on four cores: 34 of 597 runs |
+| In the tests only: `forge script` once hung for 100 s, [on anvil](a-hang-of-forge-script.md) and not on Weft | anvil never runs a transaction whose predecessor is mined while it enters the pool. The test now has it mine once all are there | That script on `anvil --block-time 0.1 --mixed-mining`, eight at a time on four cores: 34 of 597 runs |
 | In the tests only: `go test` reused a pass after the binary under test had changed | It tracks only the files that a test's own process looks at, and `go build` is another process | `go test ./e2e -run Swap` twice, with `touch cmd/weft/node.go` between: the second must not say "cached" |
 | One `eth_call` of BLAKE2F with millions of rounds made everybody's p99 450 ms | go-ethereum runs all the rounds in one call to assembly, which Go can't preempt, so the garbage collector waited with every other goroutine stopped. Long runs are now in Go | `go test ./internal/evm -run TestGarbageIsCollectedDuringBlake2F` |
 | One account's run of large transactions, or one transaction that looked at 4 MiB of code, stopped the log for good | The leader took requests of 32 MiB, followers decoded fields of 4 MiB, and their error was dropped. Decoders now have no limit but the frame's, and a rejected message is logged and counted | `go test ./internal/sequencer -run TestFollowersTake`; `go test ./internal/model/protocol -run 'TestTheLargest\|TestDecoders'` |
@@ -518,5 +518,5 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | Asking again and again for a transaction that had emitted 1.4 MB took others' p99 to 4.3 s; a long `eth_feeHistory` to 2 s; traces of blocks to 0.4 s | Each was one call, and only its reply's memory was counted, after the fetch. They are now charged by their size, and a large outcome is fetched at its client's turn | `go test ./internal/gateway/chain -run TestCostlyReads`; `go test ./internal/gateway/share -run TestALargeReplyIsCharged` |
 | Sending that transaction again and again took others' p99 to 5.2 s | A duplicate is free, but its outcome was fetched each time, and its receipt encoded on the pool's loop. A large receipt now counts as many calls, and is encoded elsewhere | `go test ./internal/gateway/ethapi -run TestALargeReceipt` |
 | Asking again and again for a transaction that had read 7,500 slots took others' p99 to 2.6 s | Each lookup had a sequencer's relay send the whole entry, and counted as one call. It is now charged by its claims | `go test ./internal/gateway/chain -run TestALookupIsCharged` |
-| Past the ceiling, with clients that resend, the rate fell to a sixth and stayed there | [Five causes](../journal/overload.md), among them early nonces that went round and round, and resends that waited behind each other at another gateway | `go test ./internal/gateway/txpool -run 'TestAResendElsewhere\|TestNoncesFarAhead\|TestNoncesBehind'` |
+| Past the ceiling, with clients that resend, the rate fell to a sixth and stayed there | [Five causes](overload.md), among them early nonces that went round and round, and resends that waited behind each other at another gateway | `go test ./internal/gateway/txpool -run 'TestAResendElsewhere\|TestNoncesFarAhead\|TestNoncesBehind'` |
 | A lane that had been paused spoiled its own chain when it woke | It submitted what it had been offered before, which another lane had run meanwhile | `go test ./internal/gateway/txpool -run TestALaneThatWakes` |
