@@ -18,6 +18,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -64,7 +66,7 @@ func TestTheDrill(t *testing.T) {
 	unfinished := buyer.sign(load.drop.Load(), mint.Call("mint", common.Big1))
 	raw, _ := unfinished.MarshalBinary()
 	d.must(mispredict.Submit(t.Context(), d.ClusterFile, raw))
-	end := d.awaitSealed()
+	end := d.awaitUnsealed()
 
 	if output, err := d.try("recover", "--from", d.backup, "--out", t.TempDir()); err == nil || !strings.Contains(output, "stop the old network first") {
 		t.Fatalf("recovering a network that runs said %q", output)
@@ -185,6 +187,24 @@ func (d *drill) verify() {
 	if audit.Sealed == 0 || audit.Void == 0 || audit.Hosts != len(d.File.WithRole(cluster.Host)) {
 		d.t.Errorf("it checked too little: %v", &audit)
 	}
+}
+
+// awaitUnsealed is awaitSealed for a log with an entry that nobody settles. History seals nothing from there on, but saves those batches.
+func (d *drill) awaitUnsealed() entry.Position {
+	ctx := d.t.Context()
+	head, err := d.operator.Latest(ctx)
+	d.must(err)
+	file, err := cluster.Load(d.ClusterFile)
+	d.must(err)
+	store, err := objects.Open(file.HistoryStore())
+	d.must(err)
+	logs, err := history.Labels(ctx, store)
+	d.must(err)
+	d.until("history has saved the batches that it can't seal", func() bool {
+		batches, _ := history.ReadUnsealed(ctx, store, logs[0]) // a newer object may just have replaced it
+		return len(batches) > 0 && batches[len(batches)-1].Last >= head.Position
+	})
+	return head.Position
 }
 
 // awaitSealed waits until history has the log up to where it ends now, and returns that position.

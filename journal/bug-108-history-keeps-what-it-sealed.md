@@ -59,5 +59,6 @@ Version 1 sealed early, so its stores may have a note of a dispute. Such a store
 `TestHistoryGivesNoOtherReceiptThanALateSettlements` now demands that the block is not sealed, and `TestAReceiptThatDiffersFromTheOneGivenIsNotSealed` no longer excuses a late settlement. `TestABlockIsGivenOnlyWithItsSettlementsHoweverLate` and `TestARecoveryComparesWithASettlementHoweverLate` pass the bound.
 
 `TestAGroupThatIsDownDoesNotStopSealing` checks the claim that this rests on.
+The drill of a recovery failed at first: it saves an attempt while no gateway runs, and waited for that to be sealed. It now waits for those batches in `unsealed`, and demands of the recovery all that it did before.
 
 **Cost.** Sealing pauses while an entry is unsettled: for some seconds after a gateway's death, and for as long as no gateway or no host runs. Meanwhile the writer saves the waiting batches in `unsealed` every two seconds.
