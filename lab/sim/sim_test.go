@@ -90,9 +90,13 @@ func played(t *testing.T, seed uint64) *world {
 // Every seed checks this too.
 func TestOneLogGivesTheSameResultOn1And3And16Groups(t *testing.T) {
 	t.Parallel()
+	// Any change to a core gives each seed another run, so it takes the first whose log has a chain of voids.
 	w := played(t, 8)
-	if w.report.Marks["host voids an entry because of the sender's previous"] == 0 {
-		t.Error("the log has no void entry")
+	for w.moves || w.report.Marks["host voids an entry because of the sender's previous"] == 0 {
+		if w.report.Seed == 40 {
+			t.Fatal("no log has such a void entry")
+		}
+		w = played(t, w.report.Seed+1)
 	}
 	for _, groups := range []int{1, 3, 16} {
 		if err := catch(func() { w.replayOnGroups(groups) }); err != nil {
