@@ -1,4 +1,4 @@
-# Bug 308: a failed deployment had its code as its `revertReason` (narrowed, and still open)
+# Bug 308: a failed deployment had its code as its `revertReason`
 
 ## How it showed
 A tester deployed with too little gas to store the code, with over 24 KiB of code, and with code that begins with 0xef. Nothing reverted, but each receipt had the whole code as its reason. `eth_simulateV1` had it as `returnData`.
@@ -24,3 +24,8 @@ A reviewer ran the tester's script again, which passes. Nine failed deployments 
 A revert with one gas to spare has its reason. One with exactly its gas, or with exactly the floor, has none anywhere, and the trace of the first has it.
 
 The reviewer saw no simple mend. Any output might be code that there was no gas to store. To run the deployment again takes its state, so a receipt would depend on which nodes answer. The fix stays, since the old bug gave wrong bytes in plain use.
+
+## The remainder is mended, under rules 2
+
+An outcome now keeps the output only if the error is a revert (`reasonOf`, in `evm/execute`), so a receipt can show whatever its outcome has. Entries of rules 1 run as before, since their settlements' checksums cover that code,
+and `mayHaveReverted` still hides it in their receipts. The test that was expected to fail passes, and `TestOnlyRules1KeepTheCodeThatADeploymentCouldNotStore` holds both versions.

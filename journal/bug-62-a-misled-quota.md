@@ -58,3 +58,21 @@ A developer who had not written the argument under "What remains" attacked it, a
 
 A second developer tried two more, and the argument still holds. **To drop a void attempt's retry if it would deploy** makes a saved transaction vanish, or leaves its nonce open for good.
 **To refuse beforehand every call that reaches code with `CREATE`** misses a contract that the state names later, as above, and refuses every swap through a router that can also make a pool.
+
+## The remainder is mended, under rules 2
+
+The argument above turned down a mark on the attempt, because plain go-ethereum would replay to another outcome. But the limit on code is such a rule already, and the oracle states it again for itself.
+P2 needs only that the log decides the outcome, and a mark in the log does.
+
+The sequencers stamp `NoDeploy` on a transaction's first attempt if its payer may not deploy, and copy that to every retry, whichever gateway or lane makes it. A run with that mark which
+ends with new code in the state fails as a whole, and uses all its gas (`evm/deploy.go`). Its receipt has `"mayDeploy": false`, and its trace names the reason. Gateways still refuse what they can foresee, so clients normally get an error and no receipt.
+
+| Choice | Option | Why |
+|---|---|---|
+| When the run fails | As soon as it reaches `CREATE` or `CREATE2` | This was the first design, and was not built. The interpreter and compiled traces check the budget of gas at different points, so they agree only if such a run counts as needing all its gas. That passes its claim of gas. So each predictor would have to know the mark, or even an exact retry would be void, and an adopter does not know who sent the transaction. It would also fail calls that are allowed today, whose creation is reverted or destroys itself |
+| | **At its end, if it leaves code** | That is what the quota calls a deployment. The run reads the same keys and does the same work as without the mark, so it stays within the claims of a prediction that never heard of it. Both ways of running share the one check |
+| Who sets the mark | The gateway | It needs a field in offers and submissions, and is as old as the gateway's copy of the quota |
+| | **The sequencers** | They have the quotas, and the submission names its payer. The price is that a deployment which is under way when the operator forbids it fails, where it used to succeed |
+
+`TestASavedCallDeploysNothingAgainstItsQuota` passes, and fails without the rule. `TestARunThatMayNotDeployFailsAsTheOracleSays` holds the interpreter, the traces and the oracle to each other in eight ways of creating.
+`TestASavedCallThatMayNotDeployFails` has a real gateway adopt such a call, and ends with `weft verify`. In the simulation, gateways name different payers for one transaction.
