@@ -16,7 +16,7 @@ import (
 func TestAnotherKeysValueIsDamage(t *testing.T) {
 	hash, first := crypto.Keccak256Hash([]byte("one")), era{Seq: 1, First: 1}
 	otherEntry, _ := (&entry.Entry{Place: entry.Place{Position: 2}}).MarshalMsg(stored.Begin(nil))
-	otherBatch, _ := (&entry.Batch{Seq: 2}).MarshalMsg(pack(nil, 0))
+	otherBatch, _ := (&entry.Batch{Seq: 2}).MarshalMsg(stored.Begin(pack(nil, 0)))
 	for name, c := range map[string]struct {
 		key, value []byte
 		read       func(*View)
