@@ -138,23 +138,3 @@ func TestAFilterOutlivesTheRestartOfEveryNode(t *testing.T) {
 		t.Errorf("the polls gave %v, but the chain has %v", polled, want)
 	}
 }
-
-// Two gateways run, and serve clients, but can't reach each other. A client's polls go to one and then the other.
-func TestAFilterGivesAnEventOnceWhileItsGatewaysAreApart(t *testing.T) {
-	n := startGateways(t, 2)
-	gateways, from := []*client{n.client(0), n.client(1)}, newAccount()
-	filter := gateways[0].Call("eth_newFilter", object{"address": emitter}).Str
-	mend := n.Links.Part([]string{"gateway-0"}, []string{"gateway-1"})
-
-	var polled []int
-	for i := range 4 {
-		gateways[0].emit(from, 1+i)
-		events, _ := gateways[i%2].Try("eth_getFilterChanges", filter) // to fail would be no wrong answer
-		polled = append(polled, numbersOf(events)...)
-	}
-	mend()
-	time.Sleep(time.Second)
-	if polled = append(polled, numbersOf(gateways[0].Call("eth_getFilterChanges", filter))...); !slices.Equal(polled, []int{1, 2, 3, 4}) {
-		t.Errorf("events 1 to 4 were emitted, and the polls gave %v", polled)
-	}
-}

@@ -15,8 +15,7 @@ import (
 	"weft.dev/weft/lab/testnet"
 )
 
-// docs/promises.md: "A filter gives each matching event once, in the order of the log, through any gateway,
-// as long as one of the gateways that keep it runs. No failure makes it skip an event."
+// A filter gives each matching event once, in the order of the log, through any gateway. No failure of a node makes it skip an event.
 
 func startFilter(t *testing.T) (n *testnet.Net, clients []*testnet.Client, filter string, emit func(gateway int)) {
 	emitter := testnet.AddressIn(0, 2, "emitter")
@@ -51,9 +50,9 @@ func TestAFilterGivesAnEventOnceWhileTheGatewaysAreApart(t *testing.T) {
 	}
 }
 
-// Gateway 1 runs all the while, and keeps the filter. "filter not found" makes
+// A gateway starts again, and may not reach the other. "filter not found" makes
 // viem install a new one, and miss the events in between. An error that may pass would be right.
-func TestAFilterIsNotCalledLostWhileAKeeperRuns(t *testing.T) {
+func TestAFilterIsNotCalledLostAtAGatewayThatHasStartedAgain(t *testing.T) {
 	for name, apart := range map[string]bool{"control": false, "apart": true} {
 		t.Run(name, func(t *testing.T) {
 			n, clients, filter, emit := startFilter(t)
