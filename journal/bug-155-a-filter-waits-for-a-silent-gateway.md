@@ -73,3 +73,11 @@ The test on real processes passed again, and so did `TestNoEventComesTwiceIfAGat
 ## It is only an error
 The argument holds without keepers too: the gateways that may have heard of a write are now all of them. `TestNoPollOvertakesAHolderThatMayHaveWritten` asserts that the poll fails, and that the next begins at the right event whether or not the reply was written.
 The error has code -32603, on which viem keeps its filter, and a poll that fails still counts as a use, so the filter is not swept meanwhile.
+
+## A process is known by its number, not by its first block
+`TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut` failed once: one filter of 64 was "out of reach" for the whole minute, though its holder had started again. No log of that run was kept.
+By reading, a dead process's request to finish its lease had waited behind the cut, and was saved no earlier than the block that the new process first saw. The lease then looks like the new process's. A test that saves such a request late failed in the same way.
+
+The block in which a request is *saved* says nothing about who *sent* it. So the log now counts each gateway's processes. A process saves the next number before it asks for any lease, and each lease carries that number.
+A lease with a lower number than the count is an ended process's, however late it was saved. This also ends the case above of a start while no sequencer leads. A late request to save a number does no harm, since no earlier process has a higher one.
+The test is `TestALeaseThatIsSavedAfterItsHolderHasStartedAgainEndsToo`.

@@ -58,8 +58,9 @@ type Registry struct {
 	suspected sync.Map
 	// leases has this gateway's, by their numbers, from before one is finishing until the log has saved its end.
 	leases sync.Map
-	// first is set once, before any lease is asked for: see firstBlock.
-	first atomic.Pointer[uint64]
+	// start is set once, and saved before any lease is asked for: see startNumber.
+	start        atomic.Uint64
+	isStartSaved atomic.Bool
 }
 
 // New returns the registry of the gateway named self. limit is the cluster file's, on filters.

@@ -62,10 +62,11 @@ type Lease struct {
 // Lease waits until no other poll has one on a filter that Find returned. It returns nil
 // if other polls have given everything up to the end. Otherwise the caller must settle it.
 func (r *Registry) Lease(ctx context.Context, f *Filter, to protocol.Watermark) (*Lease, error) {
-	if _, err := r.firstBlock(ctx); err != nil {
+	start, err := r.startNumber(ctx)
+	if err != nil {
 		return nil, err
 	}
-	l := &Lease{registry: r, claim: protocol.CursorChange{ID: f.ID, Given: f.Cursor, Lease: rand.Uint64() | 1, LeaseTo: to, Holder: r.self}}
+	l := &Lease{registry: r, claim: protocol.CursorChange{ID: f.ID, Given: f.Cursor, Lease: rand.Uint64() | 1, LeaseTo: to, Holder: r.self, HolderStart: start}}
 	for {
 		cursor, err := r.change(ctx, l.claim)
 		switch {

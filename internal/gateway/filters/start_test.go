@@ -18,20 +18,8 @@ func silence(c *nodetest.Cluster, name string) {
 	})
 }
 
-func awaitNextBlock(t *testing.T, r *Registry) {
-	var first *protocol.FilterCursor
-	eventually(t, "a block began", func() bool {
-		now, err := r.read(t.Context(), "f")
-		if err == nil && first == nil {
-			first = now
-		}
-		return err == nil && now.Now > first.Now
-	})
-}
-
 // startAgain returns a new process of a gateway, which has told the log of itself.
 func startAgain(t *testing.T, c *nodetest.Cluster, old *Registry) *Registry {
-	awaitNextBlock(t, old)
 	r := New(old.self, c.Dial(old.self), 8)
 	r.Announce(t.Context())
 	return r
@@ -52,6 +40,19 @@ func TestAFilterGoesOnOnceItsHolderHasStartedAgainBehindACut(t *testing.T) {
 	poll(t, b, 30, 10).Settle(true)
 }
 
+// What the old process had sent may reach the log long after the new one has started.
+func TestALeaseThatIsSavedAfterItsHolderHasStartedAgainEndsToo(t *testing.T) {
+	c, a, b := apart(t)
+	silence(c, a.self)
+	held := poll(t, a, 20, 10)
+	held.stopRenewing()
+	startAgain(t, c, a)
+	if err := held.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	poll(t, b, 30, 10).Settle(true)
+}
+
 func TestAGatewaysStartEndsNoLeaseOfItsOwnProcess(t *testing.T) {
 	for name, late := range map[string]bool{"told before the lease": false, "told after it": true} {
 		t.Run(name, func(t *testing.T) {
@@ -62,7 +63,6 @@ func TestAGatewaysStartEndsNoLeaseOfItsOwnProcess(t *testing.T) {
 			}
 			finishing(t, a)
 			if late {
-				awaitNextBlock(t, b)
 				a.Announce(t.Context())
 			}
 			wantSilence(t, b)

@@ -52,12 +52,13 @@ type FilterCursor struct {
 	// Given covers only what has been written to the client, or is not for it. It only grows.
 	Given Watermark
 	// Lease names the one poll that may give what follows, up to LeaseTo. It is 0 if there is none.
-	Lease    uint64
-	LeaseTo  Watermark
-	LeasedAt uint64 // the block in which that was last taken or renewed
-	UsedAt   uint64 // the block of the last change
-	Now      uint64 // the open block; only in replies
-	Holder   string // the gateway that has the lease
+	Lease       uint64
+	LeaseTo     Watermark
+	LeasedAt    uint64 // the block in which that was last taken or renewed
+	UsedAt      uint64 // the block of the last change
+	Now         uint64 // the open block; only in replies
+	Holder      string // the gateway that has the lease
+	HolderStart uint64 // which of that gateway's processes took it, counted from 1
 	// Finishing means that the holder may have written its reply. No time ends such a lease, or the events could be given twice.
 	Finishing bool
 }
@@ -77,10 +78,11 @@ type CursorChange struct {
 	Release uint64    // a lease whose poll will give nothing more
 	Break   uint64    // a lease to end if it has expired, and is not Finishing
 	// Lease is taken, or renewed, unless another is held or all up to LeaseTo has been given.
-	Lease   uint64
-	LeaseTo Watermark
-	Holder  string
-	Finish  bool // makes that lease Finishing
+	Lease       uint64
+	LeaseTo     Watermark
+	Holder      string
+	HolderStart uint64
+	Finish      bool // makes that lease Finishing
 }
 
 // An InstalledFilter is what eth_newFilter or eth_newBlockFilter made.

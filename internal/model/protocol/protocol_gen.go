@@ -2159,8 +2159,8 @@ func (z Cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CursorChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendBool(o, z.Remove)
 	if z.Install == nil {
@@ -2186,6 +2186,7 @@ func (z *CursorChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.LeaseTo.Block)
 	o = msgp.AppendUint64(o, z.LeaseTo.Event)
 	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendUint64(o, z.HolderStart)
 	o = msgp.AppendBool(o, z.Finish)
 	return
 }
@@ -2198,8 +2199,8 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.ID, bts, err = msgp.ReadStringBytes(bts)
@@ -2298,6 +2299,11 @@ func (z *CursorChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
+	z.HolderStart, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HolderStart")
+		return
+	}
 	z.Finish, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Finish")
@@ -2315,7 +2321,7 @@ func (z *CursorChange) Msgsize() (s int) {
 	} else {
 		s += z.Install.Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2926,8 +2932,8 @@ func (z *Filter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FilterCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBool(o, z.Found)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -2942,6 +2948,7 @@ func (z *FilterCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.UsedAt)
 	o = msgp.AppendUint64(o, z.Now)
 	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendUint64(o, z.HolderStart)
 	o = msgp.AppendBool(o, z.Finishing)
 	return
 }
@@ -2954,8 +2961,8 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Found, bts, err = msgp.ReadBoolBytes(bts)
@@ -3028,6 +3035,11 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
+	z.HolderStart, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HolderStart")
+		return
+	}
 	z.Finishing, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Finishing")
@@ -3039,7 +3051,7 @@ func (z *FilterCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FilterCursor) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.BoolSize
+	s = 1 + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -64,11 +64,11 @@ func (m *Machine) changeCursor(change *protocol.CursorChange) *protocol.FilterCu
 	}
 	c.Given, c.UsedAt = c.Given.Join(change.Given), c.Now
 	if c.Given.Covers(c.LeaseTo) || c.Lease == change.Release || c.Lease == change.Break && c.Expired() && !c.Finishing {
-		c.Lease, c.LeaseTo, c.LeasedAt, c.Holder, c.Finishing = 0, protocol.Watermark{}, 0, "", false
+		c.Lease, c.LeaseTo, c.LeasedAt, c.Holder, c.HolderStart, c.Finishing = 0, protocol.Watermark{}, 0, "", 0, false
 	}
 	if change.Lease != 0 && !c.Given.Covers(change.LeaseTo) && (c.Lease == 0 || c.Lease == change.Lease) {
 		c.Lease, c.LeaseTo, c.LeasedAt = change.Lease, change.LeaseTo, c.Now
-		c.Holder, c.Finishing = change.Holder, c.Finishing || change.Finish
+		c.Holder, c.HolderStart, c.Finishing = change.Holder, change.HolderStart, c.Finishing || change.Finish
 	}
 	m.filters.byID[change.ID] = *f
 	return c

@@ -62,7 +62,7 @@ func TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites(t *testing.T) {
 }
 
 // A gateway is killed in the midst of many polls, and starts again. All the while it can't reach the other gateways.
-// Replies that it wrote just then may come again, which is known issue 86.
+// Replies that it wrote just then may come again, which the promises allow.
 func TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut(t *testing.T) {
 	n := startGateways(t, 3)
 	other, struck := n.client(0), n.client(1)
