@@ -34,12 +34,18 @@ func Apply(t *testing.T, dir string, edits []Edit) (replaced map[string]string) 
 	return replaced
 }
 
+// Overlay returns a file for go build's -overlay, with the edits.
+func Overlay(t *testing.T, edits []Edit) (path string) {
+	dir := t.TempDir()
+	overlay, _ := json.Marshal(map[string]any{"Replace": Apply(t, dir, edits)})
+	path = filepath.Join(dir, "overlay.json")
+	write(t, path, overlay)
+	return path
+}
+
 // Build builds weft-lab in dir, with the edits.
 func Build(t *testing.T, dir string, edits []Edit) (binary string) {
-	overlay, _ := json.Marshal(map[string]any{"Replace": Apply(t, dir, edits)})
-	overlayFile := filepath.Join(dir, "overlay.json")
-	write(t, overlayFile, overlay)
-	binary, err := devnet.BuildPackage(t.Context(), dir, "weft.dev/weft/cmd/weft-lab", "-overlay", overlayFile, "-ldflags=-s -w") // debug data would double the time
+	binary, err := devnet.BuildPackage(t.Context(), dir, "weft.dev/weft/cmd/weft-lab", "-overlay", Overlay(t, edits), "-ldflags=-s -w") // linking needs no debug data
 	if err != nil {
 		t.Fatal(err)
 	}

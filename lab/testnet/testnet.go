@@ -46,7 +46,7 @@ type Net struct {
 	Binary   func() string // the path of weft, which is built at the first call
 	nodes    string        // the program that the nodes run
 	env      []string
-	mayExit  bool
+	mayExit  func(launch.Process) bool
 	machines map[string]*launch.Control // only in a network from Init
 }
 
@@ -72,7 +72,14 @@ func Distant(name string, delay time.Duration) Option {
 }
 
 // NodesMayExit is for tests that damage nodes or give them cause to stop. Otherwise a node that ends by itself fails the test.
-func NodesMayExit(n *Net) { n.mayExit = true }
+func NodesMayExit(n *Net) { n.mayExit = func(launch.Process) bool { return true } }
+
+// NodesMayExitWith excuses only a node whose last line has some words.
+func NodesMayExitWith(words string) Option {
+	return func(n *Net) {
+		n.mayExit = func(p launch.Process) bool { return strings.Contains(p.LogTail(1), words) }
+	}
+}
 
 func newNet(t *testing.T) *Net {
 	n := &Net{T: t}
@@ -108,8 +115,9 @@ func Start(t *testing.T, config devnet.Config, options ...Option) *Net {
 func (n *Net) Launch(config devnet.Config) {
 	n.T.Helper()
 	config.Binary, config.Env = n.nodes, slices.Concat(config.Env, n.env)
+	var reported atomic.Int64
 	config.OnCrash = func(p launch.Process) {
-		if n.Crashes.Add(1) <= 3 && !n.mayExit {
+		if n.Crashes.Add(1); (n.mayExit == nil || !n.mayExit(p)) && reported.Add(1) <= 3 {
 			n.T.Errorf("%s crashed (%s):\n%s", p.Name, p.Exit, p.LogTail(30))
 		}
 	}

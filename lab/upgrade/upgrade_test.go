@@ -3,15 +3,13 @@ package upgrade
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -20,13 +18,10 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/health"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/plant"
 	"weft.dev/weft/lab/testnet"
 )
-
-const patience = 2 * time.Minute
 
 var present, next = compat.Rules.Newest, compat.Rules.Newest + 1
 
@@ -38,14 +33,14 @@ var (
 
 // nextRelease is the edits that make the next release from this one. Under its rules the participant with
 // the lowest number leads an entry. That changes most batches, so sequencers that disagreed on it would fork at once.
-var nextRelease = []struct{ file, old, new string }{
+var nextRelease = []plant.Edit{
 	{
-		"internal/model/compat/compat.go",
+		"model/compat/compat.go",
 		fmt.Sprintf(`%q, Span{%d, %d}`, compat.Rules.Name, compat.Rules.Oldest, present),
 		fmt.Sprintf(`%q, Span{%d, %d}`, compat.Rules.Name, present, next),
 	},
 	{
-		"internal/sequencer/order/order.go",
+		"sequencer/order/order.go",
 		"e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]",
 		fmt.Sprintf("if m.head.Rules >= %d { i = slices.Index(e.Groups, slices.Min(e.Groups)) }\n", next) +
 			"e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]",
@@ -74,7 +69,7 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 		r.expectStatus(`"weft upgrade" switches`)
 		r.restart(r.old, "host-0-0")
 		r.expectRefusal("host-0-0 knows")
-		r.do(launch.Kill, "host-0-0")
+		r.Do(launch.Kill, "host-0-0")
 		r.expectRefusal("host-0-0 does not answer")
 		r.restart(r.new, "host-0-0")
 
@@ -95,101 +90,41 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 			r.expectInLog(name, unknownRules, tooOld)
 			r.run(r.new, name)
 		}
-		r.awaitReady(launch.All)
+		r.AwaitReady(launch.All)
 		r.advance()
 	}, "-scale", "0.3", "-probes", "-workload", "hot-pool", "-rate", "100")
-	if len(r.crashes) > 0 {
-		t.Errorf("nodes crashed:\n%s", strings.Join(r.crashes, "\n"))
-	}
 	r.weft(r.new, "verify")
 	r.expectNewRulesFromOnePosition()
 }
 
 // A rehearsal is a network whose nodes start from a link, which points at either release.
 type rehearsal struct {
-	*devnet.Network
-	t              *testing.T
-	ctx            context.Context
-	dir            string
+	*testnet.Net
 	old, new, link string
 	runs           map[string]string // by node; old if absent
-	operator       *peers.Network
-
-	mu      sync.Mutex
-	crashes []string
 }
 
 func start(t *testing.T) *rehearsal {
 	// The test process is this release. Its own calls as an operator must go through after the switch too.
 	compat.Rules.Newest = next
 	t.Cleanup(func() { compat.Rules.Newest = present })
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
-	t.Cleanup(cancel)
-	r := &rehearsal{t: t, ctx: ctx, dir: t.TempDir(), link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
-	r.build()
-	r.must(os.Symlink(r.old, r.link))
-	var err error
+	r := &rehearsal{link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
+	var err, errNew error
+	r.old, err = devnet.Build(t.Context(), t.TempDir())
+	r.new, errNew = devnet.Build(t.Context(), t.TempDir(), "-overlay", plant.Overlay(t, nextRelease), "-ldflags", "-X weft.dev/weft/internal/platform/release.version=next")
+	if err = errors.Join(err, errNew, os.Symlink(r.old, r.link)); err != nil {
+		t.Fatal(err)
+	}
 	shape := cluster.Shape{Sequencers: 3, Relays: 1, Gateways: 2, Groups: 3, Replicas: 2}
-	r.Network, err = devnet.Start(ctx, devnet.Config{Dir: r.dir, Binary: r.link, Shape: shape, Env: []string{"GOMAXPROCS=2"}, OnCrash: r.onCrash})
-	r.must(err)
-	t.Cleanup(r.Stop)
-	r.operator, err = node.Dial(r.ClusterFile)
-	r.must(err)
-	t.Cleanup(r.operator.Close)
+	r.Net = testnet.Start(t, devnet.Config{Binary: r.link, Shape: shape, Env: []string{"GOMAXPROCS=2"}}, testnet.NodesMayExitWith(unknownRules))
 	return r
-}
-
-func (r *rehearsal) must(err error) {
-	r.t.Helper()
-	if err != nil {
-		r.t.Fatal(err)
-	}
-}
-
-func (r *rehearsal) build() {
-	dir, replace := r.t.TempDir(), map[string]string{}
-	for _, edit := range nextRelease {
-		path, err := filepath.Abs("../../" + edit.file)
-		r.must(err)
-		source, err := os.ReadFile(path)
-		r.must(err)
-		if strings.Count(string(source), edit.old) != 1 {
-			r.t.Fatalf("%s no longer has %q just once: bring nextRelease up to date", edit.file, edit.old)
-		}
-		replace[path] = filepath.Join(dir, filepath.Base(path))
-		r.must(os.WriteFile(replace[path], []byte(strings.Replace(string(source), edit.old, edit.new, 1)), 0o644))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	r.must(err)
-	r.must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
-	r.old, err = devnet.Build(r.ctx, r.t.TempDir())
-	r.must(err)
-	r.new, err = devnet.Build(r.ctx, dir, "-overlay", filepath.Join(dir, "overlay.json"), "-ldflags", "-X weft.dev/weft/internal/platform/release.version=next")
-	r.must(err)
-}
-
-// onCrash excuses a node that has refused rules which it does not know.
-func (r *rehearsal) onCrash(p launch.Process) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if tail := p.LogTail(20); !strings.Contains(p.LogTail(1), unknownRules) {
-		r.crashes = append(r.crashes, p.Name+": "+tail)
-	}
-}
-
-func (r *rehearsal) do(action launch.Action, name string) launch.Process {
-	r.t.Helper()
-	processes, err := r.Do(r.ctx, action, name)
-	r.must(err)
-	return processes[0]
 }
 
 // run kills a node, and starts it from a binary.
 func (r *rehearsal) run(binary, name string) {
-	r.do(launch.Kill, name)
-	r.must(os.Remove(r.link))
-	r.must(os.Symlink(binary, r.link))
-	r.do(launch.Start, name)
+	r.Do(launch.Kill, name)
+	r.Must(errors.Join(os.Remove(r.link), os.Symlink(binary, r.link)))
+	r.Do(launch.Start, name)
 	r.runs[name] = binary
 }
 
@@ -197,30 +132,14 @@ func (r *rehearsal) run(binary, name string) {
 func (r *rehearsal) restart(binary string, names ...string) {
 	for _, name := range names {
 		r.run(binary, name)
-		r.awaitReady(name)
+		r.AwaitReady(name)
 		r.advance()
 	}
 }
 
-func (r *rehearsal) awaitReady(target string) {
-	r.t.Helper()
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
-	r.must(r.WaitReady(ctx, target))
-}
-
-func (r *rehearsal) await(what string, holds func() bool) {
-	r.t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			r.t.Fatalf("never happened: %s. Problems: %+v", what, health.NewMonitor(r.operator).Look().Problems)
-		}
-	}
-}
-
 func (r *rehearsal) head() (head *protocol.Head) {
-	r.await("a sequencer leads", func() bool {
-		head, _ = r.operator.Latest(r.ctx)
+	r.Until("a sequencer leads", func() bool {
+		head, _ = r.Operator.Latest(r.T.Context())
 		return head != nil
 	})
 	return head
@@ -228,14 +147,14 @@ func (r *rehearsal) head() (head *protocol.Head) {
 
 func (r *rehearsal) advance() {
 	from := r.head().Position
-	r.await("transactions are saved", func() bool { return r.head().Position >= from+20 })
+	r.Until("transactions are saved", func() bool { return r.head().Position >= from+20 })
 }
 
 // letLead restarts leaders until there is one that runs the binary.
 func (r *rehearsal) letLead(binary string) {
-	r.await("a leader runs "+binary, func() bool {
+	r.Until("a leader runs "+binary, func() bool {
 		r.head()
-		leader := r.operator.Leader().Name
+		leader := r.Operator.Leader().Name
 		runs := cmp.Or(r.runs[leader], r.old)
 		if runs != binary {
 			r.restart(runs, leader)
@@ -246,37 +165,37 @@ func (r *rehearsal) letLead(binary string) {
 }
 
 func (r *rehearsal) try(binary string, command ...string) (string, error) {
-	output, err := exec.CommandContext(r.ctx, binary, append(command, "--dir", r.dir)...).CombinedOutput()
+	output, err := exec.CommandContext(r.T.Context(), binary, append(command, "--dir", r.Dir)...).CombinedOutput()
 	return string(output), err
 }
 
 func (r *rehearsal) weft(binary, command string) {
-	r.t.Helper()
+	r.T.Helper()
 	output, err := r.try(binary, command)
-	if r.t.Log(output); err != nil {
-		r.t.Fatalf("weft %s: %v", command, err)
+	if r.T.Log(output); err != nil {
+		r.T.Fatalf("weft %s: %v", command, err)
 	}
 }
 
 func (r *rehearsal) expectRefusal(why string) {
-	r.t.Helper()
+	r.T.Helper()
 	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != present {
-		r.t.Fatalf("want a refusal with %q, got %q", why, output)
+		r.T.Fatalf("want a refusal with %q, got %q", why, output)
 	}
 }
 
 func (r *rehearsal) expectStatus(words ...string) {
-	r.t.Helper()
-	r.await(fmt.Sprint("status says ", words), func() bool {
+	r.T.Helper()
+	r.Until(fmt.Sprint("status says ", words), func() bool {
 		output, _ := r.try(r.new, "status")
 		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(output, word) })
 	})
 }
 
 func (r *rehearsal) expectInLog(name string, anyOf ...string) {
-	r.t.Helper()
-	r.await(fmt.Sprint(name, " logs one of ", anyOf), func() bool {
-		tail := r.do(launch.Status, name).LogTail(10)
+	r.T.Helper()
+	r.Until(fmt.Sprint(name, " logs one of ", anyOf), func() bool {
+		tail := r.Process(name).LogTail(10)
 		return slices.ContainsFunc(anyOf, func(words string) bool { return strings.Contains(tail, words) })
 	})
 }
@@ -284,20 +203,20 @@ func (r *rehearsal) expectInLog(name string, anyOf ...string) {
 // expectNewRulesFromOnePosition reads the whole log of each sequencer and relay.
 func (r *rehearsal) expectNewRulesFromOnePosition() {
 	head := r.head()
-	for _, source := range r.operator.Relays() {
+	for _, source := range r.Operator.Relays() {
 		var at protocol.Checkpoint
 		shared, ledByLowest := map[compat.Version]int{}, map[compat.Version]int{}
 		for at.Seq < head.Seq {
-			reply, err := peers.Ask(r.ctx, []*peers.Member{source}, protocol.Tail, &protocol.TailRequest{After: at.Seq}, time.Second)
-			r.must(err)
+			reply, err := peers.Ask(r.T.Context(), []*peers.Member{source}, protocol.Tail, &protocol.TailRequest{After: at.Seq}, time.Second)
+			r.Must(err)
 			for _, b := range reply.Batches {
 				if b.Parent != at.Hash || b.Seq == head.Seq && b.Hash != head.Hash {
-					r.t.Fatalf("the log of %s forks at batch %d", source.Name, b.Seq)
+					r.T.Fatalf("the log of %s forks at batch %d", source.Name, b.Seq)
 				}
 				at = protocol.Checkpoint{Seq: b.Seq, Hash: b.Hash}
 				for _, e := range b.Entries {
 					if (e.Rules == next) != (e.Position >= head.RulesFrom) {
-						r.t.Fatalf("position %d has rules %d, and the new ones begin at %d", e.Position, e.Rules, head.RulesFrom)
+						r.T.Fatalf("position %d has rules %d, and the new ones begin at %d", e.Position, e.Rules, head.RulesFrom)
 					}
 					if len(e.Groups) > 1 {
 						shared[e.Rules]++
@@ -308,9 +227,9 @@ func (r *rehearsal) expectNewRulesFromOnePosition() {
 				}
 			}
 		}
-		r.t.Logf("%s: of the entries with several participants, by rules %v, the lowest leads %v", source.Name, shared, ledByLowest)
+		r.T.Logf("%s: of the entries with several participants, by rules %v, the lowest leads %v", source.Name, shared, ledByLowest)
 		if ledByLowest[present] == shared[present] || ledByLowest[next] != shared[next] || shared[next] == 0 {
-			r.t.Error("the new rules must hold from their position on, and only from there")
+			r.T.Error("the new rules must hold from their position on, and only from there")
 		}
 	}
 }
