@@ -32,16 +32,6 @@ type StateCheck struct {
 	SkipBalances bool // for a node that charges for gas
 }
 
-// CheckState reads back what the replayed transactions wrote, and notes in found where the node differs.
-// It returns how many values it compared, and how many there are.
-func (o *Oracle) CheckState(ctx context.Context, node Caller, check StateCheck, found *Mismatches) (compared, total int, err error) {
-	sample := o.Sample(check, nil, Block{})
-	if err := sample.Read(ctx, node); err != nil {
-		return 0, o.Values(), err
-	}
-	return o.Compare(sample, found), o.Values(), nil
-}
-
 // A Sample is some of the values of the state, with what a node said that they are.
 type Sample struct {
 	check  StateCheck
