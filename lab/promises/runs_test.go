@@ -118,7 +118,7 @@ func catch(t *testing.T, bug plantedBug) {
 		o.retention = 4 * time.Second
 	}
 	o.binary = plant.Build(t, t.TempDir(), bug.edits)
-	for seed := uint64(1); seed <= 4; seed++ {
+	for seed := uint64(1); seed <= 6; seed++ {
 		sc := drawScenario(scenario{clients: clients{scale: 0.5}}, seed, 1, []string{bug.needs})
 		sc.script = func(s *stage) {
 			if script := scripts[bug.needs]; script != nil {
