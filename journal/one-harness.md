@@ -47,6 +47,7 @@ The tables list all that the old harnesses had. **New** marks what `lab/promises
 | C, R: in the end every call finishes, and each gateway runs something new in each group | **New:** L5 in `underLoad`, `proveProgress` |
 | C: no node crashes; no settlement differs; the audit of the hosts passes, with all their state | L11, from exits and logs; K5 |
 | C: the answer to each abuse; bystanders send, read and make filters | **New:** S7, `abuses.go`; L10 |
+| C, R: receipts are judged also if the network never comes back | **New:** `judgeWithoutWholeLog` |
 | C: the nodes take faults at all | **New:** `Links.WasCalled` |
 | C: the run was not tame: a void met a fault, offers to a lane, duplicates, cycles, receipts from history | **New:** `holdVoid` fails a run without one; `runRandom` demands the rest |
 
@@ -103,11 +104,18 @@ All of `chaos`'s faults keep their names, in `-faults` of the scenario `random`.
 |---|---|
 | `TestSeeds` (six runs), the two of history, the hostile client's, the three of lasting faults | One test each, with the same seed, rounds and faults |
 | `TestARecordAlone`, `TestEveryCheckCanFail`: a record from outside, and lies in it | `TestALoadOnANetworkThatOthersBreak`; `TestTheJudgeNoticesEveryLie`, with 17 more lies |
-| Twelve planted bugs, pruning (twice), predictions (twice), two limits, wrong runs (three) | `planted_test.go`, `TestPlanted…`, `TestWrongPredictionsAreHarmless` |
+| Twelve planted bugs, pruning (twice), predictions (twice), two limits, wrong runs (three) | `planted_test.go`, `TestPlanted…`, `TestWrongPredictionsAreHarmless`. Each names the promise of the longer list that it must break |
 | That ordinary seeds draw every lasting fault and procedure | `promises_test.go` |
 | Three tests of the old recorders' own timers and sockets | Gone with that code |
 | `lab/upgrade` used `chaos.Record` and `checker.Check` | `testnet.UnderLoad` |
 | `lab/sim` uses `lab/plant`; the bench, `e2e` and the gateway's tests use `lab/hostile`; `scripts/faults.sh` uses only the bench | Unchanged. The simulation's planted bugs are a slow test |
+
+## Two checks of `lab/promises` had to learn about the abuser
+
+No earlier client reached these documented limits, so no earlier run is judged more mildly.
+
+- E2: a poll's reply holds 9 MiB. A poll that has events, and no room for the next transaction's, leaves the rest to later polls (`isFull`).
+- R4: in a block's trace, the abuser's own transaction may be "trace too large".
 
 ## Choices
 
@@ -116,8 +124,14 @@ All of `chaos`'s faults keep their names, in `-faults` of the scenario `random`.
 - **One process for each run.** Runs used to share a process and all cores, so one run's backlog excused another's waits, or broke them. Now each gets its own process under `taskset`.
 - **Other clients' transactions.** `checker` ignored them, and so needed accounts and contracts that nobody else used. With `-shared` the judge takes them from the blocks and replays them too.
 - **Planted bugs at the least cost.** Each runs on a network with one host in each group, for one script or none. Those that give wrong answers run side by side, since no wait matters to them.
-  A bug that needs a race gets up to four seeds. One binary with all bugs behind switches would save some builds, but every edit would have to be written as a condition; I did not build that.
+  A bug that needs a race gets up to six seeds. One binary with all bugs behind switches would save some builds, but every edit would have to be written as a condition; I did not build that.
 
 ## What went wrong
 
 - The first run with the abuser took 32 GB. The replay copied each call's input for comparing traces, and one abuse makes 100,000 calls with a megabyte each. It now keeps 64 MB of a run.
+- **One planted bug had not been caught for some time.** At `470fde3b`, `TestPlantedBugs` fails for "the log is acknowledged before it is synced": the proofs now stop such a log before any answer is wrong, so P1 is never broken.
+  Nobody knew, because CI did not run it. I first switched the proofs off too, but the log still did not go on. The sequencers say that they have lost saved transactions, and that now breaks O3.
+- **Hasty pruning was caught by one seed in two.** A relay keeps its last 2,048 batches in memory, whatever it has pruned, and history took them from there. The faults of history now last until that many have passed.
+- **A bug that stops the network hid everything else.** The judge gave up when it could not read the whole log, so wrong predictions showed as H3 and never as P2. It now replays the part that it has.
+- I expected the port to take 1,000 lines. It took about 1,900, half of them faults. The three judges were duplicates, but most of the scripts and clients were not.
+  Sharing the repeated steps of `lab/cases` and `lab/upgrade` gave back about 340. Two duplicates are left: `lab/testnet` and `lab/fault` each wrap a disk, and `lab/testnet` and `lab/promises` each have a WebSocket client.
