@@ -35,7 +35,7 @@ With up to 7,500 such loops over HTTP, against room for about 6,000, 47,781 wait
 Now a wait of under 5 s is ended only if the client has half as much again as its room. The same run ended 11,273, and used 9.1 s.
 
 ## Results
-Single runs on four cores of a busy machine. One group of two was paused, and the same client also sent 20 transactions a second to the healthy group. The first four runs were of the first version.
+Single runs on four cores of a busy machine. One group of two was paused, and the same client also sent 20 transactions a second to the healthy group. These runs were of the first version. The first three were repeated with the final code, for 65, 40 and 45 s, and none failed either.
 
 | Load on the paused group, with resends after 5 s | Healthy transactions that failed or took over 3 s |
 |---|---|
