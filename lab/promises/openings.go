@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-var emitter = common.HexToAddress("0xb10c")
+var emitter = common.HexToAddress("0x2d431eC0C6B20dE41dCccfF5055a425f9F42b10C")
 
 // A stretch is a range of positions, and the blocks whose opening logs go with it.
 type stretch struct{ first, last, firstBlock, lastBlock uint64 }

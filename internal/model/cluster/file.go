@@ -88,6 +88,8 @@ func (f *File) Validate() error {
 		return errors.New("diskWarningPercent must be from 0 to 100")
 	case len(f.WithRole(Sequencer)) == 0:
 		return errors.New("there is no sequencer")
+	case len(f.Genesis[entry.Emitter].Code) > 0:
+		return fmt.Errorf("the genesis has code at %s, which is reserved for the emitter of blocks' opening logs", entry.Emitter)
 	}
 	if err := CheckStore(f.History.Store); err != nil {
 		return fmt.Errorf("history's store: %w", err)

@@ -7,7 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/entry"
 )
 
 func example() *File {
@@ -38,6 +41,7 @@ func TestValidate(t *testing.T) {
 		"not host:port":       func(f *File) { f.Nodes[0].Addr = "m0" },
 		"lower-case":          func(f *File) { f.Nodes[0].Name = "../up" },
 		"rpc address":         func(f *File) { f.Nodes[1].Role = Gateway },
+		"for the emitter":     func(f *File) { f.Genesis = map[common.Address]Account{entry.Emitter: {Code: []byte{0}}} },
 	} {
 		f := example()
 		spoil(f)

@@ -19,7 +19,8 @@ import (
 //
 // No user can send from SystemAddress, so no entry has a log of the emitter.
 var (
-	Emitter = common.HexToAddress("0x000000000000000000000000000000000000b10c")
+	// Emitter begins with 18 bytes of keccak("weft emitter"), so that no genesis of the first release has a contract there.
+	Emitter = common.HexToAddress("0x2d431eC0C6B20dE41dCccfF5055a425f9F42b10C")
 
 	EmitterCode = slices.Concat(
 		common.FromHex("3373"), SystemAddress[:], // CALLER, PUSH20
