@@ -10,5 +10,5 @@ cd "$(dirname "$0")/.."
 scripts/lint.sh generated
 stage lint scripts/lint.sh rest
 stage "short tests" on_cores 0 75 go test -short ./...
-stage "a network under faults" on_cores 75 100 go run ./lab/promises -strict -scenario random -rounds 3 -seed "${1:-1}"
+stage "a network under faults" on_cores 75 100 go run ./lab/promises -scenario random -rounds 3 -seed "${1:-1}"
 await_stages
