@@ -135,3 +135,5 @@ No earlier client reached these documented limits, so no earlier run is judged m
 - **A bug that stops the network hid everything else.** The judge gave up when it could not read the whole log, so wrong predictions showed as H3 and never as P2. It now replays the part that it has.
 - I expected the port to take 1,000 lines. It took about 1,900, half of them faults. The three judges were duplicates, but most of the scripts and clients were not.
   Sharing the repeated steps of `lab/cases` and `lab/upgrade` gave back about 340. Two duplicates are left: `lab/testnet` and `lab/fault` each wrap a disk, and `lab/testnet` and `lab/promises` each have a WebSocket client.
+- `all-at-once` ran twice with seed 1. Sharing four cores with two other networks, it broke L10 with waits of up to 8.8 s, and gave no wrong answer. With the cores nearly to itself it kept L10, but the judge called E2 broken.
+  That was the judge's mistake: the poll had 18,432 events, which is a full reply by the gateway's count of 512 bytes each, though only 7 MB of JSON.
