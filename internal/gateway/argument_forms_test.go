@@ -101,3 +101,13 @@ func TestABlockThatOneGatewayHasNamedIsNotBeyondTheHeadOfAnother(t *testing.T) {
 		u.equal("the latest block", u.call("eth_getLogs", object{"address": coin, "fromBlock": latest, "toBlock": latest}), "[]")
 	}
 }
+
+// A receipt comes while its block is still open, so the next block has not begun (bug 344).
+func TestARangeMayBeginAtTheBlockAfterTheLatest(t *testing.T) {
+	u := newUser(t)
+	coin := u.deployToken()
+	for range 10 {
+		next := hexutil.Uint64(number(u.send(coin, transfer(1)).Get("blockNumber")) + 1)
+		u.equal("what follows a receipt's block", u.call("eth_getLogs", object{"address": coin, "fromBlock": next, "toBlock": "latest"}), "[]")
+	}
+}

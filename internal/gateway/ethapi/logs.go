@@ -80,7 +80,7 @@ type selection struct{ Address, Topics json.RawMessage }
 
 // GetLogs takes whole blocks only, so that a poller that goes on from the next block misses nothing.
 func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
-	head, err := e.chain.Head(ctx)
+	head, err := e.headFor(ctx, c.from)
 	if err == nil {
 		err = e.resolveRange(ctx, head, &c)
 	}
@@ -99,6 +99,19 @@ func (e eth) GetLogs(ctx context.Context, c criteria) (events, error) {
 		return nil, fmt.Errorf("%w; a later fromBlock may work", err)
 	}
 	return found, err
+}
+
+// headFor returns the head for a range that begins at from. A poller may always begin at the block after the latest.
+// If the latest is still open, as it mostly is on a busy network, that block has yet to begin, and headFor waits until it has.
+func (b *backend) headFor(ctx context.Context, from blockRef) (chain.Head, error) {
+	head, err := b.chain.Head(ctx)
+	if err != nil || head.Number() != head.Block || from != (blockRef{kind: byNumber, value: head.Block + 1}) {
+		return head, err
+	}
+	if _, err := b.span(ctx, head, head.Block); err != nil { // it waits for that block's end
+		return head, err
+	}
+	return b.chain.Head(ctx)
 }
 
 // search returns the logs from one end of a range to the other, in the chain's order.
