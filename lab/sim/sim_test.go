@@ -18,7 +18,7 @@ func TestSeeds(t *testing.T) {
 	t.Parallel()
 	unreached := []string{
 		"entry chained to the sender's previous", "entry reverts", "retry claims far more gas",
-		"retry claims more logs", "entry has fewer logs than it claimed", "entry claims very many logs", "retry fails because it may not deploy",
+		"retry claims more logs", "entry has fewer logs than it claimed", "block claims very many logs", "retry fails because it may not deploy",
 		"gateway has an outcome from a bystander", "gateway bypasses the lane", "two lanes are at work at once",
 		"pool misses a block", "pool retries a void attempt", "pool offers a transaction", "pool adopts an orphan", "pool times out",
 		"lane node finishes a transaction", "lane goes ahead on a guess", "lane walks its chain", "lane runs an attempt again",

@@ -112,7 +112,7 @@ func newMix(w *world) *mix {
 		call("spawn", none),
 		call("water", none),
 		call("sprout", none),
-		call("chatter", func() []any { return []any{big.NewInt(pick(w, []int64{1, 1, 1, limits.InexactLogs * 2 / 3}))} }),
+		call("chatter", func() []any { return []any{big.NewInt(pick(w, []int64{1, 1, limits.InexactLogs / 8}))} }),
 		func(tx *types.LegacyTx) { tx.To, tx.Value = new(pick(w, c.senders[:regulars])), number(startingWei) },
 		func(tx *types.LegacyTx) { tx.To, tx.Data = nil, c.bud.Deploy() },
 	} {

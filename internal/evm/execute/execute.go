@@ -180,7 +180,7 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 	if r.Aborted || r.OverBudget {
 		return nil, false
 	}
-	if s.entry.Rules >= compat.Version2 && len(r.Logs) > int(s.entry.LogClaim) {
+	if s.entry.Rules >= compat.Version2 && len(r.Logs) > int(s.entry.LogRoom()) {
 		return nil, false
 	}
 	s.after = append(s.after, s.inputs...)

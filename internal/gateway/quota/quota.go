@@ -161,6 +161,7 @@ func (m *Meter) Charged(client string, tx *evm.Tx) protocol.Payer {
 	return protocol.Payer{
 		Team: p.Name, IP: p.sharingIP(), GasPerSecond: p.Quota.GasPerSecond,
 		HasKey: p.ip == "", IsDirect: tx.To == nil && !evm.IsUnprotected(tx.Raw),
+		IsTentative: p.isTentative(tx.To),
 	}
 }
 
@@ -198,7 +199,7 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 // choose returns the payer that passes a check, or counts a refusal. A wallet that would pass without a sponsor also passes with a tentative one.
 func (m *Meter) choose(p payer, to *common.Address, check func(payer) *protocol.Refusal) (payer, *protocol.Refusal) {
 	refusal := check(p)
-	if refusal != nil && p.ip != "" && to != nil && p.tentative[*to] {
+	if refusal != nil && p.isTentative(to) {
 		anonymous := payer{team: m.teams[cluster.Anonymous], ip: p.ip}
 		if second := check(anonymous); second == nil || second.Retry && !refusal.Retry {
 			p, refusal = anonymous, second
@@ -224,6 +225,11 @@ func (m *Meter) payerOf(client string, to *common.Address) payer {
 		}
 	}
 	return payer{team: m.teams[cluster.Anonymous], ip: client}
+}
+
+// isTentative reports whether the payer is only the tentative sponsor of a wallet's call.
+func (p payer) isTentative(to *common.Address) bool {
+	return p.ip != "" && to != nil && p.tentative[*to]
 }
 
 // sharingIP returns the IP address whose share is charged, or "" if there is nothing to share.

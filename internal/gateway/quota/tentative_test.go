@@ -100,3 +100,21 @@ func TestALaneGetsTheAnonymousQuotasLeaveInPlaceOfATentativeSponsors(t *testing.
 		t.Error("the meter keeps a transaction that has ended")
 	}
 }
+
+// Only the lane's run deploys, so the gateway has named the sponsor as the payer. The sequencers must not bar what the lane was allowed.
+func TestATentativeSponsorBarsNoDeploymentThatTheAnonymousTeamMayMake(t *testing.T) {
+	n, call := newNetwork(1, cluster.NoQuota), signed(t, forThisChain, &dapp)
+	n.sponsorOwn(t, signed(t, forThisChain, &common.Address{1}), dapp)
+	n.change(t, protocol.TeamChange{Name: "a", Deploy: new(false)})
+	m := n.meters[0]
+	wallet, own := m.Charged(stranger, call), m.Charged("a", call)
+	if spare, _, refusal := m.Extend(stranger, call, protocol.Addition{Deploys: true}); refusal != nil || !spare.Deploys {
+		t.Fatalf("the lane may add %+v: %v", spare, refusal)
+	}
+	if wallet.Team != "a" || !n.registry.MayDeploy(&wallet) || n.registry.MayDeploy(&own) {
+		t.Errorf("%s pays for a wallet, which may deploy: %v; with the team's key: %v", wallet.Team, n.registry.MayDeploy(&wallet), n.registry.MayDeploy(&own))
+	}
+	if n.change(t, protocol.TeamChange{Name: cluster.Anonymous, Deploy: new(false)}); n.registry.MayDeploy(&wallet) {
+		t.Error("a wallet may deploy, though neither team may")
+	}
+}

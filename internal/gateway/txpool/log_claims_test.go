@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 )
 
 // emit has a program emit so many empty logs, and stop.
@@ -62,9 +63,54 @@ func TestRivalsForAJobWithManyLogsLeaveNoGap(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// Each must be exact, though all write one key, which light transactions keep hot, and each follows the nonce before.
+// Slow calls are predicted to emit 1,000 logs each, but a call that is ordered just before them turns their logs off.
+func TestManyWrongPredictionsOfLogsLeaveABlocksIndicesSmall(t *testing.T) {
+	const calls, logs = 100, 1000
+	trap := addressIn(0, "trap")
+	code := baited(func(p *program.Program) { emit(p.Push(0).Push(700_000).Op(vm.MSTORE), logs) }, func(*program.Program) {})
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
+	n.perGas = 0
+	n.gateways[0].take(n.newAccount().withGas(3_000_000, &trap, nil)).runs(promptly)
+	n.gateways[0].holdAnswers[updates] = true
+	n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64))).runs(promptly)
+	var all []*submission
+	for range calls {
+		all = append(all, n.gateways[0].take(n.newAccount().withGas(3_000_000, &trap, nil)))
+	}
+	n.pass(20 * ms)
+	n.gateways[0].holdAnswers[updates] = false
+	for _, s := range all {
+		s.runs(5 * time.Second)
+	}
+	for _, e := range n.log {
+		if e.FirstLog > limits.InexactLogs {
+			t.Fatalf("the logs of position %d begin at index %d", e.Position, e.FirstLog)
+		}
+	}
+	n.isLeftEmpty()
+}
+
+// A saved call is void, and its retry must be exact. It does not touch the group that is down.
+func TestASavedCallWithVeryManyLogsEndsWhileAGroupIsDown(t *testing.T) {
+	const logs = limits.InexactLogs
+	trap := addressIn(0, "trap")
+	code := baited(func(*program.Program) {}, func(p *program.Program) { emit(p, logs) })
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
+	n.down[1] = true
+	n.gateways[0].take(n.newAccount().call(0, trap, nil)).runs(promptly)
+	n.gateways[0].holdAnswers[updates] = true
+	n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64))).runs(promptly)
+	n.pass(5 * ms) // until that is settled
+	s := n.gateways[0].take(n.newAccount().withGas(10_000_000, &trap, nil))
+	s.runs(5 * time.Second)
+	if len(s.attempts()) != 2 || len(s.result.Outcome.Logs) != logs {
+		t.Errorf("it emitted %d logs in %d attempts", len(s.result.Outcome.Logs), len(s.attempts()))
+	}
+}
+
+// Most must be exact, though all write one key, which light transactions keep hot, and each follows the nonce before.
 func TestTransactionsWithManyLogsRunOnAHotKey(t *testing.T) {
-	const count, logs = 10, 2000
+	const count, logs = 30, 2000
 	busy := addressIn(0, "busy")
 	p := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE, vm.CALLDATASIZE).Push(20).Op(vm.JUMPI, vm.STOP)
 	emit(p.Append(make([]byte, 20-p.Size())).Op(vm.JUMPDEST), logs)

@@ -88,7 +88,7 @@ type Attempt struct {
 	// GasClaim bounds the gas that it may use, before refunds, or is 0 if only the transaction's own limit does.
 	// Contracts can't see it. It keeps a call that is cheap as predicted from being dear for its hosts.
 	GasClaim uint64
-	// LogClaim bounds the number of its logs, and so many indices of its block are set aside for them. Rules 1 have no such bound.
+	// LogClaim is how many logs its prediction emitted. See Entry.LogRoom.
 	LogClaim uint32
 }
 
@@ -101,7 +101,7 @@ type Place struct {
 	Index    uint32         // in the block, from 1: the Opening transaction has 0
 	Rules    compat.Version // under which it runs
 	Groups   []Group        // the participants, likeliest to finish first; never empty
-	// FirstLog is the index in the block of its first log: 1 for the Opening transaction's log, plus the LogClaims of the block's earlier entries.
+	// FirstLog is the index in the block of its first log: 1 for the Opening transaction's log, plus the LogRoom of the block's earlier entries.
 	// It is 0 under rules 1.
 	FirstLog uint64
 	// NoDeploy means that the transaction's payer was not allowed to deploy when the first attempt was placed. See evm.ErrMayNotDeploy.
@@ -122,6 +122,17 @@ type Entry struct {
 	// Payer is the sequencers' number for the team that pays for the transaction, or 0 if none does.
 	// No outcome depends on it. Hosts record it as the owner of the keys that the entry fills.
 	Payer uint16
+}
+
+// LogRoom bounds the number of the entry's logs, and so many indices of its block are set aside for them. Rules 1 have no such bound.
+// An entry that is predicted to deploy, and may not, gets none: if the prediction is right, it fails.
+func (e *Entry) LogRoom() uint32 {
+	for i := 0; e.NoDeploy && i < len(e.Claims); i++ {
+		if c := &e.Claims[i]; c.Kind == Code && c.Write {
+			return 0
+		}
+	}
+	return e.LogClaim
 }
 
 // Size estimates the entry's bytes in memory, which is more than on the wire. Pages and queues are cut by it, so it must count every list.

@@ -23,9 +23,10 @@ const (
 	Codes = 2048
 	// Voids bounds its void attempts. After that many only an exact one gets a position, and that can't be void.
 	Voids = 8
-	// InexactLogs bounds the logs that an attempt may claim unless it is exact. An exact attempt emits all that it claims,
-	// so this is the largest gap that a wrong prediction can leave among the indices of a block's logs.
-	InexactLogs = 1024
+	// OrdinaryLogs is how many logs any attempt may claim. InexactLogs bounds what a block's inexact attempts claim beyond that, all together.
+	// An exact attempt emits all that it claims, so these two bound the gaps that wrong predictions leave among the indices of a block's logs.
+	OrdinaryLogs = 8
+	InexactLogs  = 16384
 )
 
 // What those limits imply. No transaction can reach any of these.

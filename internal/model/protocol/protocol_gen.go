@@ -8883,13 +8883,14 @@ func (z PastLog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Payer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Team)
 	o = msgp.AppendString(o, z.IP)
 	o = msgp.AppendInt64(o, z.GasPerSecond)
 	o = msgp.AppendBool(o, z.HasKey)
 	o = msgp.AppendBool(o, z.IsDirect)
+	o = msgp.AppendBool(o, z.IsTentative)
 	o = msgp.AppendUint64(o, uint64(z.Key))
 	return
 }
@@ -8902,8 +8903,8 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Team, bts, err = msgp.ReadStringBytes(bts)
@@ -8931,6 +8932,11 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsDirect")
 		return
 	}
+	z.IsTentative, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsTentative")
+		return
+	}
 	{
 		var zb0002 uint64
 		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8946,7 +8952,7 @@ func (z *Payer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Payer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Team) + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Team) + msgp.StringPrefixSize + len(z.IP) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

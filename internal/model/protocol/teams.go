@@ -131,7 +131,9 @@ type Payer struct {
 	// IsDirect means that the transaction is a creation, and is valid only on this chain. So nobody else could have created its contract.
 	// For any other contract, as from a factory, anybody might have got there first.
 	IsDirect bool
-	Key      APIKeyID // of the key that the client showed, if any. The log saves no transaction under a key that the team no longer has
+	// IsTentative means that the team's sponsorship is tentative, and so must stop nothing that the anonymous team may do.
+	IsTentative bool
+	Key         APIKeyID // of the key that the client showed, if any. The log saves no transaction under a key that the team no longer has
 }
 
 // BurstSeconds of its gas may be taken by a team at once. It is well above the

@@ -217,7 +217,7 @@ func (a *auditor) checkPlaces(b *entry.Batch) error {
 		if e.Rules >= compat.Version2 && e.FirstLog != a.nextLog {
 			a.Mismatches.Addf("the logs of position %d begin at index %d, not %d", e.Position, e.FirstLog, a.nextLog)
 		}
-		a.nextLog += uint64(e.LogClaim)
+		a.nextLog += uint64(e.LogRoom())
 	}
 	return nil
 }
@@ -271,8 +271,8 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 		a.Mismatches.Addf("position %d (%v) could not have run there: %v", e.Position, e.Hash, err)
 		return
 	}
-	if e.Rules >= compat.Version2 && uint32(want.Logs) > e.LogClaim {
-		a.Mismatches.Addf("position %d (%v) has %d logs, and claimed %d", e.Position, e.Hash, want.Logs, e.LogClaim)
+	if e.Rules >= compat.Version2 && uint32(want.Logs) > e.LogRoom() {
+		a.Mismatches.Addf("position %d (%v) has %d logs, and room for %d", e.Position, e.Hash, want.Logs, e.LogRoom())
 	}
 	for _, out := range outcomes {
 		if got := ReceiptOf(msg, out.Outcome); got != want {

@@ -45,8 +45,6 @@ type Machine struct {
 	// seed is that of the log's first proposal, or of the first after a recovery. Only snapshots and replies to submissions have it.
 	seed entry.MixSeed
 
-	claimedLogs uint64 // the sum of the LogClaims of the open block's entries
-
 	placement *placement.Map
 	moves     []protocol.MoveState // under way
 	writers   recentWriters
@@ -56,6 +54,7 @@ type Machine struct {
 	lane      protocol.Lane
 	teams     *teams.Registry
 	filters   *filters
+	logs      logIndices
 
 	lastWriters []writer // of the claims of the attempt at hand
 }
@@ -121,7 +120,7 @@ func (m *Machine) tick(wallMs int64) {
 		m.switched = false
 		m.head.Time = max(m.head.Time, uint64(max(wallMs, 0)/1000))
 		m.head.Ancestry = m.head.Ancestry.Next(m.head.Time, m.seed.Mix(m.head.Block))
-		m.head.Sealed, m.claimedLogs = m.head.Position, 0
+		m.head.Sealed, m.logs = m.head.Position, logIndices{}
 	}
 	m.wallMs = wallMs
 }
@@ -196,8 +195,11 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 		answer = m.checkExact(a.Claims, previous == nil)
 	case m.crowded && voids == 0: // a void one might stay for as long as a group is down, and an exact one needs no group to end
 		answer = m.checkExact(a.Claims, previous == nil && !s.Speculative)
-	case a.LogClaim > limits.InexactLogs:
-		answer = m.checkExact(a.Claims, previous == nil && !s.Speculative)
+	}
+	if answer.Status == 0 && a.LogClaim > limits.OrdinaryLogs {
+		if inexact := m.checkExact(a.Claims, previous == nil && !s.Speculative); inexact.Status != 0 && !m.logs.risk(&s.Payer, a.LogClaim) {
+			answer = inexact
+		}
 	}
 	if answer.Status != 0 {
 		return answer
@@ -205,7 +207,7 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 
 	e := m.place(a)
 	if voids == 0 {
-		e.NoDeploy = !m.teams.MayDeploy(s.Payer.Team)
+		e.NoDeploy = !m.teams.MayDeploy(&s.Payer)
 	}
 	if previous != nil {
 		e.Previous, e.PreviousGroup = previous.Entry.Position, previous.Entry.Groups[0]
@@ -215,6 +217,7 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	added := &attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node, Payer: s.Payer}
 	m.senders.add(added)
 	e.Payer = m.teams.NumberOf(added.Payer.Team) // which is now that of the first attempt
+	m.logs.taken += uint64(e.LogRoom())          // which follows NoDeploy, likewise
 	m.senders.barCreated(e.Claims)
 	batch.Entries = append(batch.Entries, e)
 	return placed(e)
@@ -270,11 +273,9 @@ func (m *Machine) checkExact(claims entry.Claims, exact bool) protocol.Admission
 	return protocol.Admission{Status: protocol.Inexact, Writers: writers}
 }
 
-// place gives an attempt the next position, and the next indices for its logs.
+// place gives an attempt the next position.
 func (m *Machine) place(a *entry.Attempt) *entry.Entry {
 	m.head.Position++
-	firstLog := 1 + m.claimedLogs // the opening transaction's log has index 0
-	m.claimedLogs += uint64(a.LogClaim)
 	return &entry.Entry{Attempt: *a, Place: entry.Place{
 		Position: m.head.Position,
 		Block:    m.head.Block,
@@ -282,7 +283,7 @@ func (m *Machine) place(a *entry.Attempt) *entry.Entry {
 		Ancestry: m.head.Ancestry,
 		Rules:    m.head.Rules,
 		Index:    uint32(m.head.Position - m.head.Sealed),
-		FirstLog: firstLog,
+		FirstLog: 1 + m.logs.taken, // the opening transaction's log has index 0
 	}}
 }
 

@@ -28,7 +28,8 @@ type image struct {
 	Seed            entry.MixSeed
 	WallMs, ClockMs int64
 	Floor           entry.Position
-	ClaimedLogs     uint64
+	TakenLogs       uint64
+	RiskedLogs      map[string]int
 	Writers         []writerImage
 	Table           []valueImage // empty once the table has been moved
 	Pending         []attemptImage
@@ -80,11 +81,12 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		return nil
 	}
 	im := &image{
-		Head: m.head, Seed: m.seed, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane, ClaimedLogs: m.claimedLogs,
+		Head: m.head, Seed: m.seed, WallMs: m.wallMs, ClockMs: m.clockMs, Floor: m.writers.floor, Lane: m.lane,
 		Gateways:   map[string]gatewayImage{},
 		Placements: m.placement.Placements(), Moves: slices.Clone(m.moves), Teams: m.teams.State(),
 		Filters: maps.Clone(m.filters.byID), FiltersSweptAt: m.filters.sweptAt,
 	}
+	m.logs.save(im)
 	for _, pending := range m.senders.pending {
 		for _, a := range pending {
 			im.Pending = append(im.Pending, attemptImage(*a))
@@ -130,7 +132,8 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	for _, a := range im.Pending {
 		m.senders.add((*attempt)(&a))
 	}
-	m.lane, m.claimedLogs = im.Lane, im.ClaimedLogs
+	m.lane = im.Lane
+	m.logs.restore(&im)
 	for name, g := range im.Gateways {
 		m.gateways[name] = gateway(g)
 	}

@@ -176,9 +176,9 @@ func (z *gatewayImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 17
 	// string "Head"
-	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o = append(o, 0xde, 0x0, 0x11, 0xa4, 0x48, 0x65, 0x61, 0x64)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -196,35 +196,42 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Floor"
 	o = append(o, 0xa5, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.Floor))
-	// string "ClaimedLogs"
-	o = append(o, 0xab, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
-	o = msgp.AppendUint64(o, z.ClaimedLogs)
+	// string "TakenLogs"
+	o = append(o, 0xa9, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x4c, 0x6f, 0x67, 0x73)
+	o = msgp.AppendUint64(o, z.TakenLogs)
+	// string "RiskedLogs"
+	o = append(o, 0xaa, 0x52, 0x69, 0x73, 0x6b, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.RiskedLogs)))
+	for za0002, za0003 := range z.RiskedLogs {
+		o = msgp.AppendString(o, za0002)
+		o = msgp.AppendInt(o, za0003)
+	}
 	// string "Writers"
 	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-	for za0002 := range z.Writers {
-		o, err = z.Writers[za0002].MarshalMsg(o)
+	for za0004 := range z.Writers {
+		o, err = z.Writers[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0002)
+			err = msgp.WrapError(err, "Writers", za0004)
 			return
 		}
 	}
 	// string "Table"
 	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-	for za0003 := range z.Table {
+	for za0005 := range z.Table {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Table[za0003].Key)[:])
-		o = msgp.AppendUint64(o, z.Table[za0003].Value)
+		o = msgp.AppendBytes(o, (z.Table[za0005].Key)[:])
+		o = msgp.AppendUint64(o, z.Table[za0005].Value)
 	}
 	// string "Pending"
 	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0005 := range z.Pending {
-		o, err = z.Pending[za0005].MarshalMsg(o)
+	for za0007 := range z.Pending {
+		o, err = z.Pending[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0005)
+			err = msgp.WrapError(err, "Pending", za0007)
 			return
 		}
 	}
@@ -238,31 +245,31 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Gateways"
 	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0006, za0007 := range z.Gateways {
-		o = msgp.AppendString(o, za0006)
-		o, err = za0007.MarshalMsg(o)
+	for za0008, za0009 := range z.Gateways {
+		o = msgp.AppendString(o, za0008)
+		o, err = za0009.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Gateways", za0006)
+			err = msgp.WrapError(err, "Gateways", za0008)
 			return
 		}
 	}
 	// string "Placements"
 	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0008 := range z.Placements {
-		o, err = z.Placements[za0008].MarshalMsg(o)
+	for za0010 := range z.Placements {
+		o, err = z.Placements[za0010].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0008)
+			err = msgp.WrapError(err, "Placements", za0010)
 			return
 		}
 	}
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0009 := range z.Moves {
-		o, err = z.Moves[za0009].MarshalMsg(o)
+	for za0011 := range z.Moves {
+		o, err = z.Moves[za0011].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0009)
+			err = msgp.WrapError(err, "Moves", za0011)
 			return
 		}
 	}
@@ -276,11 +283,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Filters"
 	o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
-	for za0010, za0011 := range z.Filters {
-		o = msgp.AppendString(o, za0010)
-		o, err = za0011.MarshalMsg(o)
+	for za0012, za0013 := range z.Filters {
+		o = msgp.AppendString(o, za0012)
+		o, err = za0013.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Filters", za0010)
+			err = msgp.WrapError(err, "Filters", za0012)
 			return
 		}
 	}
@@ -342,81 +349,109 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Floor = entry.Position(zb0002)
 			}
-		case "ClaimedLogs":
-			z.ClaimedLogs, bts, err = msgp.ReadUint64Bytes(bts)
+		case "TakenLogs":
+			z.TakenLogs, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ClaimedLogs")
+				err = msgp.WrapError(err, "TakenLogs")
 				return
 			}
-		case "Writers":
+		case "RiskedLogs":
 			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RiskedLogs")
+				return
+			}
+			if z.RiskedLogs == nil {
+				z.RiskedLogs = make(map[string]int, zb0003)
+			} else if len(z.RiskedLogs) > 0 {
+				clear(z.RiskedLogs)
+			}
+			for zb0003 > 0 {
+				var za0003 int
+				zb0003--
+				var za0002 string
+				za0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RiskedLogs")
+					return
+				}
+				za0003, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RiskedLogs", za0002)
+					return
+				}
+				z.RiskedLogs[za0002] = za0003
+			}
+		case "Writers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Writers")
 				return
 			}
-			if cap(z.Writers) >= int(zb0003) {
-				z.Writers = (z.Writers)[:zb0003]
+			if cap(z.Writers) >= int(zb0004) {
+				z.Writers = (z.Writers)[:zb0004]
 			} else {
-				z.Writers = make([]writerImage, zb0003)
+				z.Writers = make([]writerImage, zb0004)
 			}
-			for za0002 := range z.Writers {
-				bts, err = z.Writers[za0002].UnmarshalMsg(bts)
+			for za0004 := range z.Writers {
+				bts, err = z.Writers[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0002)
+					err = msgp.WrapError(err, "Writers", za0004)
 					return
 				}
 			}
 		case "Table":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
-			if cap(z.Table) >= int(zb0004) {
-				z.Table = (z.Table)[:zb0004]
+			if cap(z.Table) >= int(zb0005) {
+				z.Table = (z.Table)[:zb0005]
 			} else {
-				z.Table = make([]valueImage, zb0004)
+				z.Table = make([]valueImage, zb0005)
 			}
-			for za0003 := range z.Table {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0005 := range z.Table {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0003)
+					err = msgp.WrapError(err, "Table", za0005)
 					return
 				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 					return
 				}
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0003].Key)[:])
+				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0005].Key)[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0003, "Key")
+					err = msgp.WrapError(err, "Table", za0005, "Key")
 					return
 				}
-				z.Table[za0003].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Table[za0005].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0003, "Value")
+					err = msgp.WrapError(err, "Table", za0005, "Value")
 					return
 				}
 			}
 		case "Pending":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0006) {
-				z.Pending = (z.Pending)[:zb0006]
+			if cap(z.Pending) >= int(zb0007) {
+				z.Pending = (z.Pending)[:zb0007]
 			} else {
-				z.Pending = make([]attemptImage, zb0006)
+				z.Pending = make([]attemptImage, zb0007)
 			}
-			for za0005 := range z.Pending {
-				bts, err = z.Pending[za0005].UnmarshalMsg(bts)
+			for za0007 := range z.Pending {
+				bts, err = z.Pending[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0005)
+					err = msgp.WrapError(err, "Pending", za0007)
 					return
 				}
 			}
@@ -427,68 +462,68 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Gateways":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]gatewayImage, zb0007)
+				z.Gateways = make(map[string]gatewayImage, zb0008)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0007 > 0 {
-				var za0007 gatewayImage
-				zb0007--
-				var za0006 string
-				za0006, bts, err = msgp.ReadStringBytes(bts)
+			for zb0008 > 0 {
+				var za0009 gatewayImage
+				zb0008--
+				var za0008 string
+				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				bts, err = za0007.UnmarshalMsg(bts)
+				bts, err = za0009.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0006)
+					err = msgp.WrapError(err, "Gateways", za0008)
 					return
 				}
-				z.Gateways[za0006] = za0007
+				z.Gateways[za0008] = za0009
 			}
 		case "Placements":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0008) {
-				z.Placements = (z.Placements)[:zb0008]
+			if cap(z.Placements) >= int(zb0009) {
+				z.Placements = (z.Placements)[:zb0009]
 			} else {
-				z.Placements = make([]entry.Placement, zb0008)
+				z.Placements = make([]entry.Placement, zb0009)
 			}
-			for za0008 := range z.Placements {
-				bts, err = z.Placements[za0008].UnmarshalMsg(bts)
+			for za0010 := range z.Placements {
+				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Placements", za0008)
+					err = msgp.WrapError(err, "Placements", za0010)
 					return
 				}
 			}
 		case "Moves":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0009) {
-				z.Moves = (z.Moves)[:zb0009]
+			if cap(z.Moves) >= int(zb0010) {
+				z.Moves = (z.Moves)[:zb0010]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0009)
+				z.Moves = make([]protocol.MoveState, zb0010)
 			}
-			for za0009 := range z.Moves {
-				bts, err = z.Moves[za0009].UnmarshalMsg(bts)
+			for za0011 := range z.Moves {
+				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0009)
+					err = msgp.WrapError(err, "Moves", za0011)
 					return
 				}
 			}
@@ -499,32 +534,32 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Filters":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Filters")
 				return
 			}
 			if z.Filters == nil {
-				z.Filters = make(map[string]protocol.InstalledFilter, zb0010)
+				z.Filters = make(map[string]protocol.InstalledFilter, zb0011)
 			} else if len(z.Filters) > 0 {
 				clear(z.Filters)
 			}
-			for zb0010 > 0 {
-				var za0011 protocol.InstalledFilter
-				zb0010--
-				var za0010 string
-				za0010, bts, err = msgp.ReadStringBytes(bts)
+			for zb0011 > 0 {
+				var za0013 protocol.InstalledFilter
+				zb0011--
+				var za0012 string
+				za0012, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Filters")
 					return
 				}
-				bts, err = za0011.UnmarshalMsg(bts)
+				bts, err = za0013.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Filters", za0010)
+					err = msgp.WrapError(err, "Filters", za0012)
 					return
 				}
-				z.Filters[za0010] = za0011
+				z.Filters[za0012] = za0013
 			}
 		case "FiltersSweptAt":
 			z.FiltersSweptAt, bts, err = msgp.ReadUint64Bytes(bts)
@@ -546,34 +581,41 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *image) Msgsize() (s int) {
-	s = 3 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Writers {
-		s += z.Writers[za0002].Msgsize()
+	s = 3 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 10 + msgp.Uint64Size + 11 + msgp.MapHeaderSize
+	if z.RiskedLogs != nil {
+		for za0002, za0003 := range z.RiskedLogs {
+			_ = za0003
+			s += msgp.StringPrefixSize + len(za0002) + msgp.IntSize
+		}
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Writers {
+		s += z.Writers[za0004].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0005 := range z.Pending {
-		s += z.Pending[za0005].Msgsize()
+	for za0007 := range z.Pending {
+		s += z.Pending[za0007].Msgsize()
 	}
 	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-		for za0006, za0007 := range z.Gateways {
-			_ = za0007
-			s += msgp.StringPrefixSize + len(za0006) + za0007.Msgsize()
+		for za0008, za0009 := range z.Gateways {
+			_ = za0009
+			s += msgp.StringPrefixSize + len(za0008) + za0009.Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0008 := range z.Placements {
-		s += z.Placements[za0008].Msgsize()
+	for za0010 := range z.Placements {
+		s += z.Placements[za0010].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0009 := range z.Moves {
-		s += z.Moves[za0009].Msgsize()
+	for za0011 := range z.Moves {
+		s += z.Moves[za0011].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
 	if z.Filters != nil {
-		for za0010, za0011 := range z.Filters {
-			_ = za0011
-			s += msgp.StringPrefixSize + len(za0010) + za0011.Msgsize()
+		for za0012, za0013 := range z.Filters {
+			_ = za0013
+			s += msgp.StringPrefixSize + len(za0012) + za0013.Msgsize()
 		}
 	}
 	s += 15 + msgp.Uint64Size

@@ -19,7 +19,7 @@ import (
 // TestTranscripts plays testdata; -rewrite regenerates the answers. The commands:
 //
 //	submit tx=T from=S nonce=N [read=(K,…)] [write=(K,…)] [asof=P] [calls=CODE] [code=CODE] [creates=A] [replaces=P]
-//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS] [independent] [logs=N] [speculative] [keyless]
+//	       [tag=N] [after=N] [time=S] [ahead=BLOCKS] [independent] [logs=N] [speculative] [keyless] [ip=A]
 //	              each line below it is one more submission in the same request
 //	heat keys=(K,…) times=N [apart=MS]
 //	              that many writes, whose answers are not shown
@@ -171,6 +171,7 @@ func (p *player) submission(c command) protocol.Submission {
 	if c.HasArg("keyless") {
 		s.Payer.Team = cluster.Anonymous
 	}
+	s.Payer.IP = c.word("ip")
 	if c.HasArg("after") {
 		s.After = []uint64{c.number("after")}
 	}
