@@ -59,7 +59,7 @@ func awaitReady(ctx context.Context, control *launch.Control) error {
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
-		fmt.Println("Still waiting:", err)
+		fmt.Printf("Still waiting: %v. \"weft status\" tells more\n", err)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/order"
 )
@@ -253,7 +252,6 @@ type leadership struct {
 	open      bool           // it takes calls
 	checking  bool           // the applier, or the other nodes, are being asked whether it may
 	canvassed bool           // the other nodes' proofs have been compared with the log
-	gap       *clock.Gap     // in the log's time, for which it awaits the operator's word before it opens
 	rounds    []*round       // uncommitted, oldest first
 	rules     compat.Version // for its proposals
 	tenure    uint64         // likewise

@@ -64,6 +64,7 @@ type sequencer struct {
 	// The rest belongs to the loop.
 	raft        *consensus.Node
 	clock       *clock.Clock
+	gap         *clock.Gap // in the log's time, for which the present leader awaits the operator's word before it opens
 	status      consensus.Status
 	lead        *leadership // nil unless this node leads
 	readToken   uint64      // the last given to Raft, in any term
@@ -230,6 +231,9 @@ func (s *sequencer) followStatus() {
 	if s.lead != nil && (!leading || status.Term != s.status.Term) {
 		s.stepDown()
 	}
+	if status.Leader != s.status.Leader || status.Term != s.status.Term {
+		s.gap = nil
+	}
 	if status.Owed > s.status.Owed {
 		s.notes.change(func(n *notes) { n.Committed = max(n.Committed, status.Owed) })
 	}
@@ -248,8 +252,8 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(loss.String())
 	case s.lost != "":
 		s.env.SetNotReady(s.lost)
-	case s.lead != nil && s.lead.gap != nil:
-		s.env.SetNotReady(waitingForWord(s.lead.gap))
+	case s.gap != nil:
+		s.env.SetNotReady(waitingForWord(s.gap))
 	case len(s.status.Unheard) > 0:
 		var names []string
 		for _, id := range s.status.Unheard {

@@ -29,11 +29,30 @@ func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millis
 
 func (s *sequencer) readClocks() protocol.Clocks {
 	r := s.clock.Read(s.moment())
-	return protocol.Clocks{WallMs: r.Wall.Milliseconds(), ReckonedMs: r.Reckoned.Milliseconds(), StampMs: r.Stamp.Milliseconds()}
+	clocks := protocol.Clocks{WallMs: r.Wall.Milliseconds(), ReckonedMs: r.Reckoned.Milliseconds(), StampMs: r.Stamp.Milliseconds()}
+	if s.lead != nil && s.gap != nil {
+		clocks.StoppedAtMs = s.gap.From.Milliseconds()
+	}
+	return clocks
 }
 
 func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
 	s.clock.Hear(s.moment(), from, clock.Reading{Wall: milliseconds(c.WallMs), Reckoned: milliseconds(c.ReckonedMs), Stamp: milliseconds(c.StampMs)})
+	if from == s.status.Leader {
+		if c.StoppedAtMs == 0 {
+			s.noteGap(nil)
+		} else {
+			s.noteGap(&clock.Gap{From: milliseconds(c.StoppedAtMs), To: milliseconds(c.WallMs)})
+		}
+	}
+}
+
+// noteGap keeps what the leader waits for. Followers report it too, since the operator may look at any machine.
+func (s *sequencer) noteGap(gap *clock.Gap) {
+	if gap != nil && s.gap == nil {
+		s.env.Log.Warn(waitingForWord(gap))
+	}
+	s.gap = gap
 }
 
 func stampsOf(m *order.Machine) clock.Stamps {
@@ -45,10 +64,7 @@ func stampsOf(m *order.Machine) clock.Stamps {
 func (s *sequencer) leadClock(stamps clock.Stamps) bool {
 	err := s.clock.Lead(s.moment(), s.voters(), stamps)
 	gap, _ := errors.AsType[*clock.Gap](err)
-	if gap != nil && s.lead.gap == nil {
-		s.env.Log.Warn(waitingForWord(gap))
-	}
-	s.lead.gap = gap
+	s.noteGap(gap)
 	return err == nil
 }
 
@@ -63,7 +79,7 @@ func (s *sequencer) serveTime() {
 }
 
 func (s *sequencer) confirmTime(operators time.Duration) error {
-	if s.lead == nil || !s.lead.open && s.lead.gap == nil {
+	if s.lead == nil || !s.lead.open && s.gap == nil {
 		return errNotLeader
 	}
 	switch err := s.clock.Confirm(s.moment(), s.voters(), operators); {

@@ -61,11 +61,11 @@ func TestTheLogsTimeOutlastsAJumpOfEveryClock(t *testing.T) {
 	g.expectTrueTime()
 }
 
-// awaitsWord returns once some sequencer says that it waits for the operator.
+// awaitsWord returns once every sequencer says that the log waits for the operator.
 func (g *group) awaitsWord() {
 	g.t.Helper()
-	g.eventually("the leader asks for the operator's word", func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(g.envs)), func(env *node.Env) bool { return strings.Contains(env.NotReady(), "weft time confirm") })
+	g.eventually("every sequencer asks for the operator's word", func() bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Values(g.envs)), func(env *node.Env) bool { return !strings.Contains(env.NotReady(), "weft time confirm") })
 	})
 }
 

@@ -1651,13 +1651,14 @@ func (z ClearRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Clocks) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Clocks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.WallMs)
 	o = msgp.AppendInt64(o, z.ReckonedMs)
 	o = msgp.AppendInt64(o, z.StampMs)
+	o = msgp.AppendInt64(o, z.StoppedAtMs)
 	return
 }
 
@@ -1669,8 +1670,8 @@ func (z *Clocks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1688,13 +1689,18 @@ func (z *Clocks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "StampMs")
 		return
 	}
+	z.StoppedAtMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StoppedAtMs")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Clocks) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+func (z *Clocks) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -9512,11 +9518,11 @@ func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 6
 	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.From)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Clocks.WallMs)
-	o = msgp.AppendInt64(o, z.Clocks.ReckonedMs)
-	o = msgp.AppendInt64(o, z.Clocks.StampMs)
+	o, err = z.Clocks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clocks")
+		return
+	}
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Fitness.Hangs)
@@ -9561,39 +9567,19 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Clocks.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Clocks")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Clocks.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clocks", "WallMs")
-		return
-	}
-	z.Clocks.ReckonedMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clocks", "ReckonedMs")
-		return
-	}
-	z.Clocks.StampMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clocks", "StampMs")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Fitness")
 		return
 	}
-	if zb0003 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
 		return
 	}
 	z.Fitness.Hangs, bts, err = msgp.ReadBoolBytes(bts)
@@ -9626,14 +9612,14 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Survey == nil {
 			z.Survey = new(Survey)
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Survey")
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 			return
 		}
 		z.Survey.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9674,7 +9660,7 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft)
+	s = 1 + msgp.Uint64Size + z.Clocks.Msgsize() + 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft)
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
