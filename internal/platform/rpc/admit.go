@@ -53,6 +53,9 @@ func parseHello(tag byte, body []byte) hello {
 // checkHellos is asked of a server's hello by its caller, and of a caller's by the server.
 func checkHellos(caller, server hello) error {
 	switch c, s := caller.terms, server.terms; {
+	case !caller.wire.Overlaps(server.wire) && min(caller.wire.Newest, server.wire.Newest) == compat.Version1:
+		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: the first release works with no other. "+
+			"To upgrade from it, restart every node on the new binary; no node can go back", caller.wire, server.wire)
 	case !caller.wire.Overlaps(server.wire):
 		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: only adjacent releases work together", caller.wire, server.wire)
 	case c.Genesis != s.Genesis && c.Genesis != 0 && s.Genesis != 0:

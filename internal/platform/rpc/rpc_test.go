@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -199,6 +200,16 @@ func TestOnlyAdjacentWireVersionsTalk(t *testing.T) {
 		p.Pretend(theirs, compat.Rules.Span)
 		f.expect(want, echo, p, "")
 		f.expect(want, echo, p, "") // while it waits to dial again
+	}
+}
+
+// The first release's guide says to upgrade one node at a time, and that any node can go back.
+func TestTheRefusalOfTheFirstReleaseSaysHowToUpgrade(t *testing.T) {
+	f := start(t)
+	p := f.peer(f.addr)
+	p.Pretend(compat.Span{Oldest: compat.Version1, Newest: compat.Version1}, compat.Rules.Span)
+	if _, err := echo.Call(t.Context(), p, new(blob)); rpc.CodeOf(err) != rpc.Incompatible || !strings.Contains(err.Error(), "restart every node") {
+		t.Errorf("got %v", err)
 	}
 }
 
