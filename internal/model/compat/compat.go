@@ -82,7 +82,7 @@ func UnknownShape(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: a record is intact, but has a shape that this binary does not know (%v). "+
-		"Another release wrote it, or a commit that was never released: run that binary", ErrUnknown, err)
+		"Another release wrote it, or a commit that was never released: run that binary. If the folder has files of another node's, empty it", ErrUnknown, err)
 }
 
 // OnlyUnknown returns the error if it is ErrUnknown, and otherwise nil.

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/stored"
 )
@@ -36,5 +38,22 @@ func TestAnotherKeysValueIsDamage(t *testing.T) {
 			t.Errorf("%s: the read gives %v, and the damage is %v", name, err, damage)
 		}
 		a.Close()
+	}
+}
+
+// The inspection at a start reads only samples, so a running node may meet such a record too.
+func TestAnEntryOfAnotherShapeIsReportedAndIsNoDamage(t *testing.T) {
+	var damage, unknown error
+	a, err := Open(Options{FS: vfs.NewMem(), Dir: "log", Log: slog.Default(), Damaged: func(err error) { damage = err }, Unknown: func(err error) { unknown = err }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	const emptyArray = 0x90
+	a.head.Seq, a.head.Position = 1, 1
+	_ = a.db.Set(era{Seq: 1, First: 1}.table(entries).position(1), []byte{emptyArray}, pebble.NoSync)
+	err = a.Read(func(v *View) error { _, _ = v.Entry(1); return nil })
+	if !errors.Is(err, compat.ErrUnknown) || !errors.Is(unknown, compat.ErrUnknown) || damage != nil {
+		t.Errorf("the read gives %v, the node is told %v, and the damage is %v", err, unknown, damage)
 	}
 }
