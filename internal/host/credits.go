@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// One replica of a group reports at this interval, if anything has been cleared.
+	// One replica of a group reports at this interval, if anything has been cleared. The others stand by.
 	creditsEvery = 500 * time.Millisecond
-	// The others look at this one, and report only if the accounts lack what they had when they last looked.
-	standbyCreditsEvery = 2 * time.Second
 	// creditsInReport keeps a report under about 100 KB.
 	creditsInReport = 4096
 	creditsTimeout  = 5 * time.Second
@@ -27,7 +25,7 @@ func (r *replica) reportCredits(ctx context.Context) error {
 	var credited, due entry.Position                           // the accounts have the credits up to the first, and should have those up to the second
 	for pause := rand.N(creditsEvery); wait.For(ctx, pause); { // hosts that start together would otherwise all report together
 		last := r.store.LastCredit()
-		if pause = standbyCreditsEvery; r.reportsFirst() {
+		if pause = protocol.StandbyCreditsEvery; r.reportsFirst() {
 			pause, due = creditsEvery, last
 		}
 		// Only a host that follows the log knows that its store is of this log.

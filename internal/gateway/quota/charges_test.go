@@ -68,6 +68,7 @@ func TestATransactionWaitsForTheCreditOfWhatItsTeamHasJustCleared(t *testing.T) 
 			n.runs("b", &dapp, storing(100))
 		}
 		n.runs("a", &dapp, storing(-100))
+		n.creditsFromMs = 2 * protocol.StandbyCreditsEvery.Milliseconds() // the group's first replica is down
 		next := storing(100)
 		next.tx = new(evm.Tx)
 		answer := n.send("a", &dapp, next, next)

@@ -9,13 +9,15 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // Only hosts know whose state a transaction has cleared, and their credit takes about a second to reach a gateway.
-// A client that clears state to make room must not be refused in that second, so its next transactions wait instead.
+// A client that clears state to make room must not be refused meanwhile, so its next transactions wait instead.
 
 const (
-	creditWait = 3 * time.Second
+	// creditWait covers a credit from a standby replica, and its way through the log.
+	creditWait = 2*protocol.StandbyCreditsEvery + 2*time.Second
 	// forgetWaitsAfter is well above the time for which the pool lets a postponed transaction rest.
 	forgetWaitsAfter = time.Minute
 )

@@ -29,6 +29,8 @@ type network struct {
 	// These stand for a host: who paid for each contract's state, of which the newest is cleared first, and the totals of credit.
 	paid    map[common.Address][]protocol.TeamBytes
 	cleared map[uint16]int64
+
+	creditsFromMs int64 // no host reports before that
 }
 
 func newNetwork(gateways int, anonymous cluster.Quota) *network {
@@ -54,7 +56,9 @@ func (n *network) sync(m *Meter) {
 	for team, bytes := range n.cleared {
 		credits.Teams = append(credits.Teams, protocol.TeamBytes{Team: team, Bytes: bytes})
 	}
-	n.registry.Credit(credits)
+	if n.ms >= n.creditsFromMs {
+		n.registry.Credit(credits)
+	}
 	reply := n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion()}, n.ms)
 	reply.Position, reply.Unsettled = n.position, n.unsettled
 	m.update(reply)

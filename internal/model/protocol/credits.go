@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -14,6 +16,10 @@ var (
 	// ReportCredits answers once the report is in the log. It may be lost, repeated or overtaken, and any replica may send it.
 	ReportCredits = rpc.Define[CreditReport, None](9, "ReportCredits", host)
 )
+
+// StandbyCreditsEvery is how often a group's other replicas look whether its first has reported. They report only
+// what they already had when they last looked, so a credit takes up to twice that while the first replica is down.
+const StandbyCreditsEvery = 2 * time.Second
 
 // A CreditedRequest names a group.
 type CreditedRequest struct {
