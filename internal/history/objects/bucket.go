@@ -3,7 +3,6 @@ package objects
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -74,22 +73,9 @@ func openBucket(address string) (Store, error) {
 func (b *bucket) connect(endpoint *url.URL, transport http.RoundTripper) (err error) {
 	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}})
 	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Region: b.region, Transport: noPages{transport}, MaxRetries: tries,
+		Creds: keys, Secure: endpoint.Scheme == "https", Region: b.region, Transport: storeOnly{transport}, MaxRetries: tries,
 	})
 	return err
-}
-
-// noPages refuses the web page with which a proxy may answer for a store that is away.
-// The client would take it for an object's bytes, for an empty listing, or for a write that has succeeded.
-type noPages struct{ http.RoundTripper }
-
-func (t noPages) RoundTrip(request *http.Request) (*http.Response, error) {
-	reply, err := t.RoundTripper.RoundTrip(request)
-	isPage := err == nil && reply.StatusCode == http.StatusOK && reply.ContentLength != 0 && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html")
-	if isPage {
-		return nil, errors.Join(errors.New("the answer is a web page, so it is not the store's"), reply.Body.Close())
-	}
-	return reply, err
 }
 
 func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
@@ -114,7 +100,10 @@ func (b *bucket) Put(ctx context.Context, name string, data io.Reader, size int6
 	} else if isLarge {
 		b.abortAbandoned(ctx, path.Dir(name))
 	}
-	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), data, size, options)
+	stored, err := b.client.Client.PutObject(ctx, b.name, b.key(name), data, size, options)
+	if err == nil && stored.ETag == "" {
+		return fmt.Errorf("%w: a write of %s got no ETag", errNotTheStore, name)
+	}
 	return err
 }
 
@@ -159,8 +148,10 @@ func (b *bucket) explain(ctx context.Context, name string, end int64, failure er
 		case object.Err == nil && object.Key != b.key(name):
 		case object.Err == nil && object.Size < end:
 			return fmt.Errorf("%s: %w", name, ErrShort)
+		case object.Err == nil:
+			return fmt.Errorf("the store lists %s, but does not give it: %w", name, failure)
 		default:
-			return fmt.Errorf("the store does not give %s: %w", name, errors.Join(failure, object.Err))
+			return fmt.Errorf("the store neither gives nor lists %s: %w", name, object.Err)
 		}
 	}
 	return cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", name, fs.ErrNotExist)) // the listing just ends when the context does

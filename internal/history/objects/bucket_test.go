@@ -80,11 +80,18 @@ func TestABucketThatIsAwaySaysNothingAboutItsObjects(t *testing.T) {
 			fmt.Fprint(w, "<html><body>Back soon</body></html>")
 			return true
 		},
+		"a maintenance notice": func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			fmt.Fprint(w, "Back soon")
+			return true
+		},
+		"an error with the status 200": func(w http.ResponseWriter, _ *http.Request) bool { return refuse(w, 200, "SlowDown") },
+		"a cache that ignores ranges":  func(_ http.ResponseWriter, r *http.Request) bool { r.Header.Del("Range"); return false },
 		"a reply that is cut off": func(w http.ResponseWriter, r *http.Request) bool {
 			if !isListing(r) {
-				w.Header().Set("Content-Length", "5")
+				w.Header().Set("Content-Length", "4")
 				w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
-				fmt.Fprint(w, "wh")
+				fmt.Fprint(w, "ho")
 			}
 			return !isListing(r)
 		},
@@ -92,11 +99,16 @@ func TestABucketThatIsAwaySaysNothingAboutItsObjects(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := newFrontedBucket(t)
 			b.put(away)
-			if data, err := b.Read(t.Context(), "a/1", 0, 5); err == nil || errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) {
+			if data, err := b.Read(t.Context(), "a/1", 1, 4); err == nil || errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) {
 				t.Errorf("a read gives %q, %v", data, err)
 			}
 			if listed, err := b.List(t.Context(), "a", ""); err == nil && len(listed) != 1 {
 				t.Errorf("a listing gives %v", listed)
+			}
+			if b.Put(t.Context(), "a/2", strings.NewReader("x"), 1) == nil {
+				b.front.Store(nil)
+				_, err := b.Read(t.Context(), "a/2", 0, 1)
+				noError(t, err)
 			}
 		})
 	}
@@ -143,7 +155,7 @@ type recorder struct{ body []byte }
 
 func (r *recorder) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	r.body, err = io.ReadAll(request.Body)
-	return httptest.NewRecorder().Result(), err
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Etag": {"1"}}, Body: http.NoBody}, err
 }
 
 func TestAnObjectOfUnknownSizeGoesToGooglesEndpoint(t *testing.T) {
@@ -162,6 +174,7 @@ func TestTheMachinesRoleWorksAtAnyEndpoint(t *testing.T) {
 		if r.URL.Path == "/role" {
 			fmt.Fprint(w, `{"AccessKeyId": "of-the-role", "SecretAccessKey": "invented", "Expiration": "2999-01-01T00:00:00Z"}`)
 		}
+		w.Header().Set("ETag", "1")
 		signed.Store(strings.Contains(r.Header.Get("Authorization"), "of-the-role"))
 	}))
 	defer server.Close()
