@@ -82,11 +82,14 @@ func unmarshalBalance(value []byte, balance *hexutil.Big) error {
 func unmarshalAccount(decoder *jsontext.Decoder, account *Account) error {
 	var given struct {
 		Balance *hexutil.Big                `json:"balance"`
-		Nonce   math.HexOrDecimal64         `json:"nonce"`
+		Nonce   *math.HexOrDecimal64        `json:"nonce"`
 		Code    hexutil.Bytes               `json:"code"`
 		Storage map[common.Hash]common.Hash `json:"storage"`
 	}
 	err := strict.UnmarshalDecode(decoder, &given)
-	*account = Account{given.Balance, uint64(given.Nonce), given.Code, given.Storage}
+	*account = Account{Balance: given.Balance, Code: given.Code, Storage: given.Storage}
+	if given.Nonce != nil {
+		account.Nonce = uint64(*given.Nonce)
+	}
 	return err
 }

@@ -18,6 +18,13 @@ func withGenesis(accounts string) string {
 	return "{\n\"chainId\": 1,\n\"genesis\": {\n" + accounts + "\n}}\n"
 }
 
+func TestANullInAnAccountIsZero(t *testing.T) {
+	got, err := parse([]byte(withGenesis(`"` + someone + `": {"balance": null, "nonce": null, "storage": null}`)))
+	if want, _ := parse([]byte(withGenesis(`"` + someone + `": {}`))); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func TestAFileAsPeopleSaveItIsTheCleanOne(t *testing.T) {
 	clean := withGenesis(`"0x` + someone + `": {"balance": "0x3e8", "nonce": 16, "code": "0x00", "storage": {"` + firstKey + `": "` + firstKey + `"}}`)
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
