@@ -80,7 +80,7 @@ func nodeAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "add NAME... --role ROLE",
 		Short:   "Add nodes; hosts with the next group number make a new group",
-		Example: "  weft node add host-4-0 host-4-1 host-4-2 --role host --group 4\n  weft node add archive-2 --role host --group 2 --archive\n  weft node add gateway-2 --role gateway --machine d1.example --cluster net/cluster.json",
+		Example: "  weft node add host-4-0 --role host --group 4 --machine a2.example --cluster net/cluster.json\n  weft node add archive-2 --role host --group 2 --archive\n  weft node add gateway-2 --role gateway --machine d1.example --cluster net/cluster.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	var like cluster.Node
@@ -142,6 +142,7 @@ func nodeReplaceCommand() *cobra.Command {
 		Short: "Add a node like an old one, wait until it is ready, and remove the old one",
 		Long: "Add a node like an old one, wait until it is ready, and remove the old one.\n" +
 			"With the same name twice, a host, relay, gateway or lane just gets other addresses.\n" +
+			"With the same name twice and only --zone, any node just gets that zone.\n" +
 			"A node that has only lost its disk needs no command: start it again.",
 		Args: cobra.ExactArgs(2),
 	}

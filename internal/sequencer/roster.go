@@ -237,7 +237,9 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 	c := &change{roster: old, kind: pb.ConfChangeUpdateNode}
 	nodes := slices.Clone(old.Nodes)
 	added := slices.DeleteFunc(slices.Clone(request.Add), func(n cluster.Node) bool { return slices.Contains(nodes, n) })
-	if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Name == request.Remove }); i >= 0 && !slices.Contains(request.Add, nodes[i]) {
+	if i := rezoned(nodes, added); i >= 0 && request.Remove == "" {
+		nodes[i], added = added[0], nil
+	} else if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Name == request.Remove }); i >= 0 && !slices.Contains(request.Add, nodes[i]) {
 		c.leaving, nodes = new(nodes[i]), slices.Delete(nodes, i, i+1)
 		if c.leaving.Role == cluster.Sequencer {
 			c.kind, c.id = pb.ConfChangeRemoveNode, idOf(c.leaving.Name)
@@ -276,6 +278,17 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 		return nil, fmt.Errorf("after that change, %w", err)
 	}
 	return c, nil
+}
+
+// rezoned returns the index of the listed node that differs from the only added node in nothing but its zone, or -1.
+func rezoned(listed, added []cluster.Node) int {
+	if len(added) != 1 {
+		return -1
+	}
+	return slices.IndexFunc(listed, func(n cluster.Node) bool {
+		n.Zone = added[0].Zone
+		return n == added[0]
+	})
 }
 
 // checkLeaving makes sure that the others can do without a node.

@@ -121,6 +121,9 @@ func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, ma
 	}
 	heir.Role, heir.Group, heir.Archive = old.Role, old.Group, old.Archive
 	request := &protocol.ChangeRequest{Add: []cluster.Node{heir}}
+	if heir.Name == name && machine == "" && heir.Zone != "" && heir.Addr+heir.Ops+heir.RPC == "" {
+		return e.correctZone(ctx, old, heir.Zone)
+	}
 	if heir.Name == name {
 		request.Remove, request.Force = name, force
 		return e.add(ctx, request, name, machine, true)

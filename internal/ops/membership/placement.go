@@ -2,10 +2,13 @@ package membership
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // place gives located nodes their machines' zones, and refuses to put a replica on a machine that has another.
@@ -21,9 +24,31 @@ func (e *Editor) place(added []cluster.Node, leaving string) error {
 		}
 	}
 	for i := range added {
-		if err := e.findZone(&added[i], leaving); err != nil {
+		if err := cmp.Or(e.checkSpelling(added[i]), e.findZone(&added[i], leaving)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// correctZone gives a listed node another zone. The node keeps its addresses, and goes on running.
+func (e *Editor) correctZone(ctx context.Context, n cluster.Node, zone string) error {
+	n.Zone = zone
+	if err := e.checkSpelling(n); err != nil {
+		return err
+	}
+	if err := e.change(ctx, &protocol.ChangeRequest{Add: []cluster.Node{n}}); err != nil {
+		return err
+	}
+	fmt.Fprintf(e.out, "%s is now in zone %s.\n", n.Name, zone)
+	return nil
+}
+
+// checkSpelling refuses a second spelling of a zone, which would count as another zone.
+func (e *Editor) checkSpelling(n cluster.Node) error {
+	others := slices.DeleteFunc(slices.Clone(e.File.Nodes), func(other cluster.Node) bool { return other.Name == n.Name || !strings.EqualFold(other.Zone, n.Zone) })
+	if len(others) > 0 && !slices.ContainsFunc(others, func(other cluster.Node) bool { return other.Zone == n.Zone }) {
+		return fmt.Errorf("refused: the list spells the zone %s as %s", n.Zone, others[0].Zone)
 	}
 	return nil
 }

@@ -33,6 +33,7 @@ func TestANodeGetsItsMachinesZoneAndNoReplicaBesideIt(t *testing.T) {
 		"an archive host":          {added: []cluster.Node{archive}, zone: "a"},
 		"leave to share":           {added: []cluster.Node{host("h3", "a1", "")}, share: true, zone: "a"},
 		"a false zone":             {added: []cluster.Node{host("h3", "a2", "c")}, leaving: "h2", refusalHas: "in zone a"},
+		"another spelling":         {added: []cluster.Node{host("h3", "d1", "A")}, refusalHas: "spells the zone A as a"},
 		"a sibling's machine":      {added: []cluster.Node{host("h3", "a1", "")}, leaving: "h2", refusalHas: "h0 and h3"},
 		"several on a new machine": {added: []cluster.Node{host("h3", "d1", ""), host("h4", "d1", "")}, refusalHas: "h3 and h4"},
 	} {
