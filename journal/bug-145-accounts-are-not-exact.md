@@ -206,7 +206,7 @@ The release credited the clearing team first. That would need totals by team and
 ### What failed
 
 - **The first version refused a team that had just made room.** `TestABurstStopsAtTheQuotaOfState` clears a slot at the quota and fills another at once, and the credit takes about a second. A gateway could assume the credit, but the slot may be another team's.
-  So such a transaction now waits for the credit, for 3 s at most (`gateway/quota/credits.go`).
+  So such a transaction now waits for the credit, for 3 s at first, and 6 s since bug 346 (`gateway/quota/credits.go`).
 - **Sorting the owners' records before a spill** gained nothing: 26.2 to 29.0 µs a result, against 26.6 to 28.4. It was taken out.
 - The first benchmark showed 8 µs more for one team. It had no genesis, and a third of its slots were at the zero address, so it measured an upgraded store's records.
 
@@ -238,3 +238,31 @@ With 400 groups that each have totals for all 9,000 teams, a report of 100 teams
 - An IP address is not in the log, so hosts can't say whose share a credit belongs to. The addresses that have cleared state share their team's credits in proportion.
 - The replicas' audit compares state and outcomes, and not owners.
 - [A recovery](#a-recovery-counts-again) still can't charge for history that is gone, and says so. If a team's addition is lost with that history, the next new team takes its number, and is credited for any of its slots that a snapshot has kept.
+
+### Review of this design
+
+A second developer ran one network of real processes, with three teams that filled and cleared each other's slots in a contract of 24,000. After each step below, and 25,719 transactions in all, each team's state was exactly a model's.
+
+- The release was killed in the middle of a move's copy, and the new binary finished the move under load.
+- Five moves were cancelled and made again, two of them while a host of the new group was wiped or killed.
+- Old copies were laid over the hosts' folders, and then both groups were rebuilt from history alone.
+- A team that had paid for none of the older slots cleared all of them.
+
+**Bug 346: one dead replica made a team's refusals final.** A team with room for 400 slots filled and cleared 300 in turn. With the group's first replica down, a standby's credit took up to 4.5 s, and the gateway waited for 3.
+
+| Of 10 fills | Refused | Longest wait |
+|---|---|---|
+| `470fde3b`, first replica down | 0 | 27 ms |
+| No fault | 0 | 1.0 s |
+| First replica down | 10 | 3.0 s |
+| First replica down, with the fix | 0 | 4.5 s |
+
+The wait is now derived from the standbys' interval, and comes to 6 s. To have them look more often would cost the leader a read for each. So a team that has no room without its last credit is still slower than under the release.
+
+Two of three planted mistakes passed every test of the accounts: taking a report that leaves a gap, and crediting an IP address with all that it has cleared. Each has a test now.
+
+These were only read, and are left as they are:
+
+- An IP address that clears other teams' slots takes a share of its own quota's credits, up to what it has cleared. That moves room between addresses, and never takes the team past its quota.
+- A lost team's number is reused only after a gap in history. Whatever was charged in that gap is missing from every account, and the recovery warns of that.
+- A new network without teams needs no records of owners, except for the genesis. An upgraded one pays the 15 µs for slots that it fills in the release's contracts, and for new balances: under 2% of the hosts' time. Avoiding it takes a record for each old key, or inexact accounts.

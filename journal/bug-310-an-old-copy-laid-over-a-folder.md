@@ -51,3 +51,5 @@ The first idea was 2^40, but a node that restarts in a loop would use up 64 bits
 
 Files that `470fde3b` wrote keep their low numbers until they are compacted away, so the checks of sizes and keys stay for them.
 The sequencers' own files were read for the same fault: the table's runs have random names, and a Raft segment's checksums continue those of the segment before it.
+
+A reviewer laid old copies over two hosts, a relay and a sequencer with `cp -a` under load, and then each host's replica over that host. With the other replicas down, all of 800 reads were right, and `weft verify` found no mismatch. The test fails without `skipNumbers`.

@@ -21,3 +21,6 @@ The first build wrapped `Sync`, and its test passed straight through: Pebble cal
 
 ## Tests
 `TestAFailedLastWriteOfABlobFileIsTriedAgain` and `TestABlobFileThatCanNotBeFinishedEndsTheProcessWithTheCause`, in `platform/database`.
+
+## Review of the fix
+Two hosts, a relay and a sequencer were limited to files of 200 KB for 40 s under load. The sequencer stopped and named the cause. The relay and one host ran on, and status said that they could not save. None panicked, and after a restart `weft verify` found no mismatch in 25,720 transactions.

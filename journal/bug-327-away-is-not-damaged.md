@@ -27,3 +27,12 @@ A list of errors that pass (503, time-outs and so on) was the other option. It f
 ## Tests
 `objects/bucket_test.go`, and `TestWhatAStoreDoesNotGiveIsNeitherDamagedNorWhole`. All use imitations: no real S3 or Google bucket was tried.
 `TestAScrubGoesPastWhatItCannotReadAndThatIsMended` stood for a short file and a damaged file system with errors of its own making. It now uses the errors that a store gives for those.
+
+## Review, and bug 338
+`weft recover` and `weft backup` ran against an imitation on loopback that failed from the first request or from a later one. Throttling, 403, plain 404s, replies that were cut off and web pages each gave an error, and marked nothing.
+
+**A "200 OK" that was no web page still passed for the store's (bug 338).** With a notice in plain text, a recovery said that history ended at block 0, and advised deleting the ledger. In a test, an error in XML was an empty listing, a cache that ignores ranges gave the wrong bytes, and an empty reply counted as a write.
+Refusing web pages was a list of bad answers, which fails in the dangerous direction. Each answer must now show that it is the store's (`objects/proxy.go`): a read has the range that was asked for, a listing is a `ListBucketResult`, and a write has an ETag.
+The same runs then ended with "the answer is not the store's". `TestABucketThatIsAwaySaysNothingAboutItsObjects` has the new cases.
+
+These were only read. A store that needs no credentials, which the manual never offered, is now asked only after the machine's role has been, at every request. An object that the store withholds for good shows in history's log as "can't scrub the store", and is no longer mended from another copy.

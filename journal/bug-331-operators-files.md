@@ -19,3 +19,7 @@ The list of machines compares names without case or a final dot, and addresses b
 
 ## Tests
 `cluster/parse_test.go`, `deploy/machines_test.go`, `cmd/weft/init_files_test.go` and `TestBadAddressesAreRefused`.
+
+## Review
+Some 50 hand-made cluster files were loaded with the release's code and with this code. Each that the release loaded came out the same, with two exceptions: an account that is given twice, as intended, and `"nonce": null`, which is now taken again.
+Of 48 generated variants of a cluster file and 23 of a list of machines, none was misread. A list whose lines end in a lone carriage return is refused without naming that cause.

@@ -11,3 +11,9 @@
 One function, `cluster.Crowds`, serves the commands and status. Two different names of one machine, such as a name and its address, can't be told apart from the list.
 
 Tests: `TestANodeGetsItsMachinesZoneAndNoReplicaBesideIt` and `TestReplicasOnOneMachineAreAProblem`.
+
+## Review, and bug 340
+On a network from `weft init` with three machines, each way of putting a second replica on a machine was refused: by `--machine`, by `--addr`, by another form of the address, and by `replace`.
+
+**The manual's command to correct a zone did not work (bug 340).** `weft node replace NAME NAME --zone Z` asked for a machine. By the code, with a machine it would have treated the node as leaving, which the leader refuses for a sequencer, and for the only history node.
+A node that differs only in its zone is now changed in place, and goes on running. That was tried on three sequencers, a host, a gateway and the only history node. `weft node add` also took the zone `A` beside `a`, which `weft init` refuses.

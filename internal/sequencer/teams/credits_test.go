@@ -81,6 +81,30 @@ func TestCreditsAreExactWhateverBecomesOfTheReports(t *testing.T) {
 	}
 }
 
+func TestAReportThatWouldLeaveAGapIsIgnored(t *testing.T) {
+	r := withTeams(2)
+	charge(r, "t2", 1, storing(common.Address{1}, 100), 0)
+	charge(r, "t3", 1, storing(common.Address{1}, 100), 0)
+	first := &protocol.CreditReport{Through: 5, Teams: []protocol.TeamBytes{{Team: 2, Bytes: 100}}}
+	second := &protocol.CreditReport{After: 5, Through: 9, Teams: []protocol.TeamBytes{{Team: 3, Bytes: 100}}}
+	for _, report := range []*protocol.CreditReport{second, first, second} {
+		r.Credit(report)
+	}
+	expectState(t, r, "after both reports", 0, 0)
+}
+
+// Two addresses clear 1,000 bytes each, and only half of that was their team's.
+func TestIPAddressesShareNoMoreThanTheirTeamIsCredited(t *testing.T) {
+	r := withTeams(1)
+	for _, ip := range []string{"x", "y"} {
+		r.Charge(&entry.Entry{Payer: 2}, &protocol.Payer{IP: ip}, 1, new(storing(common.Address{1}, 1000, -1000)), 0)
+	}
+	r.Credit(&protocol.CreditReport{Through: 1, Teams: []protocol.TeamBytes{{Team: 2, Bytes: 1000}}})
+	if got := r.team(2).StateByIP; got["x"] != 500 || got["y"] != 500 {
+		t.Errorf("the addresses have %v bytes, want 500 each", got)
+	}
+}
+
 func TestARecoveryToAnEarlierPositionTakesCreditsBack(t *testing.T) {
 	r := withTeams(1)
 	charge(r, "t2", 1, storing(common.Address{1}, 1000), 0)
