@@ -2,6 +2,7 @@ package txpool_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,38 @@ func TestNoClaimInTheLogHasTheMixOfALaterBlock(t *testing.T) {
 	}
 	if followed == 0 {
 		t.Error("no claim followed a mix")
+	}
+}
+
+// Bug 343. A guess is what another run found, and that run may have looked up a later block's mix in a table.
+// The probe's first slot follows its block, so two of its runs can guess wrong at the same access. Its next slot is that guess.
+func TestNoClaimInTheLogShowsAGuess(t *testing.T) {
+	for phase := range 10 {
+		after := time.Duration(phase) * entry.BlockInterval / 10
+		t.Run(fmt.Sprint("new after ", after), func(t *testing.T) { probeGuesses(t, after, 800_000, 0) })
+		t.Run(fmt.Sprint("heavy and saved after ", after), func(t *testing.T) { probeGuesses(t, after, 900_000, 1) })
+	}
+}
+
+func probeGuesses(t *testing.T, after time.Duration, memory, voids int) {
+	const lessons = 4
+	secret := common.Hash{0: 0x5e, 31: 0xc7}
+	probe := program.New().Push(memory).Op(vm.MLOAD, vm.NUMBER, vm.CALLER, vm.ADD, vm.SLOAD, vm.SLOAD, vm.STOP)
+	code := program.New().Op(vm.CALLDATASIZE).Push(4+probe.Size()).Op(vm.JUMPI).Append(probe.Bytes()).Op(vm.JUMPDEST, vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD)
+	teacher, twin, table := addressIn(1, "teacher"), addressIn(1, "twin"), map[common.Hash]common.Hash{}
+	for i := range lessons {
+		table[word(1+i)] = secret
+	}
+	n := start(t, setup{gateways: 1, contracts: map[common.Address]cluster.Account{teacher: {Code: code.Bytes(), Storage: table}, twin: {Code: code.Bytes()}}})
+	for i := range lessons {
+		n.gateways[0].take(n.newAccount().call(0, teacher, word(1+i).Bytes())).runs(time.Second)
+	}
+	n.pass(after)
+	n.perGas = 20 * time.Nanosecond
+	n.save("prober", n.newAccount().call(0, twin, nil), voids).runs(5 * time.Second)
+	for _, l := range n.log {
+		if slices.ContainsFunc(l.work.Entry.Claims, func(c entry.Claim) bool { return c.Slot == secret }) {
+			t.Errorf("position %d claims a slot that only a guess names", l.work.Entry.Position)
+		}
 	}
 }

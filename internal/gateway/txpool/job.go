@@ -104,7 +104,7 @@ type nature struct {
 	inOutage   bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
 	lagging    entry.Group   // the last whose brake it waited for
 	passed     []*brake      // those that have let it go
-	setbacks   int           // voids, and runs in the lane that went over the budget
+	setbacks   int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
 	outlasted  uint8         // see protocol.Returned
 	reserved   bool          // its last run writes a key that the lane has reserved
 	exact      bool          // the sequencers take only an exact attempt

@@ -269,7 +269,7 @@ func (p *Pool) advancePrepared(j *job) {
 		s.overtaken++
 		p.awaitCore(j)
 	default:
-		p.submitInTime(j)
+		p.submitInTime(j, &f)
 	}
 }
 
@@ -314,7 +314,10 @@ func (p *Pool) awaitCode(j *job, code protocol.CodeRef) {
 }
 
 // submitInTime submits a job's attempt, if that would reach the block that its run was for.
-func (p *Pool) submitInTime(j *job) {
+//
+// What a run did after a wrong guess must not reach the log. Clients can read an attempt's claims,
+// and a guess may be what another run has found with the mix of a block that has not begun.
+func (p *Pool) submitInTime(j *job, f *findings) {
 	run, aim, now := j.prepared.run, max(j.search.aim, p.clock.Now()), p.clock.Now()
 	switch timing := p.log.Timing(run, aim, now); {
 	case timing == predict.Early:
@@ -326,8 +329,24 @@ func (p *Pool) submitInTime(j *job) {
 		}
 		p.missedBlock(j)
 		p.awaitCore(j)
-	default:
+	case f.astrayAt < 0:
 		p.admit(j, p.submit)
+	case j.exposure == saved: // its attempt will be void, and so counts towards those after which the lane makes sure of it
+		j.prepared.cutAfter(f.astrayAt)
+		p.admit(j, p.submit)
+	default: // it goes on as after a void
+		j.nature.hot = true
+		j.nature.setbacks++
+		p.awaitCore(j)
+	}
+}
+
+// cutAfter keeps only the keys of the accesses up to an index, as reads. The run may have written those keys later.
+func (d *draft) cutAfter(last int) {
+	run := d.run
+	d.reads, run.Result.Accesses, run.Extra, run.LogClaim = d.reads[:last+1], run.Result.Accesses[:last+1], nil, 0
+	for i := range run.Result.Accesses {
+		run.Result.Accesses[i].After = run.Result.Accesses[i].Before
 	}
 }
 
