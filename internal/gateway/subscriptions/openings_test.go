@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,4 +106,36 @@ func TestOpeningLogsComeOnceAndBeforeTheirBlocksEvents(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An interruptedLog calls midRound after a round has decided whether to fetch the opening logs, and before its plan.
+type interruptedLog struct {
+	*openedLog
+	midRound func()
+}
+
+func (l interruptedLog) LastEntries(ctx context.Context, after, last entry.Position) ([]protocol.LastEntry, error) {
+	l.midRound()
+	return l.openedLog.LastEntries(ctx, after, last)
+}
+
+// The newcomer's head is older than the round's, so it gets that round's events, and must get their block's opening log too.
+func TestASubscriberThatJoinsARoundGetsItsOpeningLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &openedLog{fakeLog: newFakeLog()}
+		l.beginBlock()
+		l.emit(entry.Log{Address: common.Address{1}})
+		h, head := l.newHub(1<<30, 1<<20), l.head()
+		var newcomer *Subscription
+		h.config.EncodeEvent = func(e *protocol.Event) []byte { return fmt.Append(nil, e.Record.Block, e.IsOpening()) }
+		h.config.Source = interruptedLog{l, sync.OnceFunc(func() { newcomer, _ = h.Logs("b", head, Query{}) })}
+		first, _ := h.Logs("a", head, Query{Filter: protocol.Filter{Addresses: []common.Address{{2}}}})
+		l.beginBlock()
+		l.emit(entry.Log{Address: common.Address{1}})
+		time.Sleep(time.Second)
+		synctest.Wait()
+		wantHeard(t, newcomer, nil, "2 true", "2 false")
+		first.Close()
+		closeAndRest(newcomer)
+	})
 }
