@@ -109,3 +109,21 @@ A query without an address or a topic gets ten more logs a second, so over more 
 
 `TestEveryReaderGetsTheOpeningLogs` compares ranges, blocks by hash, a filter and a subscription with the receipts. `TestPlainGoEthereumGivesTheOpeningItsReceipt` replays an opening as a fork does.
 The judge of `lab/promises` demands the opening logs of every query, filter and subscription that selects them.
+
+### Review of the fix
+All of this was on real processes, on networks that the release began.
+
+| Tried | Result |
+|---|---|
+| Five queries, each by a filter that was polled at two gateways, and by subscriptions that came and went at random: 347 readers in all. The chain was busy and idle in turn. Gateways and sequencers were killed, and a group and a gateway paused | 24,736 logs arrived as the receipts have them, with none skipped or repeated |
+| 400 random ranges of up to 700 blocks, across the switch, an epoch's end, a recovery, and history | Each equalled the receipts |
+| Ranges in, beside and across two deleted segments of history, one of them without any entry | An error that names the block, or the whole answer |
+| The opening transaction under both rules, with all five tracers, alone and in its block | The same trace both ways, with its receipt's gas |
+| 240 transactions that call the emitter in all four ways, with and without value, read its code and balance, or destroy themselves in its favour | `weft verify` found no mismatch |
+| `TestIndexersFollowAQuietChain` | Passed |
+
+The changed tests are as strict as before. But no test failed without the repetition of a round that a subscriber has joined, since the random test's subscribers always have the newest head. `TestASubscriberThatJoinsARoundGetsItsOpeningLogs` now does.
+
+**Bug 337: the emitter hid a contract of the genesis.** Its address was `0xb10c`, which an operator could well have chosen. On a network of the release with a contract there, the upgrade made its calls revert,
+`eth_getCode` of old blocks gave nothing, and `eth_getLogs` denied its old log. To refuse such a genesis would have kept that network from opening. So the address now begins with 18 bytes of a hash, and only a genesis with code at that address is refused.
+The same network then kept its contract, code and logs. A balance at the emitter's address is an ordinary balance that nobody can spend.

@@ -72,3 +72,37 @@ The times are from `BenchmarkAncestry`, on a machine that was busy with other wo
 `TestNoAnswerForetellsABlock` asks for 30 later blocks from one old block, in every way, and looks for their true values in the answers. `TestPrevrandaoIsTheServedMix` demands one attempt of a transaction
 whose slot is its mix. `entry` tests a chain through the switch, recoveries and an epoch's end against plain headers, and `order` that the seed outlives leaders and snapshots, stays out of the log, and changes in a recovery.
 The first two fail on `470fde3b`. On real processes, 211 blocks had an unbroken hash chain while each of three sequencers was killed in turn, and `BLOCKHASH` of a block of rules 1 was right after an upgrade.
+
+## Review
+A second developer tried to learn a future value as an ordinary client, and did: that is bug 343, below.
+
+| Tried on real processes | Result |
+|---|---|
+| 4,396 blocks of a network that the release began, with kills of two sequencers and both gateways | Each hash was its header's. A hash chain began only at the switch and at block 4,096 |
+| 2,032 transactions that log `PREVRANDAO` and `BLOCKHASH` of 1 and 256 blocks back, also across a recovery | All as in the headers, and `weft verify` agreed |
+| A backup and a recovery | A new hash chain began at the first new block |
+| A search of 334 files for the seed's bytes: nodes' folders, logs, history and a backup | Only the sequencers' Raft logs and snapshots had them. Compressed files were not unpacked |
+
+These were only read. A refusal quotes no address, slot or amount of a run, but for the number of a group that it waits for. An attempt that is turned down is shown nowhere. A timeline has only durations.
+`weft_quota` shows the predicted gas and bytes of a transaction that is with the lane, which is some 20 bits. Tests fail without the sequencers' check of `NotBefore`, and without the seed in a snapshot.
+
+### Bug 343: a void attempt's claims showed a later block's mix
+A gateway guesses an unknown slot by what the same place in the same code found last time, whichever transaction ran it. And a run that had guessed wrong was submitted if it had got no further than the run before.
+
+So one heavy transaction looks up each byte of its mix in a table. Being slow, it is predicted some blocks ahead, and it teaches the guesses. A second transaction reads 32 empty slots at the same places, gets those guesses,
+and reads the slot that they spell. It is sent just before a block's end and takes another path in the next block, so its second run gets no further. Its attempt is void, and `weft_attempts` shows the slot.
+
+Without an API key, 9 of 28 such probes gave 26 to 31 of the 32 bytes of a mix. Three of those were of a block one or two after the attempt's own. The hash chain tells a right value from a wrong one, so a few wrong bytes can be searched for.
+
+| Way | Why or why not |
+|---|---|
+| Learn no guesses from a run that has read its block | Whether a key is in the cache at all would carry the value just as well. Reasoned |
+| Submit no run that has guessed wrong, and go on as after a void | Built. But two long searches of `long_search_test.go` went over their limits, and three others took 1.5 to 2.4 times as long. They are saved transactions. I first blamed the lack of an exact attempt, and then the restart of the search, and neither was the cause |
+| **The same, but a saved transaction still makes its attempt, with only the keys up to the wrong guess, as reads** | Chosen. The long searches take exactly as long as before |
+
+`TestNoClaimInTheLogShowsAGuess` fails without the fix in 9 of its 20 cases. With the fix, 28 probes on real processes gave no void attempt, on a busier machine. Neither new case occurred in 10 s each of `market` and `hot-pool` at 400 tx/s.
+
+### What still leaks is more than a coin's toss
+The section above says "the very next block", which is too kind. Any transaction with a slow run is predicted twice that time ahead, and after each miss twice as far as its last try took, up to 30 s. The lane's reservation aims further still.
+Such a run leaves its keys in the cache. Other transactions can each find out by their delay whether one key is there, so 256 of them can spell a whole mix, and a mix gives all the earlier mixes of its epoch. That was reasoned, and not tried.
+To stop it, no run could have a value before its block begins, and a slow transaction whose keys follow that value could then never end. The manual now says that a determined client can do this.
