@@ -24,3 +24,7 @@ The inspection reads samples. A folder in which only other records differ is mar
 
 ## Tests
 `TestAFolderOfAnUnreleasedCommitIsRefusedAndKept` starts each role on a real folder of `5f19178`, and compares every file's bytes afterwards. `TestARecordOfAnotherShapeIsNoDamage` does without the inspection. Both are in `ops/roles`.
+
+## Review
+Old copies and a replica's files were laid over folders on real processes, and none was taken for another version: see [the review of the upgrade](freezing-version-1.md#review).
+No such run met a blob file of the same name and size with other kinds of values. For that case the message now says to empty the folder. `TestAnEntryOfAnotherShapeIsReportedAndIsNoDamage` covers a record that a running relay meets.

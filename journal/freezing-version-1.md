@@ -48,3 +48,39 @@ It took four tries to make:
 4. The voids are now attempts that claim no key, from `lab/mispredict`. So the program that makes the network has to be built in the release's tree.
 
 A test now asserts that the network has what it is for.
+
+## Review
+A reviewer made twelve other networks with the release, and opened each with the new binary, on real processes. The release's own answers were the reference: every block, the receipts and logs of
+every block that has a transaction, and for a sample of the transactions their traces, calls and old state. That was about 26,000 answers. Some were errors for pruned state. No block, receipt, log, trace or team's total differed.
+
+| Network | How it ended |
+|---|---|
+| no transaction | stopped |
+| `dynamic`, with a relay and a lane | killed while a group was paused |
+| `market`, 1 sequencer, a retention of 10 s | killed under load |
+| `order-books`, 5 sequencers | killed with one sequencer 28 s behind, and another wiped 0.6 s before |
+| `nft-drops` | killed while half of all addresses were moving |
+| `factory`, with archive hosts, an added group and a replaced sequencer | stopped |
+| odd transactions: failed deployments, 3,000 logs, value sent to `0x…b10c`, code in the genesis | killed |
+| `weft up` on three addresses with a shared store, recovered once by the release, 400 days old | stopped |
+| `weft dev`, 400 days old | killed |
+| the release's scenarios `shuttle`, `disks` and `quotas` | killed amid their faults |
+
+Each then passed `weft verify`. The old times came from a build of the release whose sequencers subtract 400 days. These also gave the same answers:
+- Five of the networks, with 30 rounds of kills during the first start and the switch.
+- Wiped nodes, and recoveries from the release's backup, with and without survivors.
+- After the switch, a folder of version 1 put back, or laid over a node's folder, or with a replica's blob files in it. Each node caught up or rebuilt itself, and none said *unknown version*.
+- An upgrade of one node at a time under load, as the release's guide has it. Transactions waited for up to 14 s, and none was lost.
+
+The tests of the stored network pass in a build whose `time.Now` is 800 days ahead, and no file of either zip holds a path of the machine that made it, by a search of their bytes.
+
+One answer does differ. `eth_simulateV1` on top of an old block makes its imagined blocks under rules 2, so their hashes are others than the release gave, and they see the code at `0x…b10c`. No such block was ever stored.
+
+Two messages were wrong, and each now has a test that fails without its fix:
+- **Bug 339.** After a long stop only the leader said that the log waits for `weft time confirm`. On the other machines `weft up` and the logs showed a sequencer that was "catching up". The leader's messages now carry its gap, and every sequencer reports it.
+- **Bug 345.** A node that was upgraded beside the release was told that "only adjacent releases work together", and the manual said to go back, which its folder no longer allows. Both now say to restart every node on the new binary.
+
+Only read:
+- A peek at nonces during the replay converts the whole state. It costs only time, and only until the switch.
+- A backup's ledger of an unknown shape is made again. It is derived from history, and a later release's backup is refused earlier, by its mark.
+- `compat.Written` is right for a release that knows version 2 as its newest. The first release that adds version 3 must make it depend on the log's rules.
