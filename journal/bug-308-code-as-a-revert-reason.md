@@ -29,3 +29,5 @@ The reviewer saw no simple mend. Any output might be code that there was no gas 
 
 An outcome now keeps the output only if the error is a revert (`reasonOf`, in `evm/execute`), so a receipt can show whatever its outcome has. Entries of rules 1 run as before, since their settlements' checksums cover that code,
 and `mayHaveReverted` still hides it in their receipts. The test that was expected to fail passes, and `TestOnlyRules1KeepTheCodeThatADeploymentCouldNotStore` holds both versions.
+
+A reviewer read this, and saw the last test fail without the change.

@@ -79,3 +79,15 @@ The bound is above what transfers can reach: the gas of one transaction pays for
 `weft verify` checks every stamp. The simulation's `chatter` emits a number of logs that the call before chooses, on the same keys.
 
 The checker of promises demanded the old formula. It can't see claims, so it now demands that a block's indices rise from 1, have no gap within a transaction, and leave at most 1,024 for each earlier attempt.
+
+## Review
+
+The second and third points under "What is left" were wrong answers. They are [bug 347](bug-347-spoiled-claims-of-logs.md), whose allowance for each block replaces the limit of 1,024 above.
+
+On real processes, 1,500 calls with three or four logs each went through the lane and two gateways, with 55 voids, and all sequencers were killed midway. Each receipt's logs were then the same in `eth_getLogs` by block and by position, and in a filter.
+Receipts, traces and `eth_getLogs` stayed the same once the relays had pruned them, and after a recovery from a backup. `weft verify` passed each time.
+Chains of nonces with up to 30,000 logs each ran on a busy key without a refusal, as on the first release. A saved call with 16,384 logs ends while another group is down (on the fake clock).
+That a recovery begins a new block, and so a new sum, was only read.
+
+The changed tests of filters' pages and of the bench's subscribers are stricter than before, since they compare whole indices.
+The simulation's test on 1, 3 and 16 groups takes the first seed with a chain of voids, fails if there is none, and skips no seed that fails. So it is as strict.

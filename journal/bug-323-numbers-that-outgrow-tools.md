@@ -31,3 +31,7 @@ Ten years at 100,000 tx/s and ten blocks a second make 3.2 × 10¹³ positions (
 | A team's total of gas | 63 bits | After 29 years, if one team sends everything at 100,000 gas each | Stated |
 | A block's number in a segment's name | 12 digits | No | |
 | The epochs of the pool's jobs, and the generations of the lane's table | 32 bits | They are compared only for equality, with a value from moments before | |
+
+## Review
+
+The code was read, and its tests fail with the old nonce. `weft verify` passed on real processes with 56 voids, also from history and after a recovery. The table was not checked again.

@@ -76,3 +76,11 @@ ends with new code in the state fails as a whole, and uses all its gas (`evm/dep
 
 `TestASavedCallDeploysNothingAgainstItsQuota` passes, and fails without the rule. `TestARunThatMayNotDeployFailsAsTheOracleSays` holds the interpreter, the traces and the oracle to each other in eight ways of creating.
 `TestASavedCallThatMayNotDeployFails` has a real gateway adopt such a call, and ends with `weft verify`. In the simulation, gateways name different payers for one transaction.
+
+## Review of the remainder
+
+On real processes, nine saved calls that may not deploy were retried on a key that the lane was busy with, whose other callers use the newest contract. Each failed, and kept its receipt and trace after pruning and after a recovery. `weft verify` passed each time.
+One more was void when the network was lost. It failed in the recovered network, as it should. The tests fail without the rule.
+
+The review found [bug 348](bug-348-a-tentative-sponsors-bar.md), and that such a call left a gap among its block's logs ([bug 347](bug-347-spoiled-claims-of-logs.md)).
+The judge of the promises now replays a receipt with `"mayDeploy": false`. It passed a run with a barred creation and a barred call to a factory.

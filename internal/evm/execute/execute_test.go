@@ -42,16 +42,19 @@ func TestAnEntryIsVoidBeyondItsClaimOfLogs(t *testing.T) {
 	contract := common.Address{0xc0}
 	code := program.New().Op(vm.PUSH0, vm.PUSH0, vm.LOG0, vm.PUSH0, vm.PUSH0, vm.LOG0).Bytes()
 	claims := entry.Claims{{Key: entry.Key{Address: contract, Kind: entry.Code}}, {Key: entry.Key{Address: contract, Kind: entry.Logs}}}
+	claims = append(claims, entry.Claim{Key: entry.Key{Address: common.Address{0xc1}, Kind: entry.Code}, Write: true}) // it was predicted to deploy
 	for _, c := range []struct {
-		rules compat.Version
-		claim uint32
-		want  entry.Verdict
+		rules    compat.Version
+		claim    uint32
+		noDeploy bool
+		want     entry.Verdict
 	}{
-		{compat.Version2, 0, entry.Void}, {compat.Version2, 1, entry.Void}, {compat.Version2, 2, entry.Committed}, {compat.Version2, 3, entry.Committed},
-		{compat.Version1, 0, entry.Committed},
+		{compat.Version2, 0, false, entry.Void}, {compat.Version2, 1, false, entry.Void},
+		{compat.Version2, 2, false, entry.Committed}, {compat.Version2, 3, false, entry.Committed},
+		{compat.Version2, 2, true, entry.Void}, {compat.Version1, 0, false, entry.Committed},
 	} {
-		e := &entry.Entry{Place: entry.Place{Rules: c.rules}, Attempt: entry.Attempt{Claims: claims, LogClaim: c.claim}}
-		work := &entry.Work{Entry: e, Inputs: []common.Hash{crypto.Keccak256Hash(code), {}}}
+		e := &entry.Entry{Place: entry.Place{Rules: c.rules, NoDeploy: c.noDeploy}, Attempt: entry.Attempt{Claims: claims, LogClaim: c.claim}}
+		work := &entry.Work{Entry: e, Inputs: []common.Hash{crypto.Keccak256Hash(code), {}, {}}}
 		msg := &evm.Message{From: common.Address{0xa0}, To: &contract, Nonce: 1, Gas: 100_000}
 		if o := execute.New(1).Run(work, msg, func(common.Hash) ([]byte, bool) { return code, true }); o.Verdict != c.want {
 			t.Errorf("two logs, under rules %d with a claim of %d, have verdict %d", c.rules, c.claim, o.Verdict)

@@ -1,6 +1,8 @@
 package txpool_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,24 +70,21 @@ func TestManyWrongPredictionsOfLogsLeaveABlocksIndicesSmall(t *testing.T) {
 	const calls, logs = 100, 1000
 	trap := addressIn(0, "trap")
 	code := baited(func(p *program.Program) { emit(p.Push(0).Push(700_000).Op(vm.MSTORE), logs) }, func(*program.Program) {})
-	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
+	n := start(t, setup{gateways: 2, logTakes: 80 * ms, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
 	n.perGas = 0
-	n.gateways[0].take(n.newAccount().withGas(3_000_000, &trap, nil)).runs(promptly)
-	n.gateways[0].holdAnswers[updates] = true
-	n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64))).runs(promptly)
-	var all []*submission
+	n.pass(time.Second)
+	n.gateways[0].take(n.newAccount().withGas(3_000_000, &trap, nil)).runs(time.Second)
+	all := []*submission{n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64)))}
+	n.pass(5 * ms)
 	for range calls {
 		all = append(all, n.gateways[0].take(n.newAccount().withGas(3_000_000, &trap, nil)))
 	}
-	n.pass(20 * ms)
-	n.gateways[0].holdAnswers[updates] = false
 	for _, s := range all {
 		s.runs(5 * time.Second)
 	}
-	for _, e := range n.log {
-		if e.FirstLog > limits.InexactLogs {
-			t.Fatalf("the logs of position %d begin at index %d", e.Position, e.FirstLog)
-		}
+	highest := slices.MaxFunc(n.log, func(a, b logged) int { return cmp.Compare(a.FirstLog, b.FirstLog) }).FirstLog
+	if highest < 3*logs || highest > limits.InexactLogs {
+		t.Errorf("an entry's logs begin at index %d, in a block with some wrong predictions and at most %d logs", highest, logs)
 	}
 	n.isLeftEmpty()
 }
