@@ -9,3 +9,9 @@ A range that ended in the future got "header not found". The specification has -
 To refuse that would fail such pollers whenever the network is quiet. Instead the search waits for that block's end, 100 ms at most, and answers for it. It is then the latest block, so the answer is true.
 
 Tests: `TestAnImpossibleRangeOfLogsIsAnError` and `TestABlockThatOneGatewayHasNamedIsNotBeyondTheHeadOfAnother`.
+
+## Review
+viem, ethers and `ethclient` ran behind a proxy that gave each request to the next of two gateways. The watchers of viem and ethers, by filter and by ranges, never met -32602, and each got all 1,371 events.
+ethers with `polling: true` gave 2,826, since it starts a search for each new block at once, all from the same block. The manual now says so.
+But a range from the latest block + 1 mostly failed under load: that is [bug 344](bug-344-the-block-after-the-latest.md).
+The test fails if a range that runs backwards is let through.

@@ -40,3 +40,18 @@ A filter of `470fde3b` has no query in the log. The conversion drops its cursor,
 `TestPollsWithLittleRoomGiveEachOpeningLogAndEventOnce` makes pages of a few dozen logs, and four polls at once. They failed with "response too large": a poll that another had overtaken began again, but kept the room of the page that it had dropped. It now gives that back.
 
 `TestAFilterOutlivesTheRestartOfEveryNode` kills the only gateway, and then every sequencer and host too. The check of the promises no longer excuses a lost filter after any fault.
+
+## Review
+These are single runs on real processes, with three sequencers and two gateways on four cores of a busy machine. None found a fault.
+
+| Tried | Result |
+|---|---|
+| Four filters with four pollers each, for a minute. Six times the leader was killed, and a gateway within the election. Twice all gateways and sequencers were | 14,363 polls, and 12 broken connections. Compared with `eth_getLogs` and the headers, none of 6,324 items was skipped or repeated |
+| The same pollers with `replyBytes` at 64 KiB, from a backlog of 12 s with many empty blocks | None of 1,776 items was skipped or repeated |
+| Filters of `470fde3b`, after the upgrade | "filter not found", and new filters work |
+| One client takes every filter that it can | It gets 2,049, or 105 with 5,000 values each, which is 16 MiB. After the first, another client still got a filter |
+| One client installs and uninstalls in a loop | 440 small filters a second took the leader from 0.13 to 0.54 of a core, and a send's median from 7 to 21 ms. Of the largest it gets 14 a second, which cost the leader 0.06 of a core more |
+| It polls the largest filters | 63 polls a second, with about the same cost |
+
+With those 16 MiB of queries, a sequencer had 170 to 200 MB of memory, against 100 MB before. A snapshot's size was not measured; `queryRoomBytes` bounds it.
+The tests fail if a gateway tells nobody of its write, or if a snapshot forgets the clients' shares. The deleted tests pinned only the keepers and their handover.

@@ -48,3 +48,18 @@ Single runs on four cores of a busy machine. One group of two was paused, and th
 
 ## What is left
 A client that never gives a transaction up calls at a rate that grows with the outage. In the end that is an overload like any other ([bug 72](bug-72-resends-feed-an-overload.md)), and resends count against a quota of calls.
+
+## Review
+Single runs of the final code, on four cores of a busy machine, with one group of four down. The same address and another each sent 20 transactions a second to a healthy group. HTTP allowed 18,000 connections.
+
+| Load on the group that is down | Calls for the healthy group |
+|---|---|
+| 1,000 sends a second on WebSockets, each sent again every 5 s, for 100 s | None failed or took over 3 s |
+| 8,500 HTTP clients at one address, with plain sends, polls of receipts, and reads, for 15 s | No send, receipt or read failed |
+| 8,500 HTTP clients at one address that send again at once, for 20 s | None failed. But 9,000 waits a second were ended, which kept 1.5 cores of the gateway busy |
+| 10,000 such clients, which is beyond the address's share of 9,000 connections | 25 of about 380 at that address lost their connection. None at the other address did |
+
+So the loop of "A wrong guess" is still there, once clients that really listen hold over three sevenths of `connections`. A larger `connections` ends it.
+
+**On the main path** a send takes the list's lock twice, and all clients share that lock. In a benchmark of the list alone, a send on a socket that has others under way took 0.18 µs (0.37 µs with four cores) and allocated nothing.
+A send that is alone on its socket took 1.5 µs, with six allocations of 400 bytes in all. A send over HTTP has two such waits. At 100,000 sends a second, the first case is 2 to 4% of a core.

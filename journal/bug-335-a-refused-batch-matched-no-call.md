@@ -17,3 +17,6 @@ go-ethereum answers only a large batch's first call, and its client fills in the
 Only whole calls do, which keeps the reply within a few times the request. If even that has no room, the first call alone is answered.
 
 `TestGoEthereumsClientCanMatchEveryRefusal` uses that client on both transports.
+
+## Review
+A batch of 1,001 calls got an error for each id from a real gateway. The test fails if the refusal has a null id again. The other refusals were only read.

@@ -19,3 +19,6 @@ It also refuses overrides that it can't obey, such as another gas limit or a mov
 ## Test
 `TestEveryFormOfAnArgumentThatGoEthereumTakesIsTaken` has 30 calls. The table was run once against a go-ethereum node in the same process, which is not kept because it needs more modules.
 That corrected two guesses: go-ethereum takes no `null` for `eth_getBlockByNumber`'s flag or for `eth_feeHistory`'s percentiles, though Weft does. Its fresh chain had no safe or finalized block, and it gave the other 26 answers as listed.
+
+## Review
+A real gateway ran a call with `input` beside another `data`, and still refused five topics, and 2,000 choices for a topic. The test fails if `data` wins. The comparison with go-ethereum was not made again.

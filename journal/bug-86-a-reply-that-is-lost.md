@@ -39,3 +39,21 @@ a write that only a silent keeper has heard of ([bug 219](bug-219-a-silent-keepe
 The argument was checked once more, and holds for both halves. A lost reply looks like a delivered one to every node, and go-ethereum loses those events too. A death just before the last bytes looks like a death just after.
 One part is a choice, and no law: a firewall that refuses connections is taken for its gateway's death. Otherwise a filter would wait for every killed gateway to start again. The price is the same repeat of one reply, and never a skip.
 The tests now assert that only that one reply is affected, and that `eth_getLogs` still has its events.
+
+## Review of the limit
+`lab/promises -strict` had once failed on such a repeat. That poll ran from 13.50 to 13.67 s, and every node lost power at 13.63 s, so it was this limit.
+By reading, the moment is no longer than at `470fde3b`: a gateway then told the log and three keepers, and now tells the log and all gateways.
+If all gateways die at once, it lasts until the log has saved the write. `470fde3b` lost the filter in that case.
+
+The judge was wrong both ways. Any fault of the gateway between the two polls excused any number of repeats, even SIGTERM or a wrong clock, and `-strict` failed on them all. The record now has the time of each death.
+
+| What came again | Verdict |
+|---|---|
+| One reply, whose gateway died during that poll or within 250 ms after it | Kept, and counted |
+| One reply, whose gateway was out of reach from then until it died | `LIMITED`, as the guide to events admits it |
+| Anything else | Broken |
+
+Four runs with `-strict`, with 21 blackouts among their faults, had no repeat. So the judge was tried on gateways that sleep between the write and the news of it, in six blackouts.
+With a sleep of 150 ms, 18 replies came again and the run passed. With 700 ms, it failed on 17 of 30.
+
+The new tests of limits [29](bug-29-a-refusal-after-unknown.md), 86, [147](bug-147-saved-does-not-fix-the-position.md) and [177](bug-177-a-node-that-computes-wrongly.md) were read beside the old tests and the arguments. Each sets up the same case as before, and asserts what the promises now state.
