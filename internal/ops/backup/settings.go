@@ -33,6 +33,9 @@ type savedTeams struct {
 	Passed *protocol.TeamsExport
 	// Later has the settings that a recovery has added to Export. If that is repeated, it may begin from another export, and with fewer survivors.
 	Later []entry.TeamSettings
+	// ChangesFrom is the first position that the backup's own export lacked, or 0 if Export is still that. A recovery moves
+	// Export's position on, perhaps past changes that it could not read. If it is repeated, it must look for those again.
+	ChangesFrom entry.Position
 }
 
 // saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.

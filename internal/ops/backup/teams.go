@@ -16,13 +16,17 @@ import (
 // updateTeams adds every change of the teams that history or a survivor has, so that no revoked key comes back.
 // That includes changes beyond a gap: the transactions there are given up, but the operator's word still stands.
 func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, error) {
-	from, format := teams.Export.Position, teams.Export.Format
+	from := teams.Export.Position
 	var later []entry.TeamSettings
 	if saved, err := p.loadTeams(); err == nil { // a survivor's export may end with records that were never committed
-		if from = min(from, saved.Export.Position); saved.Log == teams.Log {
+		if from = min(from, saved.Export.Position); saved.ChangesFrom != 0 {
+			from = min(from, saved.ChangesFrom-1)
+		}
+		if saved.Log == teams.Log {
 			later = saved.Later
 		}
 	}
+	teams.ChangesFrom = from + 1
 	sealed, hasAll, err := p.sealedTeams(ctx, from)
 	if err != nil {
 		return teams, err
@@ -41,7 +45,7 @@ func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, e
 		}
 	}
 	head := p.ledger.Head
-	wasRecorded := format > compat.Version1 && head.Rules > compat.Version1 && head.RulesFrom <= from+1 // no batch of rules 1 has settings
+	wasRecorded := head.Rules > compat.Version1 // no batch of rules 1 has settings, but the next has those of every team
 	if end := time.Unix(int64(head.Time), 0); hasAll && wasRecorded && end.After(teams.Time) {
 		teams.Time = end
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history"
@@ -98,6 +99,41 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 				t.Error("the operator is told that the teams are older than the log")
 			}
 		})
+	}
+}
+
+// The first try goes on beyond a gap that hides a revocation. The second has the missing segment, which lies before the first try's end.
+func TestARepeatedRecoveryTakesARevocationFromALateSurvivor(t *testing.T) {
+	r, stolen := hosttest.NewWithHistory(t, 2, 0, retentionSeconds), []common.Hash{protocol.KeyDigest("stolen")}
+	b := newBackup(t, r)
+	changeTeams(t, r, protocol.TeamChange{Name: "a", Add: true, NewKeys: stolen})
+	r.Run(100)
+	backUp(t, r, b)
+	mustSucceed(t, vfs.Copy(b.FS, "/backup/teams", "/teams"))
+	r.Run(10)
+	changeTeams(t, r, protocol.TeamChange{Name: "a", RevokedKeys: stolen})
+	r.Run(10)
+	revokedBy, want := r.Last(), teamsOf(t, r)
+	awaitSealed(t, r, revokedBy)
+	r.Run(100)
+	mustSucceed(t, b.FS.RemoveAll("/backup/ledger"))
+	backUp(t, r, b)
+	mustSucceed(t, vfs.Copy(b.FS, "/teams", "/backup/teams")) // as if no later round had got the teams from the leader
+	survivor := objects.Folder(loseNetwork(t, r), nodetest.Dir+"/"+history.OwnStore)
+	for _, ref := range catalogOf(t, b).Segments(0) {
+		if ref.First <= revokedBy && ref.Last >= revokedBy-10 {
+			mustSucceed(t, copyOfHistory(b).Delete(t.Context(), ref.Name()))
+		}
+	}
+	for _, stores := range [][]objects.Store{nil, {survivor}} {
+		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Stores: stores, JoinGaps: true})
+		if mustSucceed(t, err); recovery.Position <= revokedBy {
+			t.Fatalf("the revocation preceded position %d, and the recovery is %+v", revokedBy, recovery)
+		}
+	}
+	bringBack(t, r, b)
+	if got := teamsOf(t, r); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the teams are\n%v, want\n%v", got, want)
 	}
 }
 

@@ -86,6 +86,10 @@ func (m *Machine) WallMs() int64 { return m.wallMs }
 // Apply takes over the proposal, and returns the next batch and a reply to each request.
 // The caller has made sure that this binary knows the proposal's rules.
 func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitReply) {
+	var settings []entry.TeamSettings
+	if m.head.Rules == compat.Version1 { // whose batches had no changes of teams, so a recovery from an older backup needs them all
+		settings = m.teams.AllSettings()
+	}
 	if rules := max(p.Rules, compat.Written); rules > m.head.Rules {
 		m.head.Rules, m.head.RulesFrom, m.switched = rules, m.head.Position+1, true
 	}
@@ -94,7 +98,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	}
 	m.tick(p.WallMs)
 	m.full, m.crowded, m.head.Tenure = p.Full, p.Crowded, p.Tenure
-	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry, Tenure: p.Tenure, Checked: p.Derived.Seq}
+	batch := &entry.Batch{Seq: m.head.Seq, Block: m.head.Block, Time: m.head.Time, Ancestry: m.head.Ancestry, Tenure: p.Tenure, Checked: p.Derived.Seq, Teams: settings}
 	replies := make([]*protocol.SubmitReply, len(p.Requests))
 	for i, request := range p.Requests {
 		replies[i] = m.serve(request, batch)

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/placement"
@@ -97,5 +98,39 @@ func TestAResumedMachineAnswersAsTheOriginal(t *testing.T) {
 		if batch, reply := apply(resumed, request); reply.Admissions[0].Status != want || batch.Block != l.Head.Block+1 {
 			t.Errorf("got %+v in block %d, want status %d in a new block", reply.Admissions[0], batch.Block, want)
 		}
+	}
+}
+
+// Batches of rules 1 have no changes of teams, so a backup from then may have a key that only the sequencers know to be revoked.
+func TestTheFirstBatchAfterRules1HasEveryTeam(t *testing.T) {
+	file, key := &cluster.File{Groups: 1}, []common.Hash{{1}}
+	old := order.New(file)
+	change := func(c protocol.TeamChange) {
+		old.Apply(&protocol.Proposal{WallMs: 1000, Requests: []*protocol.SubmitRequest{{Team: &c}}})
+	}
+	change(protocol.TeamChange{Name: "payments", Add: true, NewKeys: key})
+	backup := old.ExportTeams()()
+	change(protocol.TeamChange{Name: "payments", RevokedKeys: key})
+	resume := func(rules compat.Version, teams *protocol.TeamsExport) *order.Machine {
+		l := ledger.New(file)
+		l.Head = old.Head()
+		l.Head.Rules = rules
+		m, err := order.Resume(file, l, teams)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return m
+	}
+	upgraded := resume(compat.Version1, old.ExportTeams()())
+	first, _ := upgraded.Apply(&protocol.Proposal{WallMs: 2000})
+	if second, _ := upgraded.Apply(&protocol.Proposal{WallMs: 3000}); second.Teams != nil {
+		t.Errorf("the second batch has the teams %v", second.Teams)
+	}
+	updated, _, err := order.UpdateTeams(backup, first.Teams)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if team := resume(compat.Written, updated).Teams(&protocol.TeamsRequest{}).Teams[1]; len(team.Keys) > 0 {
+		t.Errorf("the recovered team is %+v", team)
 	}
 }

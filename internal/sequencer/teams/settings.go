@@ -15,12 +15,25 @@ import (
 
 // SettingsAfter follows a Change that was not refused.
 func (r *Registry) SettingsAfter(c *protocol.TeamChange) entry.TeamSettings {
-	record := &r.state.Teams[r.byName[c.Name]]
+	settings := r.settingsOf(&r.state.Teams[r.byName[c.Name]])
+	settings.Revoked = without(c.RevokedKeys, settings.Keys)
+	return settings
+}
+
+// AllSettings lists every team's, as entry.MergeTeams does.
+func (r *Registry) AllSettings() (all []entry.TeamSettings) {
+	for i := range r.state.Teams {
+		all = append(all, r.settingsOf(&r.state.Teams[i]))
+	}
+	return all
+}
+
+func (r *Registry) settingsOf(record *record) entry.TeamSettings {
 	t := &record.Team
 	return entry.TeamSettings{
 		Number: r.NumberOf(t.Name), Version: record.Changed, Name: t.Name,
 		GasPerSecond: t.Quota.GasPerSecond, StateBytes: t.Quota.StateBytes, Deploy: t.Quota.Deploy, CallsPerSecond: t.CallsPerSecond,
-		Keys: t.Keys, Sponsored: t.Sponsored, Tentative: t.Tentative, Revoked: without(c.RevokedKeys, t.Keys),
+		Keys: t.Keys, Sponsored: t.Sponsored, Tentative: t.Tentative,
 	}
 }
 
