@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} off the log's time.
 
+      - alert: WeftTimeIsBehind
+        expr: count(weft_sequencer_clock_error_seconds > 5 and on (node) weft_node_ready == 1) > count(weft_sequencer_clock_error_seconds and on (node) weft_node_ready == 1) / 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: block.timestamp is behind most sequencers' clocks. If they are right, run "weft time confirm".
+
       - alert: WeftUpgradeUnfinished
         expr: max(weft_node_newest_rules) > max(weft_sequencer_rules)
         for: 7d

@@ -130,3 +130,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 'A node gave a wrong result and was stopped. Receipts may have been wrong. "weft status" names it; see docs/quarantine.md.'}
+
+  - name: one clock that is ahead pages nobody; most do
+    interval: 1m
+    input_series:
+      - {series: 'weft_node_ready{node="sequencer-0"}', values: 1x6}
+      - {series: 'weft_node_ready{node="sequencer-1"}', values: 1x6}
+      - {series: 'weft_node_ready{node="sequencer-2"}', values: 1x6}
+      - {series: 'weft_sequencer_clock_error_seconds{node="sequencer-0"}', values: 20x6}
+      - {series: 'weft_sequencer_clock_error_seconds{node="sequencer-1"}', values: 0 0 0 20 20 20 20}
+      - {series: 'weft_sequencer_clock_error_seconds{node="sequencer-2"}', values: 0x6}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WeftTimeIsBehind, exp_alerts: []}
+      - eval_time: 5m
+        alertname: WeftTimeIsBehind
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: block.timestamp is behind most sequencers' clocks. If they are right, run "weft time confirm".}

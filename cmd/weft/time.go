@@ -20,7 +20,8 @@ func timeCommand() *cobra.Command {
 		Long: "Confirm that the sequencers' clocks are right, so that the log's time may jump forward to theirs.\n" +
 			"The log waits for this after all sequencers have been stopped for over an hour. It also needs this\n" +
 			"after their clocks were set forward. Check this machine's clock first: theirs must agree with it\n" +
-			"within a minute, and block.timestamp can never be taken back.",
+			"within a minute, and block.timestamp can never be taken back. If their clocks have just been set,\n" +
+			"this takes up to 30 s.",
 		Args: cobra.NoArgs,
 	}
 	var target checkedNetwork
@@ -31,7 +32,7 @@ func timeCommand() *cobra.Command {
 			return err
 		}
 		defer n.Close()
-		ctx, stop := context.WithTimeout(cmd.Context(), leaderTimeout)
+		ctx, stop := context.WithTimeout(cmd.Context(), timeadmin.Patience)
 		defer stop()
 		logs, err := timeadmin.Confirm(ctx, n)
 		if err == nil {

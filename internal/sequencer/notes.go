@@ -23,6 +23,8 @@ type notes struct {
 	// Committed is a record that a survey heard to be committed, and that the Raft log did not reach then.
 	Committed uint64
 	Loss      *loss
+	// StoodAt is the last time of a block that was seen to stand still, because it was ahead of the clocks.
+	StoodAt uint64
 }
 
 // A loss is the proof of a batch that the log lacks. No leader takes calls until its log has that batch.

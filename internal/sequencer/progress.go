@@ -25,6 +25,7 @@ type progress struct {
 	appliedAt     atomic.Int64 // on the clock of uptime
 	writingSince  atomic.Int64 // 0 while the writer is idle
 	applyingSince atomic.Int64 // likewise for the applier
+	clockErrorMs  atomic.Int64 // as of the last record. A survey may be of one that was replayed at the start
 	unconfirmed   atomic.Pointer[string]
 	survey        atomic.Pointer[protocol.LogHealth]
 
@@ -73,6 +74,7 @@ func (s *sequencer) watchProgress() {
 	p.survey.Store(new(protocol.LogHealth))
 	s.env.OnHealth(func(health *protocol.HealthReply) {
 		health.Log = new(*p.survey.Load())
+		health.Log.ClockErrorMs = p.clockErrorMs.Load()
 		health.Log.StillMs, health.Log.Crowded = p.still().Milliseconds(), s.applier.crowded.Load()
 		for _, c := range causes {
 			if why := s.blame(c); why != "" {
@@ -114,8 +116,9 @@ func (s *sequencer) noteFollowers() {
 func (a *applier) noteProgress(proposal *protocol.Proposal) {
 	p, head, now := &a.s.progress, a.machine.Head(), uptime()
 	p.appliedAt.Store(int64(now))
+	p.clockErrorMs.Store(a.s.env.Wall(time.Now()).Milliseconds() - max(proposal.WallMs, int64(head.Time)*1000))
 	if int64(head.Time) > proposal.WallMs/1000 {
-		a.s.proofs.stoodAt.Store(head.Time)
+		a.s.notes.change(func(n *notes) { n.StoodAt = head.Time })
 	}
 	for _, request := range proposal.Requests {
 		p.heardIn[request.Gateway] = head.Block
@@ -125,7 +128,6 @@ func (a *applier) noteProgress(proposal *protocol.Proposal) {
 	}
 	log := &protocol.LogHealth{
 		Rules: head.Rules, RulesFrom: head.RulesFrom, Backlog: a.machine.Backlog(), SilentMs: map[string]int64{},
-		ClockErrorMs: a.s.env.Wall(time.Now()).Milliseconds() - proposal.WallMs,
 	}
 	p.silent.Reset()
 	for _, gateway := range a.s.env.Network.WithRole(cluster.Gateway) {
@@ -167,7 +169,7 @@ func (s *sequencer) measureProgress() {
 		factory.NewGaugeFunc(o, func() float64 { return float64(min(len(s.blame(c)), 1)) })
 	}
 	surveyed("rules", "The version of the log's rules in force.", func(l *protocol.LogHealth) float64 { return float64(l.Rules) })
-	surveyed("clock_error_seconds", "How far the wall clock is ahead of the log's time.", func(l *protocol.LogHealth) float64 { return float64(l.ClockErrorMs) / 1000 })
+	factory.NewGaugeFunc(options("clock_error_seconds", "How far the wall clock is ahead of the log's time."), func() float64 { return float64(p.clockErrorMs.Load()) / 1000 })
 	surveyed("unfinished", "Saved transactions without an outcome in the log.", func(l *protocol.LogHealth) float64 { return float64(l.Backlog.Count) })
 	surveyed("most_voids", "The most void attempts of one of those.", func(l *protocol.LogHealth) float64 { return float64(l.Backlog.MostVoid.Voids) })
 	p.oldest = factory.NewGaugeVec(options("oldest_unfinished_seconds", "The age of the oldest of those."), []string{"waits_for"})

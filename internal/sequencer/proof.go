@@ -32,8 +32,6 @@ var errNotCompared = errors.New("this sequencer's relay can't yet compare the pr
 // any other sequencer may just be behind.
 type proofs struct {
 	named atomic.Pointer[namedRoster] // nil until the log has a name
-	// stoodAt is the last time of a block that was seen to stand still, because it was ahead of the clocks.
-	stoodAt atomic.Uint64
 
 	mu       sync.Mutex
 	examined map[protocol.Checkpoint]bool // those too old for the chain: true once they have passed
@@ -175,7 +173,7 @@ func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proo
 	switch {
 	case fromOneRecord(own, p):
 		return fmt.Sprintf("this node has seen batch %d with the hash %016x, and the leader has derived %016x", p.Seq, p.Hash, own.Hash), nil
-	case p.Time > s.proofs.stoodAt.Load() && s.proofs.named.Load().wasLeftBy(p, own): // a time that stands still tells no branches apart
+	case s.proofs.named.Load().wasLeftBy(p, own, s.notes.read().StoodAt):
 		return fmt.Sprintf("this node has seen a batch %d of a sequencer that had gone back to an older list of nodes, and led a log of its own", p.Seq), nil
 	}
 	s.noteLoss(witness, p)
@@ -190,8 +188,12 @@ func fromOneRecord(own, p protocol.Proof) bool {
 
 // wasLeftBy reports whether a proof is of a branch that began from a disk older than this roster, while this log is the original.
 // A branch that this log has lost would have had the roster too, or else have ended before it.
-func (r *namedRoster) wasLeftBy(p, own protocol.Proof) bool {
-	return r != nil && p.Roster < r.Revision() && (p.Time > r.since+1 || standstills(p) > standstills(own)+int64(entry.BlocksPerSecond))
+// That is judged by the blocks' times, so it can't be told up to the last time that stood still.
+func (r *namedRoster) wasLeftBy(p, own protocol.Proof, stoodAt uint64) bool {
+	if r == nil || p.Time <= stoodAt {
+		return false
+	}
+	return p.Roster < r.Revision() && (p.Time > r.since+1 || standstills(p) > standstills(own)+int64(entry.BlocksPerSecond))
 }
 
 // standstills grows by one for each block's time in which a log made no block. Of two branches, the one that began again

@@ -83,7 +83,7 @@ func (s *sequencer) confirmTime(operators time.Duration) error {
 		return errNotLeader
 	}
 	switch err := s.clock.Confirm(s.moment(), s.voters(), operators); {
-	case errors.Is(err, clock.ErrUnheard):
+	case errors.Is(err, clock.ErrUnheard), errors.Is(err, clock.ErrJustSet):
 		return rpc.Errorf(rpc.NotReady, "%v", err)
 	case err != nil:
 		return rpc.Errorf(rpc.Invalid, "%v", err)

@@ -120,3 +120,35 @@ func TestALeaderWithAWrongClockIsOutvoted(t *testing.T) {
 	}
 	g.expectTrueTime()
 }
+
+func TestATimeThatStandsStillIsReportedAndRemembered(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Gateways: 1})
+	c.ClockError = func(string) time.Duration { return time.Hour }
+	g := startGroup(t, c, Run)
+	g.submit(1)
+	g.restartWithClocks(nil)
+	g.ready("sequencer-0")
+	var saved notes
+	g.eventually("the disk has the time that stands still", func() bool {
+		return g.envs["sequencer-0"].LoadNote(notesFile, &saved) == nil && saved.StoodAt != 0
+	})
+	g.submit(1)
+	health, err := protocol.Health.Call(t.Context(), g.operator.Member("sequencer-0").Peer, new(protocol.None))
+	if err != nil || milliseconds(health.Log.ClockErrorMs) > -time.Hour/2 {
+		t.Errorf("block.timestamp is an hour ahead, and the sequencer reports %+v, %v", health, err)
+	}
+}
+
+// The log has gone back, changed its list of nodes, and made more blocks than the lost branch, all within one block.timestamp.
+func TestABranchThatWasLostWhileTheTimeStoodStillIsNoStray(t *testing.T) {
+	const now = 1_800_000_000
+	roster := &namedRoster{protocol.Roster{Version: 2}, now}
+	lost, own := protocol.Proof{Roster: 1, Block: 1000, Time: now}, protocol.Proof{Block: 2000, Time: now}
+	if roster.wasLeftBy(lost, own, now) {
+		t.Error("the witness of lost transactions is called a stray")
+	}
+	if !roster.wasLeftBy(lost, own, now-1) {
+		t.Error("under a time that moves, a branch that has missed so many blocks is no stray")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -158,4 +159,16 @@ func TestStatusNamesAWrongClock(t *testing.T) {
 		c.ClockError = func(name string) time.Duration { return map[string]time.Duration{"sequencer-1": time.Hour}[name] }
 	})
 	w.says(false, "The clock of sequencer-1", "ahead of the log's time")
+}
+
+func TestStatusSaysWhenTheLogsTimeDiffersFromMostClocks(t *testing.T) {
+	var ahead atomic.Int64
+	w := watch(t, func(c *nodetest.Cluster) {
+		c.ClockError = func(string) time.Duration { return time.Duration(ahead.Load()) }
+	})
+	w.submit(&protocol.SubmitRequest{})
+	ahead.Store(int64(time.Hour))
+	w.says(true, "block.timestamp is behind", "weft time confirm")
+	ahead.Store(int64(-time.Hour))
+	w.says(false, "block.timestamp is ahead", "stands still")
 }

@@ -3,12 +3,14 @@
 package timeadmin
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -19,20 +21,23 @@ const (
 	// Each try tells the time anew, so it must be short.
 	tryFor     = 2 * time.Second
 	retryAfter = 500 * time.Millisecond
-	// The leader takes the word if its clock is within a minute of the operator's. A log that is further behind than this has not taken it.
-	mostBehind = time.Minute + 2*tryFor
+	// Patience is enough for Confirm. A sequencer believes its clock only 30 s after that was set.
+	Patience = time.Minute
 )
 
-// Confirm vouches for the time on this machine's clock, and returns the log's time once that has caught up.
+// The word may have gone to a leader that has lost the lead since, or that still went by the clocks as they were before they were set.
+var errStillBehind = errors.New("the log's time is still behind most sequencers' clocks")
+
+// Confirm vouches for the time on this machine's clock, and returns the log's time once that has caught up with the sequencers' clocks.
 // It fails if the sequencers' clocks show another time.
 func Confirm(ctx context.Context, n *peers.Network) (time.Time, error) {
 	for {
 		logs, err := try(ctx, n)
 		switch code := rpc.CodeOf(err); {
-		case err == nil && time.Since(logs) < mostBehind: // or else a new leader has taken over, who never had the word
+		case err == nil:
 			return logs, nil
 		case ctx.Err() != nil, code == rpc.Invalid, code == rpc.Denied:
-			return time.Time{}, cmp.Or(err, ctx.Err())
+			return time.Time{}, err
 		}
 		wait.For(ctx, retryAfter)
 	}
@@ -48,6 +53,9 @@ func try(ctx context.Context, n *peers.Network) (time.Time, error) {
 	head, _, err := peers.AskLeader(ctx, n, protocol.Latest, new(protocol.None))
 	if err != nil {
 		return time.Time{}, err
+	}
+	if clocks := health.AskAll(n.WithRole(cluster.Sequencer), protocol.Health, new(protocol.None)); len(clocks) == 0 || health.TimeIsBehind(clocks) {
+		return time.Time{}, errStillBehind
 	}
 	return time.Unix(int64(head.Time), 0), nil
 }

@@ -69,6 +69,11 @@ func (s *survey) judgeProgress(r *Report) {
 	if u := &backlog.Oldest; ms(u.AgeMs) > ageLimit {
 		r.add(true, "%d saved transactions have no outcome yet, the oldest for %v: %v %s", backlog.Count, seconds(u.AgeMs), u.Hash, r.whyUnfinished(u))
 	}
+	if TimeIsBehind(s.replies) {
+		r.add(true, `block.timestamp is behind most sequencers' clocks: if they are right, run "weft time confirm"; if not, set them right`)
+	} else if mostClocks(s.replies, func(ahead time.Duration) bool { return ahead < -clockLimit }) {
+		r.add(false, "block.timestamp is ahead of most sequencers' clocks, and stands still until they reach it")
+	}
 	for _, n := range r.Nodes {
 		if n.State != OK {
 			continue
@@ -80,10 +85,34 @@ func (s *survey) judgeProgress(r *Report) {
 		// One that is behind compares its clock with old records.
 		if own := reply.Log; own != nil && ms(own.ClockErrorMs).Abs() > clockLimit && reply.Block+entry.BlocksPerSecond >= leader.Block {
 			side := map[bool]string{true: "ahead of", false: "behind"}[own.ClockErrorMs > 0]
-			advice := map[bool]string{true: `: set it right or, if it is right, run "weft time confirm"`}[own.ClockErrorMs > 0]
-			r.add(false, "The clock of %s is %v %s the log's time%s", n.Name, seconds(own.ClockErrorMs).Abs(), side, advice)
+			r.add(false, "The clock of %s is %v %s the log's time", n.Name, seconds(own.ClockErrorMs).Abs(), side)
 		}
 	}
+}
+
+// TimeIsBehind reports whether the clocks of most sequencers among the replies are far ahead of the log's time.
+func TimeIsBehind(replies map[string]*protocol.HealthReply) bool {
+	return mostClocks(replies, func(ahead time.Duration) bool { return ahead > clockLimit })
+}
+
+// mostClocks reports whether something holds for the errors of most sequencers' clocks.
+// A sequencer that is behind the others does not count, since it compares its clock with old records.
+func mostClocks(replies map[string]*protocol.HealthReply, holds func(ahead time.Duration) bool) bool {
+	var newest uint64
+	for _, reply := range replies {
+		if reply.Log != nil {
+			newest = max(newest, reply.Block)
+		}
+	}
+	var counted, holding int
+	for _, reply := range replies {
+		if reply.Log != nil && reply.Block+entry.BlocksPerSecond >= newest {
+			if counted++; holds(ms(reply.Log.ClockErrorMs)) {
+				holding++
+			}
+		}
+	}
+	return holding > counted/2
 }
 
 // judgeWaits reports the work that stands still outside the log, which it may although every node answers the operator.

@@ -41,6 +41,9 @@ const (
 // ErrUnheard means that the clocks of a majority of the voters have yet to be heard.
 var ErrUnheard = errors.New("most sequencers' clocks have not been heard yet")
 
+// ErrJustSet means that this sequencer's wall clock has made a step which is not believed yet.
+var ErrJustSet = fmt.Errorf("the leader's clock has just been set, and counts only once it has kept the new time for %v", stepLasts)
+
 // A Moment is one reading of a machine's two clocks.
 type Moment struct {
 	Uptime time.Duration // monotonic, and counts suspension
@@ -205,7 +208,11 @@ func (c *Clock) Confirm(now Moment, voters Voters, operators time.Duration) erro
 		return ErrUnheard
 	}
 	if (now.Uptime + reached - operators).Abs() > operatorsError {
-		return fmt.Errorf("the sequencers' clocks say %s, but the clock of this command's machine says %s: set the wrong ones right first", date(now.Uptime+reached), date(operators))
+		if c.step != nil {
+			return ErrJustSet
+		}
+		return fmt.Errorf("the sequencers' clocks say %s, but the clock of this command's machine says %s: set the wrong ones right first, and allow them %v",
+			date(now.Uptime+reached), date(operators), stepLasts)
 	}
 	c.reckonFrom(reached) // so a Lead that waits finds a sequencer that kept running
 	c.log.by = max(c.log.by, reached)

@@ -228,6 +228,20 @@ func TestClocksThatAreSetForwardNeedTheOperatorsWord(t *testing.T) {
 	g.run(time.Minute, 0)
 }
 
+func TestAWordThatComesTooSoonAfterTheClocksWereSetIsToBeRepeated(t *testing.T) {
+	g := newGroup(t, -year, -year, -year, -year)
+	g.setClocks(0)
+	g.run(time.Second, -year)
+	if err := g.confirm(); !errors.Is(err, ErrJustSet) {
+		t.Fatalf("the operator is told: %v", err)
+	}
+	g.run(stepLasts, -year)
+	if err := g.confirm(); err != nil {
+		t.Fatal(err)
+	}
+	g.run(step, 0)
+}
+
 func TestAnHoursErrorLastsAnHour(t *testing.T) {
 	g := newGroup(t, 0, time.Hour, time.Hour, time.Hour)
 	g.run(time.Second, time.Hour)

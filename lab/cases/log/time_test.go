@@ -45,3 +45,25 @@ func TestANetworkThatWasStoppedForADayWaitsForTheOperatorsWord(t *testing.T) {
 		t.Errorf("the log's time is off by %v", off)
 	}
 }
+
+// The operator does at once what the status asks for, while the sequencers still go by their clocks as they were.
+func TestTheOperatorsWordCountsRightAfterTheClocksWereSet(t *testing.T) {
+	t.Parallel()
+	const slow = 50 * time.Second // less than the sequencers' clocks may differ from the operator's
+	setClocks := func(n *testnet.Net, ahead time.Duration) {
+		n.Links.Set([]string{"sequencer-0"}, func(c *fault.Condition) { c.ClockError = ahead })
+	}
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1}}, testnet.WithLinks, func(n *testnet.Net) { setClocks(n, -slow) })
+	setClocks(n, 0)
+	n.Until("the status fails, and asks for the operator's word", func() bool {
+		status, err := n.TryWeft("status", "--dir", n.Dir)
+		return err != nil && strings.Contains(status, "weft time confirm")
+	})
+	n.Operate("time", "confirm")
+	confirmed := time.Now()
+	head, err := n.Operator.Latest(t.Context())
+	n.Must(err)
+	if behind := confirmed.Sub(time.Unix(int64(head.Time), 0)); behind > slow/2 {
+		t.Errorf("the command has succeeded, and the log's time is %v behind", behind)
+	}
+}
