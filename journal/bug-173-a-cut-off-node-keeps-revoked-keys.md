@@ -63,10 +63,22 @@ They already asked the leader for the log's end each second, and the answer has 
 A sequencer without a lease answers "not the leader". Any other error would make a submission that it never took seem ambiguous.
 
 ### What it costs, and what is left
-Once the log has been down for 10 s, keyed calls fail, and so do the few reads that needed no leader, such as an old receipt. Gateways are not ready then anyway.
+Once the log has been down for 10 s, keyed calls fail. Gateways are not ready then anyway.
 A node that is cut off still takes the calls that copy and mend data from a removed sequencer, relay, host or history node, and from an old certificate of the operator. The commands name such nodes.
 A gateway that was itself removed in the last 10 s, and is cut off, is not waited for by `weft team revoke`.
 
 ### Tests
 `TestAGatewayThatHearsNeitherTheLogNorTheOperatorRefusesARevokedKey` has lost its mark, and the two tests of `RevokeKeys` are gone. `TestAHostThatIsCutOffRefusesARemovedGateway` also runs real processes.
 `gateway/quota/lease_test.go` has the lease's edges. With the rule taken out, `TestWhatWaitedUnderARevokedKeyIsRefused` and `TestATransactionThatWaitedUnderARevokedKeyNeverRuns` fail. The judge's X3 now asks every gateway, not only those that confirmed.
+
+## Review of the leases
+A second developer tried these on real processes, and found no fault.
+
+- **A minute without a leader,** under load. Seven kinds of reads of the past, an old receipt among them, already fail after 1 s, since each needs the leader. So the lease on the list of nodes takes none of them away.
+  After 15 s they failed with errors, never with null, and a keyed call got 503. The first receipt came 0.16 s after the new leader's first answer. All 153 transactions ran once, and a filter had all 153 events.
+- **Overload:** 8,000 transactions a second for 20 s on two cores, which took 2,700, so that receipts waited for up to 39 s. All 420 keyed calls were answered, the slowest in 64 ms.
+
+Only read:
+- A healthy network sends nothing for the list's lease, and a node that starts has it with its first answer from the leader, which readiness needs too.
+  In an outage each node asks one relay ten times a second, beside the four questions a second to each sequencer that it asked before. Large networks were not tried.
+- `weft team revoke` need not wait for a gateway whose removal has returned: by then no node gives that gateway any data, or saves what it sends.

@@ -66,3 +66,22 @@ If every sequencer restarts with most clocks ahead by less than an hour, less th
 `TestTheLogsTimeReturnsOnceEveryClockIsRightAgain` has lost its mark. It submitted a transaction under the wrong clocks, and now demands that the log waits there. `TestANetworkThatWasStoppedForADayWaitsForTheOperatorsWord` runs the commands on real processes.
 The judge of the promises no longer excuses a block's time after a lasting jump forward.
 Each Raft message has two more numbers. Reading the clock that counts suspension is a system call, of 0.27 to 0.30 µs in three runs on a busy machine.
+
+## Review of the fix
+A second developer tried these on real processes, with shifted clocks.
+
+| Case | Result |
+|---|---|
+| All clocks are set 20 s forward, and the operator confirms as soon as the status asks | **The command succeeded, and 33 s later the log was still 20 s behind** |
+| The same with 10 minutes | **The command said that the sequencers' clocks were wrong,** though they were right |
+| The same after the fix, with the leader killed four times from the 29th second on | The command took 30 s, and the log was right |
+| The time stands still, 30 minutes ahead | Sealing and pruning went on. Under 3,550 transactions, with each sequencer and the gateway killed once, the judge objected only to the time. **The status said "Every node is healthy"** |
+
+**Bug 342** is the first two rows. A sequencer believes its clock only 30 s after that was set, but the status goes by the clock as it is. The command took any log within 64 s of the operator's clock for confirmed, so it would also have missed a word that was lost with its leader.
+It now repeats the word until most sequencers report their clocks within 5 s of the log's time, which is what the status goes by. `TestTheOperatorsWordCountsRightAfterTheClocksWereSet` has it.
+
+A time that stays behind was only a mild note on each clock. It is now a severe problem, and `WeftTimeIsBehind` pages. A time that stands still is named too: clocks were compared with the stamps, which had stepped back, and not with `block.timestamp`.
+The last time that stood still is now in the sequencer's notes on disk, since a restart made it forget that `wasLeftBy` can't be trusted there. That rule has a unit test only.
+
+**Considered, and not changed:** to let any one monotonic clock confirm a jump. If most sequencers' virtual machines are frozen, and their monotonic clocks do not count that, the log stays behind although one sequencer has measured the time.
+But a time that is behind is mended by one command, and a time that is ahead can't be taken back. A process that is only paused is no such case, since its machine's monotonic clock runs on.

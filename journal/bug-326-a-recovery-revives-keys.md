@@ -24,9 +24,24 @@ A repeated recovery keeps what an earlier try found, even without that try's sur
 **No secret travels.** The network has only ever had the SHA-256 of a key, which has 130 random bits, and a gateway hashes what it is shown. Relays, history nodes and whoever reads history's store now see those digests, and teams' names, quotas and sponsored contracts. No method that a client can call returns them.
 
 ## What is left
-A change is lost if the transactions of that moment are: no store and no survivor has its batch. Batches of rules 1 have no settings. In both cases `weft recover` says as of when the teams are.
+A change is lost if the transactions of that moment are: no store and no survivor has its batch. Batches of rules 1 have no settings, so that includes all changes until the first batch of rules 2. `weft recover` says as of when the teams are.
 A team whose addition follows a lost one can't keep its number. It is left out with a warning, so its keys do not work.
 
 ## Tests and cost
 `TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup` takes the changes from history, from beyond a gap, and from a relay alone. All three fail without the fix. `sequencer/teams/settings_test.go` has the deposed leader and the lost changes.
 A batch without a change of a team grows by one byte. A recovery reads one more footer for each segment since the backup.
+
+## Review
+A second developer tried it on real processes: from history alone, from a relay alone, and from a relay beyond a gap, which are now `TestARecoveryRevivesNoKey`.
+So was a recovery that was repeated three times, with the disk of a leader that had been deposed with five uncommitted changes. The key stayed revoked in all four. Two other ways did revive it, and are **bug 341**.
+
+- **A key that the first release revoked after its last backup.** With that release's binary: back up, revoke, upgrade, and recover from history. The key worked again, however long the upgraded network had run.
+  The manual asked for a new backup, but a step that can be forgotten is no fix. Now the first batch after rules 1 has every team's settings, and in the same run the key is refused.
+  That one batch is as large as the list of teams, which `limits.ListBytes` bounds; only small lists were tried. `TestTheFirstBatchAfterRules1HasEveryTeam`.
+- **A repeated recovery with a survivor that turned up late.** The first try moves the export's position to the log's end, and the second looked for changes only from there.
+  So it skipped the very segment that the first had lacked. The backup's teams now remember where the search begins. `TestARepeatedRecoveryTakesARevocationFromALateSurvivor` fails without that.
+
+**Left as it is:** in the deposed leader's run, its uncommitted quota stayed in force, since its version was higher than that of the team's later, committed change. Such a change can so hide the later settings of its own team, though never a revocation.
+It takes a change that was under way as its leader was deposed, and a recovery to which that leader's disk is the furthest Raft log. To mend it, versions would have to follow Raft's terms, which the rules do not see.
+
+Only read: `Batch.Teams` and a footer's teams have no reader in a gateway, so no client gets them.
