@@ -103,3 +103,4 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Testing the pool, and long runs](testing-the-pool.md)
 - [Tests that failed by chance](flaky-tests.md)
 - [The layout of the tree](layout.md)
+- [The manual](the-manual.md): what was cut, and what a trial of the new pages found.
