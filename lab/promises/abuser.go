@@ -29,6 +29,7 @@ type abuser struct {
 	*stage
 	targets
 	sender   *client
+	doors    []gateway         // the gateways, with its key
 	posters  []*hostile.Client // one for each gateway
 	isMended atomic.Bool
 }
@@ -46,10 +47,7 @@ const (
 
 // abuse runs a script beside the abuser. The other clients must be served, and one more of them keeps making filters.
 func (s *stage) abuse(script func()) {
-	a, r := &abuser{stage: s, sender: s.client(abuserName, true)}, s.random()
-	for _, g := range s.gateways {
-		a.posters = append(a.posters, hostile.Dial("http://"+g.addr))
-	}
+	a, r := s.newAbuser(""), s.random()
 	carryOut := func(b abuse) {
 		ctx, cancel := context.WithTimeout(s.ctx, 2*patience)
 		defer cancel()
@@ -98,7 +96,7 @@ func (a *abuser) run(ctx context.Context, tx *workload.Tx, want ...ending) error
 		tx.From = a.account()
 	}
 	for signed := signDrawn(tx); ; {
-		answer := a.sender.call(a.gateways[rand.IntN(len(a.gateways))], signed.needs, "eth_sendRawTransactionSync", signed.raw, attackWait.Milliseconds())
+		answer := a.sender.call(a.doors[rand.IntN(len(a.doors))], signed.needs, "eth_sendRawTransactionSync", signed.raw, attackWait.Milliseconds())
 		switch {
 		case answer.found():
 			return expect(map[string]ending{"0x1": succeeds, "0x0": runsAndFails}[answer.answer().Get("status").Str], nil, want...)
@@ -140,4 +138,40 @@ func (a *abuser) simulate(ctx context.Context, r *rand.Rand, to *common.Address,
 		a.post(ctx, hostile.Request("eth_call", call, "latest"), want),
 		a.post(ctx, hostile.Request("debug_traceCall", call, "latest", tracer), traced...),
 	)
+}
+
+// pester has a team begin eight abuses a second, without waiting for any: four runs and four requests. Only the others' answers and the replay are judged.
+func (s *stage) pester(key string, lasts float64) {
+	a := s.newAbuser(key)
+	for _, names := range pestering {
+		b := slices.DeleteFunc(slices.Clone(abuses), func(b abuse) bool { return !slices.Contains(names, b.name) })
+		s.sending.Go(func() {
+			s.repeat(4, lasts, func(r *rand.Rand) {
+				ctx, cancel := context.WithTimeout(s.ctx, attackWait)
+				defer cancel()
+				_ = pick(r, b).do(ctx, a, r)
+			})
+		})
+	}
+}
+
+// pestering names the runs and the requests of which a network can take four a second.
+var pestering = [][]string{
+	{
+		"the largest transaction", "a byte more", "the most slots read", "more slots read", "the most slots written", "more slots written", "the most accounts",
+		"a slow way to a hot key", "the largest logs", "the largest revert", "many calls with large inputs", "the longest BLAKE2F",
+	},
+	{"a batch of large replies", "a batch of what is no transaction", "a batch of unknown receipts", "a search of all blocks", "endless nesting", "requests that are never finished"},
+}
+
+// newAbuser takes an API key, or nothing.
+func (s *stage) newAbuser(key string) *abuser {
+	a := &abuser{stage: s, sender: s.client(abuserName, true)}
+	for _, g := range s.gateways {
+		if key != "" {
+			g = g.with(key)
+		}
+		a.doors, a.posters = append(a.doors, g), append(a.posters, hostile.Dial("http://"+g.addr))
+	}
+	return a
 }

@@ -54,6 +54,11 @@ func loadOnly(ctx context.Context, o options) (*Record, error) {
 						s.overspend(o.tenantKey, o.tenantGas, lasts, true)
 					}
 				},
+				func() {
+					if o.hostileKey != "" {
+						s.pester(o.hostileKey, lasts)
+					}
+				},
 			)
 		})
 		s.during(Fault{What: "the network should be whole again", Class: severe}, func() {})
@@ -75,6 +80,9 @@ func windowFlag(flags *flag.FlagSet, o *options, name, usage string, model Fault
 			return errors.New("want " + usage)
 		}
 		f.What, f.Began, f.Ended = "-"+name+" "+text, time.Duration(from*1e9), time.Duration(to*1e9)
+		if f.Grace > 0 {
+			f.Owed = f.Ended - f.Began - f.Grace
+		}
 		o.windows = append(o.windows, f)
 		return nil
 	})

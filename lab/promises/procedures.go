@@ -176,7 +176,7 @@ func hanging(reads bool) mishap {
 func hangingOn(what string, writes, reads bool) mishap {
 	return mishap{what: "disk hangs on " + what, silent: true, do: func(s *stage, names []string, d time.Duration) {
 		s.board.Set(names, func(c *fault.Condition) { c.WritesHang, c.ReadsHang = writes, reads })
-		s.wait(d)
+		s.hold(d)
 		s.board.Set(names, func(c *fault.Condition) { c.WritesHang, c.ReadsHang = false, false })
 	}}
 }

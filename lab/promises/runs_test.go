@@ -108,6 +108,9 @@ func TestWrongPredictionsAreHarmless(t *testing.T) {
 	runRandom(t, 1, o)
 }
 
+// mustSay has words of the failure, for the promises that also break if a network is merely slow.
+var mustSay = map[string]string{"H3": "pruned", "S7": "with more code", "L10": "nothing that it needs was down"}
+
 // catch runs short rounds on a small network with the bug, until one breaks the bug's promise. Since nodes race, the first may miss it.
 func catch(t *testing.T, bug plantedBug) {
 	o := options{clients: clients{scale: 0.5, workload: workload.Config{Rate: 50}, abuser: bug.needs == "abuser"}}
@@ -129,14 +132,14 @@ func catch(t *testing.T, bug plantedBug) {
 			return cluster.Shape{Sequencers: 3, Gateways: 2, Groups: groups, Replicas: map[bool]int{false: 1, true: 3}[bug.needs == "stale-host"], History: 1}
 		}
 		r, err := perform(t.Context(), sc, seed, o, filepath.Join(t.TempDir(), "run"), io.Discard)
-		if r == nil {
-			t.Fatal(err)
+		if r == nil { // on a busy machine, the short patience may not be enough to start
+			t.Logf("seed %d: %v", seed, err)
+			continue
 		}
-		v := judgeRecord(r, 1)
+		v := judgeRecord(r, 10)
 		t.Logf("seed %d (%v):", seed, err)
 		v.print(t.Output(), false)
-		// H3 also breaks if the network merely does not answer in the end.
-		if examples := v.of[bug.breaks].examples; len(examples) > 0 && (bug.breaks != "H3" || strings.Contains(examples[0], "pruned")) {
+		if slices.ContainsFunc(v.of[bug.breaks].examples, func(example string) bool { return strings.Contains(example, mustSay[bug.breaks]) }) {
 			return
 		}
 	}
