@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,20 +24,55 @@ type disk struct {
 	vfs.FS
 	shadow *vfs.MemFS
 	dir    string
-	full   atomic.Bool
 	power  sync.RWMutex // held for writing once it is off
 
-	writesHang, readsHang atomic.Bool
+	condition             atomic.Pointer[Condition]
+	doomed                atomic.Bool  // see Condition.Mine
+	usedBytes, measuredAt atomic.Int64 // of the folder; in Unix milliseconds
 }
 
-func hangWhile(hangs *atomic.Bool) {
-	for hangs.Load() {
+func (d *disk) hang(while func(*Condition) bool) {
+	for while(d.condition.Load()) || d.doomed.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
+func reads(c *Condition) bool  { return c.ReadsHang }
+func writes(c *Condition) bool { return c.WritesHang }
+func syncs(c *Condition) bool  { return c.WritesHang || c.SyncsHang }
+
+// FolderBytes returns the size of the files under a folder.
+func FolderBytes(dir string) (bytes int64) {
+	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}
+
+// free is for a condition with DiskBytes.
+func (d *disk) free(c *Condition) int64 {
+	if now := time.Now().UnixMilli(); now-d.measuredAt.Load() > 50 {
+		d.usedBytes.Store(FolderBytes(d.dir))
+		d.measuredAt.Store(now)
+	}
+	return max(c.DiskBytes-c.TakenBytes-d.usedBytes.Load(), 0)
+}
+
+func (d *disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	c := d.condition.Load()
+	if c.DiskBytes == 0 {
+		return d.FS.GetDiskUsage(path)
+	}
+	free := d.free(c)
+	return vfs.DiskUsage{TotalBytes: uint64(c.DiskBytes), AvailBytes: uint64(free), UsedBytes: uint64(c.DiskBytes - free)}, nil
+}
+
 func newDisk(dir string) (*disk, error) {
 	d := &disk{FS: vfs.Default, shadow: vfs.NewCrashableMem(), dir: dir}
+	d.condition.Store(new(Condition))
 	if err := errors.Join(os.MkdirAll(dir, 0o755), d.shadow.MkdirAll(dir, 0o755)); err != nil {
 		return nil, err
 	}
@@ -67,7 +103,7 @@ func (d *disk) powerOff(keepPercent int) error {
 
 // both makes a change on the real disk and, if that works, on the shadow.
 func (d *disk) both(change func(vfs.FS) error) error {
-	hangWhile(&d.writesHang)
+	d.hang(writes)
 	d.power.RLock()
 	defer d.power.RUnlock()
 	if err := change(d.FS); err != nil {
@@ -86,13 +122,13 @@ func (d *disk) open(open func(vfs.FS) (vfs.File, error)) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: files[0], shadow: files[1], disk: d}, nil
+	return &file{readFile{files[0], d}, files[1]}, nil
 }
 
 var errFull = &fs.PathError{Op: "write", Path: "the disk", Err: syscall.ENOSPC}
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if d.full.Load() {
+	if d.condition.Load().DiskFull {
 		return nil, errFull
 	}
 	return d.open(func(on vfs.FS) (vfs.File, error) { return on.Create(name, category) })
@@ -131,6 +167,10 @@ func (d *disk) MkdirAll(name string, perm os.FileMode) error {
 }
 
 func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if mine := d.condition.Load().Mine; mine != "" && strings.HasPrefix(name, filepath.Join(d.dir, "snapshots")) && os.Remove(mine) == nil {
+		d.doomed.Store(true)
+	}
+	d.hang(reads)
 	f, err := d.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
@@ -145,28 +185,41 @@ type readFile struct {
 }
 
 func (f *readFile) Read(b []byte) (int, error) {
-	hangWhile(&f.disk.readsHang)
+	f.disk.hang(reads)
 	return f.File.Read(b)
 }
 
 func (f *readFile) ReadAt(b []byte, offset int64) (int, error) {
-	hangWhile(&f.disk.readsHang)
+	f.disk.hang(reads)
 	return f.File.ReadAt(b, offset)
 }
 
 type file struct {
-	vfs.File
+	readFile
 	shadow vfs.File
-	disk   *disk
+}
+
+// takeRoom reports whether the disk has room for a write at an offset, or at the end if that is negative.
+func (f *file) takeRoom(bytes, offset int64) bool {
+	c := f.disk.condition.Load()
+	if c.DiskBytes == 0 {
+		return !c.DiskFull
+	}
+	if info, err := f.Stat(); err == nil && offset >= 0 {
+		bytes = max(offset+bytes-info.Size(), 0)
+	}
+	hasRoom := bytes <= f.disk.free(c)
+	f.disk.usedBytes.Add(bytes)
+	return hasRoom
 }
 
 // write stops half-way on a full disk.
-func (f *file) write(b []byte, write func(vfs.File, []byte) (int, error)) (int, error) {
-	hangWhile(&f.disk.writesHang)
+func (f *file) write(b []byte, offset int64, write func(vfs.File, []byte) (int, error)) (int, error) {
+	f.disk.hang(writes)
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
 	var full error
-	if f.disk.full.Load() {
+	if !f.takeRoom(int64(len(b)), offset) {
 		b, full = b[:len(b)/2], errFull
 	}
 	n, err := write(f.File, b)
@@ -176,15 +229,15 @@ func (f *file) write(b []byte, write func(vfs.File, []byte) (int, error)) (int, 
 	return n, errors.Join(err, full)
 }
 
-func (f *file) Write(b []byte) (int, error) { return f.write(b, vfs.File.Write) }
+func (f *file) Write(b []byte) (int, error) { return f.write(b, -1, vfs.File.Write) }
 
 func (f *file) WriteAt(b []byte, offset int64) (int, error) {
-	return f.write(b, func(to vfs.File, b []byte) (int, error) { return to.WriteAt(b, offset) })
+	return f.write(b, offset, func(to vfs.File, b []byte) (int, error) { return to.WriteAt(b, offset) })
 }
 
 func (f *file) Sync() error {
 	time.Sleep(syncTakes)
-	hangWhile(&f.disk.writesHang)
+	f.disk.hang(syncs)
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
 	return f.shadow.Sync()

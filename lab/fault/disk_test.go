@@ -36,7 +36,7 @@ func TestOnlyWhatWasSyncedOutlastsThePower(t *testing.T) {
 	_, err = log.Write([]byte(" and not"))
 	must(err)
 
-	d.full.Store(true)
+	d.condition.Store(&Condition{DiskFull: true})
 	if n, err := log.Write([]byte("1234")); n != 2 || !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("on a full disk, a write gave %d, %v", n, err)
 	}

@@ -18,8 +18,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
@@ -38,6 +36,11 @@ type Condition struct {
 	DiskFull   bool
 	// While WritesHang, no change of the disk returns, and no sync. While ReadsHang, no read of a file does.
 	WritesHang, ReadsHang bool
+	SyncsHang             bool // the page cache still takes writes and serves reads
+	// If DiskBytes is set, the disk has that size, and TakenBytes of it are used by other things than the node's folder.
+	DiskBytes, TakenBytes int64
+	// Mine is the path of a file. The first node whose snapshot is read removes that file, and its disk hangs for good.
+	Mine string
 	// PowerOff ends the process, clears its machine's memory, and leaves on the disk what was synced and KeepPercent of the rest.
 	PowerOff    bool
 	KeepPercent int
@@ -56,7 +59,7 @@ func Attach(c *node.Config) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", Variable, err)
 	}
-	c.FS, c.ClockError, rpc.Dial = m.FS(), m.ClockError, m.Dial
+	c.FS, c.ClockError, rpc.Dial = m.disk, m.ClockError, m.Dial
 	return nil
 }
 
@@ -95,9 +98,7 @@ func (m *Machine) obey(conditions *json.Decoder) error {
 		return err
 	}
 	m.clockError.Store(int64(c.ClockError))
-	m.disk.full.Store(c.DiskFull)
-	m.disk.writesHang.Store(c.WritesHang)
-	m.disk.readsHang.Store(c.ReadsHang)
+	m.disk.condition.Store(&c)
 	if c.PowerOff {
 		if err := m.disk.powerOff(c.KeepPercent); err != nil {
 			panic(err)
@@ -120,9 +121,6 @@ func (m *Machine) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	return conn, nil
 }
-
-// FS returns the machine's disk.
-func (m *Machine) FS() vfs.FS { return m.disk }
 
 // ClockError is how far the machine's wall clock is ahead.
 func (m *Machine) ClockError() time.Duration { return time.Duration(m.clockError.Load()) }

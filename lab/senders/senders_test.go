@@ -7,9 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,6 +25,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/lab/testnet"
 )
 
 const (
@@ -184,18 +183,12 @@ func dial(b *testing.B, n *devnet.Network, dir, name string, role cluster.Role) 
 	return network
 }
 
-var peakLine = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
-
 // peakMiB returns the most memory that each running sequencer has had, as Linux counts it.
 func peakMiB(ctx context.Context, n *devnet.Network) map[string]float64 {
 	peaks := map[string]float64{}
 	processes, _ := n.Do(ctx, launch.Status, "role:sequencer")
 	for _, p := range processes {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID))
-		if found := peakLine.FindSubmatch(status); found != nil {
-			kiB, _ := strconv.Atoi(string(found[1]))
-			peaks[p.Name] = float64(kiB >> 10)
-		}
+		peaks[p.Name] = float64(testnet.PeakMiB(p.PID))
 	}
 	return peaks
 }

@@ -111,6 +111,14 @@ func (c *Client) Send(ctx context.Context, raw hexutil.Bytes) (receipt Receipt, 
 	return receipt, err
 }
 
+// MustSend is Send for a transaction that must get a receipt.
+func (c *Client) MustSend(raw hexutil.Bytes) Receipt {
+	c.T.Helper()
+	receipt, err := c.Send(c.T.Context(), raw)
+	(&Net{T: c.T}).Must(err)
+	return receipt
+}
+
 // Post sends any bytes, and returns the reply's.
 func (c *Client) Post(ctx context.Context, body []byte) ([]byte, error) {
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body))
@@ -122,10 +130,20 @@ func (c *Client) Post(ctx context.Context, body []byte) ([]byte, error) {
 	return io.ReadAll(reply.Body)
 }
 
-// WebSocket opens a bare connection, which the caller closes.
-func (c *Client) WebSocket() (*websocket.Conn, error) {
+// WebSocket opens a bare connection, which ends with the test.
+func (c *Client) WebSocket() *websocket.Conn {
+	c.T.Helper()
 	conn, _, err := (&websocket.Dialer{NetDialContext: c.dialer.DialContext}).Dial("ws"+strings.TrimPrefix(c.url, "http"), nil)
-	return conn, err
+	(&Net{T: c.T}).Must(err)
+	context.AfterFunc(c.T.Context(), func() { conn.Close() })
+	return conn
+}
+
+// DrainedSocket is WebSocket for a client that reads all replies, and ignores them.
+func (c *Client) DrainedSocket() *websocket.Conn {
+	conn := c.WebSocket()
+	go io.Copy(io.Discard, conn.NetConn())
+	return conn
 }
 
 // Request returns the bytes of a call.

@@ -15,7 +15,9 @@ import (
 
 // A Socket is a client's WebSocket, with any number of calls in flight.
 type Socket struct {
-	t       *testing.T
+	Ended chan struct{} // is closed after the connection has ended
+
+	t       *testing.T // nil outside tests
 	conn    *websocket.Conn
 	writing sync.Mutex
 
@@ -24,34 +26,42 @@ type Socket struct {
 	open   map[int]func(json.RawMessage, error) // nil once the connection has ended
 }
 
-type callError struct {
-	Code    int
-	Message string
+// A CallError is a gateway's answer that is an error.
+type CallError struct {
+	Code    int             `json:"code"`
+	Message string          `json:"message"`
+	Data    json.RawMessage `json:"data,omitempty"`
 }
 
-func (e *callError) Error() string  { return fmt.Sprintf("error %d: %s", e.Code, e.Message) }
-func (e *callError) ErrorCode() int { return e.Code }
+func (e *CallError) Error() string  { return fmt.Sprintf("error %d: %s", e.Code, e.Message) }
+func (e *CallError) ErrorCode() int { return e.Code }
+
+// NewSocket takes over a connection. Unless onItem is nil, it gets the notifications of subscriptions.
+func NewSocket(conn *websocket.Conn, onItem func(json.RawMessage)) *Socket {
+	s := &Socket{Ended: make(chan struct{}), conn: conn, open: map[int]func(json.RawMessage, error){}}
+	go s.read(onItem)
+	return s
+}
 
 // Socket connects to a gateway as the client with the address 127.0.0.host.
 func (n *Net) Socket(gateway int, host byte) *Socket {
 	n.T.Helper()
-	conn, err := n.ClientAt(gateway, host, "").WebSocket()
-	n.Must(err)
-	s := &Socket{t: n.T, conn: conn, open: map[int]func(json.RawMessage, error){}}
-	n.T.Cleanup(s.Close)
-	go s.read()
+	s := NewSocket(n.ClientAt(gateway, host, "").WebSocket(), nil)
+	s.t = n.T
 	return s
 }
 
 // Close ends the connection, and so its calls.
 func (s *Socket) Close() { s.conn.Close() }
 
-func (s *Socket) read() {
+func (s *Socket) read(onItem func(json.RawMessage)) {
+	defer s.Close()
 	for {
 		var reply struct {
 			ID     int
 			Result json.RawMessage
-			Error  *callError
+			Error  *CallError
+			Params struct{ Result json.RawMessage }
 		}
 		err := s.conn.ReadJSON(&reply)
 		s.mu.Lock()
@@ -62,10 +72,13 @@ func (s *Socket) read() {
 		s.mu.Unlock()
 		switch {
 		case err != nil:
+			close(s.Ended)
 			for _, done := range all {
 				done(nil, fmt.Errorf("the connection has ended: %w", err))
 			}
 			return
+		case done == nil && onItem != nil:
+			onItem(reply.Params.Result)
 		case done == nil:
 		case reply.Error != nil:
 			done(nil, reply.Error)
@@ -92,17 +105,22 @@ func (s *Socket) Start(done func(json.RawMessage, error), method string, params 
 	_ = s.conn.WriteMessage(websocket.TextMessage, request(id, method, params)) // the reader notices an error
 }
 
+// Call waits for the answer, or for the end of the connection.
+func (s *Socket) Call(method string, params ...any) (result json.RawMessage, err error) {
+	done := make(chan struct{})
+	s.Start(func(r json.RawMessage, e error) { result, err = r, e; close(done) }, method, params...)
+	<-done
+	return result, err
+}
+
 // Try makes a call, and waits for so long.
 func (s *Socket) Try(within time.Duration, method string, params ...any) (gjson.Result, error) {
-	type answer struct {
-		result json.RawMessage
-		err    error
-	}
-	answered := make(chan answer, 1)
-	s.Start(func(result json.RawMessage, err error) { answered <- answer{result, err} }, method, params...)
+	var result json.RawMessage
+	answered := make(chan error, 1)
+	s.Start(func(r json.RawMessage, err error) { result = r; answered <- err }, method, params...)
 	select {
-	case a := <-answered:
-		return gjson.ParseBytes(a.result), a.err
+	case err := <-answered:
+		return gjson.ParseBytes(result), err
 	case <-time.After(within):
 		return gjson.Result{}, fmt.Errorf("no answer within %v", within)
 	}
@@ -122,8 +140,7 @@ func (s *Socket) Send(raw hexutil.Bytes, within time.Duration) error {
 // Stream sends transactions at a steady rate.
 func (s *Socket) Stream(every time.Duration, next func() hexutil.Bytes) *Watch {
 	return Repeat(s.t, every, func() error {
-		ended := make(chan error, 1)
-		s.Start(func(_ json.RawMessage, err error) { ended <- err }, "eth_sendRawTransactionSync", next())
-		return <-ended
+		_, err := s.Call("eth_sendRawTransactionSync", next())
+		return err
 	})
 }

@@ -40,12 +40,10 @@ type Net struct {
 	Dir      string
 	Operator *peers.Network // calls nodes with the operator's certificate
 	Links    *Links         // nil without WithLinks
-	Disks    *Disks         // nil without WithDisks
 	Crashes  atomic.Int64   // how often a node has ended by itself
 
 	Binary   func() string // the path of weft, which is built at the first call
 	nodes    string        // the program that the nodes run
-	env      []string
 	mayExit  func(launch.Process) bool
 	machines map[string]*launch.Control // only in a network from Init
 }
@@ -114,7 +112,7 @@ func Start(t *testing.T, config devnet.Config, options ...Option) *Net {
 // Launch is weft dev without its wait.
 func (n *Net) Launch(config devnet.Config) {
 	n.T.Helper()
-	config.Binary, config.Env = n.nodes, slices.Concat(config.Env, n.env)
+	config.Binary = n.nodes
 	var reported atomic.Int64
 	config.OnCrash = func(p launch.Process) {
 		if n.Crashes.Add(1); (n.mayExit == nil || !n.mayExit(p)) && reported.Add(1) <= 3 {

@@ -4,13 +4,11 @@ package clients_test
 
 import (
 	"context"
-	"io"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/gorilla/websocket"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -39,12 +37,8 @@ func compareReads(t *testing.T, n *testnet.Net, cheap, costly []byte) {
 		ctx, stop := context.WithTimeout(t.Context(), lasts)
 		defer stop()
 		for gateway := range 2 {
-			conn, err := n.ClientAt(gateway, attackerHost, "").WebSocket()
-			if err != nil {
-				t.Fatal(err)
-			}
+			conn := n.ClientAt(gateway, attackerHost, "").DrainedSocket()
 			context.AfterFunc(ctx, func() { conn.Close() })
-			go io.Copy(io.Discard, conn.NetConn())
 			go func() {
 				for sent := 0; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 					for ; sent < int(time.Since(began).Seconds()*950); sent++ {
@@ -75,23 +69,13 @@ func compareReads(t *testing.T, n *testnet.Net, cheap, costly []byte) {
 	}
 }
 
-func presentPosition(t *testing.T, c *testnet.Client) map[string]any {
-	var position hexutil.Uint64
-	if err := c.Get(&position, "weft_position"); err != nil {
-		t.Fatal(err)
-	}
-	return map[string]any{"position": position}
-}
-
 // One client without a key sends many transactions from one account, and then asks for its nonce as of before them.
 func TestOldNoncesDoNotStopTheSequencers(t *testing.T) {
 	const sends, perSecond = 30_000, 450
 	n := testnet.Init(t, "--gateways", "2")
 	attacker, key := n.ClientAt(0, attackerHost, ""), testnet.NewKey()
-	if _, err := attacker.Send(t.Context(), plainCall()); err != nil {
-		t.Fatal(err)
-	}
-	before := presentPosition(t, attacker)
+	attacker.MustSend(plainCall())
+	before := testnet.Object{"position": attacker.Call("weft_position").Str}
 	var sending sync.WaitGroup
 	for nonce, began := 0, time.Now(); nonce < sends; nonce++ {
 		time.Sleep(time.Until(began.Add(time.Duration(nonce) * time.Second / perSecond)))

@@ -3,7 +3,6 @@
 package clients_test
 
 import (
-	"context"
 	"math/big"
 	"testing"
 	"time"
@@ -29,20 +28,14 @@ func TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents(t *testing.T) {
 	attacker := n.ClientAt(0, attackerHost, "")
 	subscribe(t, attacker, 24_000, map[string]any{"topics": topics})
 	emit := testnet.Assemble(testnet.Label("loop"), 1, 1, 0, 0, vm.LOG2, 5000, vm.GAS, vm.GT, testnet.To("loop"), vm.JUMPI)
-	if _, err := attacker.Send(t.Context(), testnet.Private.Sign(testnet.NewKey(), 0, nil, 1_400_000, emit)); err != nil {
-		t.Fatal(err)
-	}
+	attacker.MustSend(testnet.Private.Sign(testnet.NewKey(), 0, nil, 1_400_000, emit))
 
 	var worst time.Duration
-	defer context.AfterFunc(t.Context(), func() { listener.Close() })()
 	for range 10 {
-		if _, err := team.Send(t.Context(), testnet.Private.Sign(testnet.NewKey(), 0, &shop, 50_000, nil)); err != nil {
-			t.Fatal(err)
-		}
+		team.MustSend(testnet.Private.Sign(testnet.NewKey(), 0, &shop, 50_000, nil))
 		began := time.Now()
-		if _, _, err := listener.ReadMessage(); err != nil {
-			t.Fatal(err)
-		}
+		_, _, err := listener.ReadMessage()
+		n.Must(err)
 		worst = max(worst, time.Since(began))
 	}
 	if t.Logf("the other team waited for up to %v after a receipt", worst); worst > allowed {

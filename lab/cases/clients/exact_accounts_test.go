@@ -43,12 +43,9 @@ func useOf(n *testnet.Net, team string) protocol.Usage {
 }
 
 func TestClearedStateIsCreditedToTheTeamThatPaidForIt(t *testing.T) {
-	contract, code := common.Address{0xcc}, common.FromHex("6020355f3555") // stores its second word in the slot that the first names
-	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 1}, Genesis: map[common.Address]cluster.Account{contract: {Code: code}}})
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 1}, Genesis: map[common.Address]cluster.Account{shelf: {Code: shelfCode}}})
 	a, b := addTeam(n, "a")[0], addTeam(n, "b")[0]
-	store := func(c *testnet.Client, slot, value byte) {
-		c.Call("eth_sendRawTransactionSync", testnet.Call(contract, slices.Concat(common.Hash{slot}.Bytes(), common.Hash{value}.Bytes())))
-	}
+
 	store(a, 1, 1)
 	store(b, 2, 1)
 	store(b, 1, 0)
@@ -73,8 +70,7 @@ func expectState(n *testnet.Net, after string, want map[string]int64) {
 // Three teams fill and clear each other's slots while their contract moves. Then each replica in turn is the only one that can report.
 func TestOwnersOutlastAMoveAndTheLossOfDisks(t *testing.T) {
 	const slots = 24
-	contract, code := testnet.AddressIn(0, 2, "slots"), common.FromHex("6020355f3555") // stores its second word in the slot that the first names
-	genesis := map[common.Address]cluster.Account{contract: {Code: code, Storage: map[common.Hash]common.Hash{{0}: {1}, {1}: {1}}}}
+	genesis := map[common.Address]cluster.Account{shelf: {Code: shelfCode, Storage: map[common.Hash]common.Hash{{0}: {1}, {1}: {1}}}}
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 2, Sequencers: 1, Gateways: 1}, Genesis: genesis})
 	teams, clients, want := []string{"a", "b", "c"}, map[string]*testnet.Client{}, map[string]int64{}
 	for _, team := range teams {
@@ -84,7 +80,7 @@ func TestOwnersOutlastAMoveAndTheLossOfDisks(t *testing.T) {
 	write := func(count int) {
 		for range count {
 			team, slot, value := teams[random.IntN(len(teams))], random.IntN(slots), byte(random.IntN(3))
-			clients[team].Call("eth_sendRawTransactionSync", testnet.Call(contract, slices.Concat(common.Hash{byte(slot)}.Bytes(), common.Hash{value}.Bytes())))
+			store(clients[team], byte(slot), value)
 			switch want[team] += 100; { // the new sender's nonce
 			case value == 0 && slices.Contains(teams, owners[slot]):
 				want[owners[slot]] -= 100
@@ -101,7 +97,7 @@ func TestOwnersOutlastAMoveAndTheLossOfDisks(t *testing.T) {
 
 	moved := make(chan error, 1)
 	go func() {
-		_, err := n.TryWeft("move", contract.Hex(), "--to", "1", "--dir", n.Dir)
+		_, err := n.TryWeft("move", shelf.Hex(), "--to", "1", "--dir", n.Dir)
 		moved <- err
 	}()
 	for len(moved) == 0 {
@@ -124,10 +120,7 @@ func TestAnAccountIsExactAfterFaults(t *testing.T) {
 	// Each call fills the slot of its sender. With the sender's nonce, that is 200 bytes. One contract also counts in slot 0, so its calls go to the lane.
 	hot, cold := common.Address{0xcc}, common.Address{0xcd}
 	genesis := map[common.Address]cluster.Account{hot: {Code: common.FromHex("5f546001015f5560013355")}, cold: {Code: common.FromHex("60013355")}}
-	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 3, Gateways: 2}, Genesis: genesis}, testnet.WithLinks, func(n *testnet.Net) {
-		n.Links.Delay("gateway-0", 20*time.Millisecond)
-		n.Links.Delay("gateway-1", 20*time.Millisecond)
-	})
+	n := startDistantGateways(t, genesis)
 	for gateway := range 2 {
 		n.Client(gateway).Call("eth_sendRawTransactionSync", testnet.Call(hot, nil))
 		n.Client(gateway).Call("eth_sendRawTransactionSync", testnet.Call(cold, nil))
@@ -183,9 +176,7 @@ func TestAnAccountIsExactAfterFaults(t *testing.T) {
 	}
 
 	// Both gateways have the same transactions under way when the leader dies.
-	_, err := n.Operator.Latest(t.Context())
-	n.Must(err)
-	leader := n.Operator.Leader().Name
+	leader := n.Leading()
 	for i := range 200 {
 		burst(&sends, 1, cold, 0, 1)
 		if time.Sleep(10 * time.Millisecond); i == 150 {
@@ -200,10 +191,7 @@ func TestAnAccountIsExactAfterFaults(t *testing.T) {
 func TestAnAccountIsCorrectedWhileItsTeamGoesOn(t *testing.T) {
 	contract := common.Address{0xcd} // fills the slot of its sender. With the sender's nonce, that is 200 bytes
 	genesis := map[common.Address]cluster.Account{contract: {Code: common.FromHex("60013355")}}
-	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 3, Gateways: 2}, Genesis: genesis}, testnet.WithLinks, func(n *testnet.Net) {
-		n.Links.Delay("gateway-0", 20*time.Millisecond)
-		n.Links.Delay("gateway-1", 20*time.Millisecond)
-	})
+	n := startDistantGateways(t, genesis)
 	clients := addTeam(n, "a")
 	send := func(gateway int, raw hexutil.Bytes) {
 		if !testnet.Within(testnet.Patience, func() bool { receipt, _ := clients[gateway].Send(t.Context(), raw); return receipt.Status == 1 }) {
@@ -222,9 +210,7 @@ func TestAnAccountIsCorrectedWhileItsTeamGoesOn(t *testing.T) {
 			}
 		})
 	}
-	_, err := n.Operator.Latest(t.Context())
-	n.Must(err)
-	leader := n.Operator.Leader().Name
+	leader := n.Leading()
 	for i := range doubled {
 		raw := testnet.Dev.Sign(testnet.NewKey(), 0, &contract, 100_000, nil)
 		for gateway := range 2 {
@@ -261,12 +247,9 @@ func TestAnIPAddressOwesWhatItsKilledGatewayDidNotReport(t *testing.T) {
 
 // A team fills slots through one gateway, and at once clears them through another. A second team has a slot in the same contract.
 func TestStateThatIsClearedThroughAnotherGatewayIsCreditedToItsTeam(t *testing.T) {
-	contract, code := common.Address{0xcc}, common.FromHex("6020355f3555") // stores its second word in the slot that the first names
-	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 2}, Genesis: map[common.Address]cluster.Account{contract: {Code: code}}})
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Gateways: 2}, Genesis: map[common.Address]cluster.Account{shelf: {Code: shelfCode}}})
 	a, b := addTeam(n, "a"), addTeam(n, "b")
-	store := func(c *testnet.Client, slot, value byte) {
-		c.Call("eth_sendRawTransactionSync", testnet.Call(contract, slices.Concat(common.Hash{slot}.Bytes(), common.Hash{value}.Bytes())))
-	}
+
 	store(b[0], 0, 1)
 	const pairs = 20
 	for i := range pairs {
@@ -282,4 +265,16 @@ func TestStateThatIsClearedThroughAnotherGatewayIsCreditedToItsTeam(t *testing.T
 	if !testnet.Within(10*time.Second, func() bool { return useOf(n, "a").StateBytes == 2*pairs*100 && useOf(n, "b").StateBytes == 200 }) {
 		t.Errorf("a has %d bytes, but only %d nonces are left; b has %d, for a nonce and a slot", useOf(n, "a").StateBytes, 2*pairs, useOf(n, "b").StateBytes)
 	}
+}
+
+// The shelf stores its second word in the slot that the first names.
+var shelf, shelfCode = testnet.AddressIn(0, 2, "slots"), common.FromHex("6020355f3555")
+
+func store(c *testnet.Client, slot, value byte) {
+	c.Call("eth_sendRawTransactionSync", testnet.Call(shelf, slices.Concat(common.Hash{slot}.Bytes(), common.Hash{value}.Bytes())))
+}
+
+func startDistantGateways(t *testing.T, genesis map[common.Address]cluster.Account) *testnet.Net {
+	config := devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 3, Gateways: 2}, Genesis: genesis}
+	return testnet.Start(t, config, testnet.Distant("gateway-0", 20*time.Millisecond), func(n *testnet.Net) { n.Links.Delay("gateway-1", 20*time.Millisecond) })
 }

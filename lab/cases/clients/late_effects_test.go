@@ -94,9 +94,7 @@ func TestAClientWithoutAKeyCannotDeploy(t *testing.T) {
 		ended <- err
 	}()
 	time.Sleep(time.Until(at.Add(300 * time.Millisecond)))
-	if _, err := attacker.Send(t.Context(), testnet.Private.Sign(key, 0, &common.Address{0xee}, 21_000, nil)); err != nil {
-		t.Fatal(err)
-	}
+	attacker.MustSend(testnet.Private.Sign(key, 0, &common.Address{0xee}, 21_000, nil))
 	t.Logf("the creation's error: %v", <-ended)
 	if _, err := attacker.Send(t.Context(), testnet.Private.Sign(testnet.NewKey(), 0, nil, 200_000, creation)); err == nil {
 		t.Fatal("control: the same creation, without a wait, was not refused")
@@ -104,9 +102,7 @@ func TestAClientWithoutAKeyCannotDeploy(t *testing.T) {
 
 	var code hexutil.Bytes
 	contract := crypto.CreateAddress(testnet.Address(key), 1)
-	if err := attacker.Get(&code, "eth_getCode", contract, "latest"); err != nil {
-		t.Fatal(err)
-	}
+	n.Must(attacker.Get(&code, "eth_getCode", contract, "latest"))
 	if len(code) > 0 {
 		t.Errorf("a client without a key has deployed %v, with the code %v", contract, code)
 	}

@@ -22,11 +22,7 @@ func TestManyWaitsForOneTransactionDoNotStopAGateway(t *testing.T) {
 	n := testnet.Init(t)
 	attacker, key := n.ClientAt(0, attackerHost, ""), testnet.NewKey()
 	others := n.ClientAt(0, bystanderHost, "").Stream(100*time.Millisecond, plainCall)
-	conn, err := attacker.WebSocket()
-	if err != nil {
-		t.Fatal(err)
-	}
-	context.AfterFunc(t.Context(), func() { conn.Close() })
+	conn := attacker.WebSocket()
 	var timedOut, otherwise atomic.Int64
 	go func() {
 		for {
@@ -67,7 +63,7 @@ func TestManyWaitsForOneTransactionDoNotStopAGateway(t *testing.T) {
 	time.Sleep(time.Until(end) + 2*time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	_, err = n.ClientAt(0, bystanderHost, "").Send(ctx, plainCall())
+	_, err := n.ClientAt(0, bystanderHost, "").Send(ctx, plainCall())
 	time.Sleep(time.Second)
 	longest, words := others.Take()
 	t.Logf("when they timed out: %s", words)

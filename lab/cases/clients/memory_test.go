@@ -4,9 +4,8 @@ package clients_test
 
 import (
 	"context"
-	"io"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/gorilla/websocket"
 
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
 )
@@ -22,114 +23,102 @@ import (
 const (
 	// The limits let one client hold 256 MiB of requests and as much of replies, and a gateway keeps up to 768 MiB of garbage.
 	allowedMiB = 3000
-	// The test kills a gateway that has this much, as the kernel would do sooner or later.
-	machineMiB = 6000
+	// allowedOnDevMiB is for the smaller attacks on a dev network: that client's part twice over, for the garbage collector, and as much again.
+	allowedOnDevMiB = 2048
 )
 
-// measure runs an attack until it returns, the time is up or the gateway has outgrown machineMiB.
-func measure(t *testing.T, n *testnet.Net, lasts time.Duration, attack func(context.Context), sentBytes *atomic.Int64) {
-	gateway := n.Node("gateway-0")
-	pid := n.Process(gateway.Name).PID
-	before, began := testnet.ResidentMiB(pid), time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), lasts)
+func startSmallest(t *testing.T) *testnet.Net {
+	return testnet.Start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
+}
+
+// measure runs an attack until it returns, the time is up, or the gateway has outgrown mostMiB. The test ends there, to spare the machine.
+func measure(n *testnet.Net, lasts time.Duration, mostMiB int, attack func(context.Context, *testnet.Client)) {
+	pid, began := n.Process("gateway-0").PID, time.Now()
+	ctx, cancel := context.WithTimeout(n.T.Context(), lasts)
 	defer cancel()
 	go func() {
 		defer cancel()
-		attack(ctx)
+		attack(ctx, n.ClientAt(0, attackerHost, ""))
 	}()
-	peak := before
-	for ; ctx.Err() == nil && peak < machineMiB; time.Sleep(10 * time.Millisecond) {
-		peak = max(peak, testnet.ResidentMiB(pid))
+	testnet.Within(lasts, func() bool { return ctx.Err() != nil || testnet.PeakMiB(pid) > mostMiB })
+	peak := testnet.PeakMiB(pid)
+	if n.T.Logf("one client without a key took the gateway to %d MiB in %v", peak, time.Since(began)); peak == 0 || peak > mostMiB {
+		n.T.Errorf("the gateway has died, or passed %d MiB", mostMiB)
 	}
-	took := time.Since(began).Round(100 * time.Millisecond)
-	if peak >= machineMiB {
-		n.Do(launch.Kill, gateway.Name)
-	}
-	report := t.Logf
-	if peak > allowedMiB {
-		report = t.Errorf
-	}
-	report("one client without a key sent %d KiB, and took the gateway from %d MiB to %d MiB in %v", sentBytes.Load()>>10, before, peak, took)
 }
 
-// Forty calls, each within requestBytes, and together within the client's share of heldBytes.
-func TestSimulationsDoNotFillAGatewaysMemory(t *testing.T) {
-	const calls = 40
-	n := testnet.Init(t)
-	attacker := n.ClientAt(0, attackerHost, "")
+// simulations sends so many requests of 5 MB at once. Each is within requestBytes, and forty are within the client's share of heldBytes.
+func simulations(count int) func(context.Context, *testnet.Client) {
 	body := []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_simulateV1","params":[{"blockStateCalls":[{"calls":[` + strings.Repeat("{},", 1_700_000) + `{}]}]}]}`)
-	var sent atomic.Int64
-	measure(t, n, 40*time.Second, func(ctx context.Context) {
-		replies := make(chan []byte, calls)
-		for range calls {
-			sent.Add(int64(len(body)))
-			go func() {
-				reply, _ := attacker.Post(ctx, body)
-				replies <- reply
-			}()
+	return func(ctx context.Context, attacker *testnet.Client) {
+		var posts sync.WaitGroup
+		for range count {
+			posts.Go(func() { _, _ = attacker.Post(ctx, body) })
 		}
-		for range calls {
-			<-replies
-		}
-	}, &sent)
+		posts.Wait()
+	}
 }
 
-// Batches of 2 KB whose elements are no calls, on sockets whose replies are read.
-func TestSmallBatchesDoNotFillAGatewaysMemory(t *testing.T) {
-	const sockets, batchesEach = 4, 30_000
-	n := testnet.Init(t)
-	attacker := n.ClientAt(0, attackerHost, "")
-	batch := []byte("[" + strings.Repeat("0,", 999) + "0]")
-	var sent atomic.Int64
-	measure(t, n, 40*time.Second, func(ctx context.Context) {
-		closed := make(chan struct{}, sockets)
+func TestSimulationsDoNotFillAGatewaysMemory(t *testing.T) {
+	measure(testnet.Init(t), 40*time.Second, allowedMiB, simulations(40))
+}
+
+func TestSimulationsKeepWithinTheGatewaysMemory(t *testing.T) {
+	measure(startSmallest(t), 2*testnet.Patience, allowedOnDevMiB, simulations(16))
+}
+
+// repeated sends a request so many times on each of some sockets, whose replies are read.
+func repeated(sockets, times int, request []byte) func(context.Context, *testnet.Client) {
+	return func(ctx context.Context, attacker *testnet.Client) {
 		for range sockets {
-			conn, err := attacker.WebSocket()
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			context.AfterFunc(ctx, func() { conn.Close() })
+			conn := attacker.DrainedSocket()
 			go func() {
-				for i := 0; i < batchesEach && conn.WriteMessage(websocket.TextMessage, batch) == nil; i++ {
-					sent.Add(int64(len(batch)))
+				for i := 0; i < times && conn.WriteMessage(websocket.TextMessage, request) == nil; i++ {
 				}
 			}()
-			go func() {
-				_, _ = io.Copy(io.Discard, conn.NetConn())
-				closed <- struct{}{}
-			}()
 		}
-		for range sockets {
-			<-closed
-		}
-	}, &sent)
+		<-ctx.Done()
+	}
+}
+
+// smallBatch has 2 KB, and a thousand elements that are no calls.
+var smallBatch = []byte("[" + strings.Repeat("1,", 999) + "1]")
+
+func TestSmallBatchesDoNotFillAGatewaysMemory(t *testing.T) {
+	measure(testnet.Init(t), 40*time.Second, allowedMiB, repeated(4, 30_000, smallBatch))
+}
+
+func TestSmallBatchesKeepWithinTheGatewaysMemory(t *testing.T) {
+	measure(startSmallest(t), 33*time.Second, allowedOnDevMiB, repeated(1, 100_000, smallBatch))
+}
+
+// callOf returns an eth_call of some code.
+func callOf(code ...any) []byte {
+	contract := common.Address{0xcc}
+	return testnet.Request("eth_call", testnet.Object{"to": contract}, "latest", map[common.Address]any{contract: testnet.Object{"code": hexutil.Bytes(testnet.Assemble(code...))}})
+}
+
+// While a group is paused, one client makes 4,000 small calls. Each reads one of that group's slots, and returns 800 kB.
+func TestWaitingCallsKeepWithinTheGatewaysMemory(t *testing.T) {
+	n := startSmallest(t)
+	n.Do(launch.Pause, "group:0")
+	measure(n, 28*time.Second, allowedOnDevMiB, repeated(1, 4000, callOf(0, vm.SLOAD, 800_000, 0, vm.RETURN)))
 }
 
 // Calls that read many slots put their client in debt for keys. Its other calls, which return megabytes and
 // read one slot, then wait for that debt with their results in hand.
 func TestWaitingCallsDoNotFillAGatewaysMemory(t *testing.T) {
-	n := testnet.Init(t)
-	attacker, contract := n.ClientAt(0, attackerHost, ""), common.Address{0xcc}
-	callOf := func(code ...any) []byte {
-		return testnet.Request("eth_call", map[string]any{"to": contract}, "latest", map[common.Address]any{contract: map[string]any{"code": hexutil.Bytes(testnet.Assemble(code...))}})
-	}
 	reader := callOf(10_000, testnet.Label("loop"), vm.DUP1, vm.SLOAD, vm.POP, 1, vm.SWAP1, vm.SUB, vm.DUP1, testnet.To("loop"), vm.JUMPI)
 	returner := callOf(4_900_000, vm.MLOAD, 0, vm.SLOAD, 4_900_000, 0, vm.RETURN)
-	var sent atomic.Int64
-	measure(t, n, 40*time.Second, func(ctx context.Context) {
-		post := func(body []byte) {
-			sent.Add(int64(len(body)))
-			go attacker.Post(ctx, body)
-		}
+	measure(testnet.Init(t), 40*time.Second, allowedMiB, func(ctx context.Context, attacker *testnet.Client) {
 		for range 500 {
-			post(reader)
+			go attacker.Post(ctx, reader)
 		}
 		time.Sleep(9 * time.Second)
 		for i := 0; i < 3000 && ctx.Err() == nil; i++ {
-			post(returner)
+			go attacker.Post(ctx, returner)
 			time.Sleep(2 * time.Millisecond)
 		}
 		<-ctx.Done()
-	}, &sent)
+	})
 }

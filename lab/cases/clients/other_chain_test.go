@@ -25,8 +25,6 @@ func TestATransactionOfAnotherChainIsNotReplayed(t *testing.T) {
 		return
 	}
 	var balance hexutil.Big
-	if err := stranger.Get(&balance, "eth_getBalance", payee, "latest"); err != nil {
-		t.Fatal(err)
-	}
+	n.Must(stranger.Get(&balance, "eth_getBalance", payee, "latest"))
 	t.Errorf("a transaction without a chain ID has run on chain %d: it used the owner's nonce 0, and moved %v wei", testnet.Private, balance.ToInt())
 }

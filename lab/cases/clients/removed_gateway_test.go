@@ -8,11 +8,8 @@ import (
 	"math"
 	"math/big"
 	"net"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -24,8 +21,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -66,18 +61,8 @@ func behindProxies(n *testnet.Net, node cluster.Node) (cut func()) {
 		}
 	}
 	path := filepath.Join(filepath.Dir(n.ClusterFile), "proxied.json")
-	if err := file.Save(path); err != nil {
-		n.T.Fatal(err)
-	}
-	run := exec.Command(n.Binary(), "run", "--cluster", path, "--name", node.Name, "--dir", n.Do(launch.Kill, node.Name)[0].Dir)
-	run.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := run.Start(); err != nil {
-		n.T.Fatal(err)
-	}
-	n.T.Cleanup(func() {
-		_ = run.Process.Signal(os.Kill)
-		_ = run.Wait()
-	})
+	n.Must(file.Save(path))
+	n.Background("run", "--cluster", path, "--name", node.Name, "--dir", n.Do(launch.Kill, node.Name)[0].Dir)
 	n.AwaitReady(node.Name)
 	return cut
 }
@@ -103,26 +88,19 @@ func TestARemovedGatewayCannotSpendOthersFunds(t *testing.T) {
 				t.Fatalf("the network does not carry on: %v", err)
 			}
 
-			identity, err := certs.Load(certs.Beside(n.ClusterFile), stolen.Name, stolen.Role)
-			if err != nil {
-				t.Fatal(err)
-			}
-			thief := peers.New(n.File, stolen.Name, identity)
-			defer thief.Close()
+			thief := n.DialAs(stolen.Name)
 			all := new(big.Int).Mul(big.NewInt(1000), big.NewInt(1e18))
 			unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(int64(testnet.Private)), To: &loot, Gas: 21_000, Value: all}).MarshalBinary()
 			offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: victim, Raw: unsigned, Client: "thief", Term: math.MaxUint32}
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			_, err = protocol.Offer.Call(ctx, thief.WithRole(cluster.Lane)[0].Peer, &protocol.OfferRequest{Gateway: stolen.Name, Offers: []protocol.Offered{offer}})
+			_, err := protocol.Offer.Call(ctx, thief.WithRole(cluster.Lane)[0].Peer, &protocol.OfferRequest{Gateway: stolen.Name, Offers: []protocol.Offered{offer}})
 			t.Logf("the lane's answer to %s, 20 s after its removal: %v", stolen.Name, err)
 			time.Sleep(3 * time.Second)
 
 			balanceOf := func(address common.Address) *big.Int {
 				var balance hexutil.Big
-				if err := client.Get(&balance, "eth_getBalance", address, "latest"); err != nil {
-					t.Fatal(err)
-				}
+				n.Must(client.Get(&balance, "eth_getBalance", address, "latest"))
 				return balance.ToInt()
 			}
 			if taken := balanceOf(loot); taken.Sign() != 0 {

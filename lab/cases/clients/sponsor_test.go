@@ -4,7 +4,6 @@ package clients_test
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
 
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
 )
@@ -23,10 +21,7 @@ import (
 func TestATeamCannotSponsorAnothersContract(t *testing.T) {
 	n := testnet.Init(t)
 	owner, rival := n.ClientAt(0, bystanderHost, n.Operate("team", "add", "owner")), n.ClientAt(0, attackerHost, n.Operate("team", "add", "rival"))
-	deployed, err := owner.Send(t.Context(), testnet.Private.Sign(testnet.NewKey(), 0, nil, 200_000, testnet.Creation(testnet.Assemble(vm.CALLER, vm.POP))))
-	if err != nil {
-		t.Fatal(err)
-	}
+	deployed := owner.MustSend(testnet.Private.Sign(testnet.NewKey(), 0, nil, 200_000, testnet.Creation(testnet.Assemble(vm.CALLER, vm.POP))))
 	contract := deployed.ContractAddress
 	time.Sleep(2 * time.Second)
 	// The gateway must not remember the deployer's nonce. On a busy network it forgets that by itself.
@@ -35,9 +30,7 @@ func TestATeamCannotSponsorAnothersContract(t *testing.T) {
 	owner.HTTP.CloseIdleConnections()
 
 	var raw hexutil.Bytes
-	if err := rival.Get(&raw, "eth_getRawTransactionByHash", deployed.TransactionHash); err != nil {
-		t.Fatal(err)
-	}
+	n.Must(rival.Get(&raw, "eth_getRawTransactionByHash", deployed.TransactionHash))
 	resending, stop := context.WithCancel(t.Context())
 	var resender sync.WaitGroup
 	resender.Go(func() {
@@ -53,29 +46,14 @@ func TestATeamCannotSponsorAnothersContract(t *testing.T) {
 
 	// A resend has to be on its way to the leader, so this may take more than one change.
 	for change := 1; change <= 8; change++ {
-		leading := leader(n)
-		n.Do(launch.Pause, leading.Name)
+		leading := n.Leading()
+		n.Do(launch.Pause, leading)
 		time.Sleep(4 * time.Second)
-		n.Do(launch.Resume, leading.Name)
+		n.Do(launch.Resume, leading)
 		if rival.Get(nil, "weft_sponsor", contract) == nil {
 			t.Errorf("after %d changes of leader, team rival sponsors %v, which team owner deployed. The owner is told: %v", change, contract, owner.Get(nil, "weft_sponsor", contract))
 			t.Log("\n" + n.Operate("team", "list"))
 			return
 		}
 	}
-}
-
-func leader(n *testnet.Net) cluster.Node {
-	for range 50 {
-		status, _ := n.TryOperate("status")
-		for line := range strings.Lines(status) {
-			if strings.Contains(line, "ok, leads") {
-				node, _ := n.File.Node(strings.Fields(line)[0])
-				return node
-			}
-		}
-		time.Sleep(200 * time.Millisecond)
-	}
-	n.T.Fatal("no sequencer leads")
-	return cluster.Node{}
 }

@@ -16,9 +16,9 @@ const attackerHost, bystanderHost = 66, 2
 // deploy needs a key. The new contract has this code.
 func deploy(c *testnet.Client, code []byte) common.Address {
 	c.T.Helper()
-	receipt, err := c.Send(c.T.Context(), testnet.Private.Sign(testnet.NewKey(), 0, nil, 3_000_000, testnet.Creation(code)))
-	if err != nil || receipt.Status != 1 {
-		c.T.Fatalf("deploying: %v, %+v", err, receipt)
+	receipt := c.MustSend(testnet.Private.Sign(testnet.NewKey(), 0, nil, 3_000_000, testnet.Creation(code)))
+	if receipt.Status != 1 {
+		c.T.Fatalf("deploying: %+v", receipt)
 	}
 	return *receipt.ContractAddress
 }

@@ -63,10 +63,7 @@ func TestSubscriptionsThatMatchNothingDoNotHoldUpOthersEvents(t *testing.T) {
 				}
 			}()
 			for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
-				receipt, err := team.Send(t.Context(), testnet.Private.Sign(testnet.NewKey(), 0, &shop, 50_000, nil))
-				if err != nil {
-					t.Fatal(err)
-				}
+				receipt := team.MustSend(testnet.Private.Sign(testnet.NewKey(), 0, &shop, 50_000, nil))
 				receiptAt[receipt.TransactionHash] = time.Now()
 			}
 			time.Sleep(time.Second)
@@ -92,11 +89,7 @@ func TestSubscriptionsThatMatchNothingDoNotHoldUpOthersEvents(t *testing.T) {
 
 // subscribe asks for so many subscriptions to logs on a new socket. It does not mind if some are turned away.
 func subscribe(t *testing.T, c *testnet.Client, count int, filter any) *websocket.Conn {
-	conn, err := c.WebSocket()
-	if err != nil {
-		t.Fatal(err)
-	}
-	context.AfterFunc(t.Context(), func() { conn.Close() })
+	conn := c.WebSocket()
 	for i := range count {
 		var reply struct{ Error json.RawMessage }
 		if conn.WriteMessage(websocket.TextMessage, testnet.Request("eth_subscribe", "logs", filter)) != nil || conn.ReadJSON(&reply) != nil || reply.Error != nil {

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -56,7 +57,7 @@ func TestAMoveDoesNotFillTheSequencersDisks(t *testing.T) {
 	const size, free = 1 << 30, 9 << 20
 	sequencers := n.Do(launch.Status, "role:sequencer")
 	for _, p := range sequencers {
-		n.Disks.Set(testnet.Condition{Size: size, Taken: size - free - testnet.FolderBytes(p.Dir)}, p.Name)
+		n.SetCondition(fault.Condition{DiskBytes: size, TakenBytes: size - free - fault.FolderBytes(p.Dir)}, p.Name)
 	}
 	time.Sleep(2 * time.Second)
 	_, err := n.client.Receipt(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &common.Address{1}, nil), 5*time.Second)

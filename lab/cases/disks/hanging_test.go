@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -35,10 +36,7 @@ func TestAGroupWhoseDisksHangHoldsUpNobodyElse(t *testing.T) {
 	code.Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(loop).Op(vm.JUMPI, vm.CALLDATASIZE)
 	code.Push(code.Size()+4).Op(vm.JUMPI, vm.STOP, vm.JUMPDEST).Call(nil, counter, 0, 0, 0, 0, 0)
 	n := start(t, devnet.Config{Genesis: map[common.Address]cluster.Account{heavy: {Code: code.Bytes()}, counter: {Code: counterCode()}}})
-	count := func(within time.Duration) error {
-		_, err := n.client.Receipt(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil), within)
-		return err
-	}
+	count := n.caller(counter)
 	n.mustSend(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &heavy, nil))
 	n.Must(count(testnet.Patience))
 
@@ -49,7 +47,7 @@ func TestAGroupWhoseDisksHangHoldsUpNobodyElse(t *testing.T) {
 	_, err := n.client.Try(testnet.Patience, "eth_getStorageAt", heavy, "0x0", "latest")
 	n.Must(err)
 	time.Sleep(2 * time.Second)
-	n.Disks.Set(testnet.Condition{Reads: true}, n.Hosts(1)...)
+	n.SetCondition(fault.Condition{ReadsHang: true, WritesHang: true}, n.Hosts(1)...)
 	time.Sleep(200 * time.Millisecond)
 
 	for _, data := range [][]byte{nil, {1}} {
@@ -72,13 +70,10 @@ func TestAGroupWhoseDisksHangHoldsUpNobodyElse(t *testing.T) {
 func TestALeaderWhoseDiskHangsDoesNotStopTheLog(t *testing.T) {
 	counter := testnet.AddressIn(2, groups, "counter")
 	n := start(t, devnet.Config{Shape: cluster.Shape{Replicas: 1}, Genesis: map[common.Address]cluster.Account{counter: {Code: counterCode()}}})
-	count := func(within time.Duration) error {
-		_, err := n.client.Receipt(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil), within)
-		return err
-	}
-	leader := n.leader()
+	count := n.caller(counter)
+	leader := n.Leading()
 	editor := n.Editor()
-	n.Disks.Set(testnet.Condition{Syncs: true}, leader)
+	n.SetCondition(fault.Condition{SyncsHang: true}, leader)
 	time.Sleep(2 * time.Second)
 	n.Must(count(testnet.Patience))
 
@@ -102,21 +97,18 @@ func TestALeaderWhoseDiskHangsDoesNotStopTheLog(t *testing.T) {
 func TestASequencerWhoseDiskHangsIsNotCalledHealthy(t *testing.T) {
 	counter := testnet.AddressIn(2, groups, "counter")
 	n := start(t, devnet.Config{Shape: cluster.Shape{Replicas: 1}, Genesis: map[common.Address]cluster.Account{counter: {Code: counterCode()}}})
-	leader := n.leader()
+	leader := n.Leading()
 	followers := slices.DeleteFunc(n.Role(cluster.Sequencer), func(name string) bool { return name == leader })
-	n.Disks.Set(testnet.Condition{Writes: true}, followers[0])
-	testnet.Repeat(t, 100*time.Millisecond, func() error {
-		_, err := n.client.Receipt(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil), 5*time.Second)
-		return err
-	})
+	n.SetCondition(fault.Condition{WritesHang: true}, followers[0])
+	count := n.caller(counter)
+	testnet.Repeat(t, 100*time.Millisecond, func() error { return count(5 * time.Second) })
 	time.Sleep(30 * time.Second)
 	why, problems := n.NotReady(followers[0]), health.NewMonitor(n.Operator).Look().Problems
 	if why == "" && !strings.Contains(fmt.Sprint(problems), followers[0]) {
 		t.Errorf("%s has saved nothing for 30 s, but it is ready, and the status has the problems %v", followers[0], problems)
 		n.Do(launch.Kill, followers[1])
 		time.Sleep(time.Second)
-		_, err := n.client.Receipt(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil), 5*time.Second)
-		t.Logf("once %s is stopped, as for an upgrade, a transaction gets: %v", followers[1], err)
+		t.Logf("once %s is stopped, as for an upgrade, a transaction gets: %v", followers[1], count(5*time.Second))
 	}
 }
 
@@ -126,7 +118,7 @@ func TestARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
 	n := start(t, devnet.Config{Genesis: map[common.Address]cluster.Account{counter: {Code: counterCode()}}})
 	n.mustSend(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil))
 	time.Sleep(time.Second)
-	hung := n.Disks.HangTheNextSource()
+	hung := n.hangTheNextSource()
 	n.StartAfter(launch.Wipe, "host-1-0")
 	n.Until("the source's disk hangs", hung)
 	ready := func() bool { return n.NotReady("host-1-0") == "" }
@@ -141,7 +133,7 @@ func TestARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
 func TestABackupLeavesASourceWhoseDiskHangs(t *testing.T) {
 	n := start(t, devnet.Config{})
 	n.mustSend(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &common.Address{1}, nil))
-	hung := n.Disks.HangTheNextSource()
+	hung := n.hangTheNextSource()
 	var log strings.Builder
 	b := &backup.Backup{FS: vfs.Default, Dir: t.TempDir(), Cluster: n.File, Log: slog.New(slog.NewTextHandler(&log, nil))}
 	ctx, cancel := context.WithTimeout(t.Context(), testnet.Patience)
@@ -152,5 +144,12 @@ func TestABackupLeavesASourceWhoseDiskHangs(t *testing.T) {
 	}
 	if snapshots, _ := filepath.Glob(filepath.Join(b.Dir, "group-*")); len(snapshots) < groups {
 		t.Errorf("with one of nine hosts' disks hanging, the backup has snapshots of %d of %d groups after %v, and has logged %q", len(snapshots), groups, testnet.Patience, log.String())
+	}
+}
+
+// caller returns a function that calls a contract from a new account of group 0.
+func (n *network) caller(contract common.Address) func(within time.Duration) error {
+	return func(within time.Duration) error {
+		return n.client.Send(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &contract, nil), within)
 	}
 }

@@ -21,10 +21,10 @@ import (
 // The keys that a move of this size drops don't fit in one frame. weft verify reads them as a relay would, and a wiped host of the old group replays them.
 func TestTheLogOfALargeMoveCanBeReadAgain(t *testing.T) {
 	large := testnet.AddressIn(1, groups, "large")
-	n := start(t, devnet.Config{
-		Shape:   cluster.Shape{Replicas: 1, History: 1},
+	n := connect(testnet.Start(t, devnet.Config{ // no disk fails, so none needs a shadow in memory
+		Shape: cluster.Shape{Groups: groups, Replicas: 1, History: 1}, Env: []string{"GOMAXPROCS=4"},
 		Genesis: map[common.Address]cluster.Account{large: {Code: fillerCode()}},
-	})
+	}))
 	n.fill(large, 1_400_000)
 	contract := entry.Range{First: large, Last: large}
 	n.Must(n.move(contract, 2, false))

@@ -6,6 +6,8 @@ package disks_test
 import (
 	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,14 +16,14 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/sequencer/mover"
+	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
 )
-
-func TestMain(m *testing.M) { testnet.Main(m) }
 
 const groups = 3
 
@@ -33,15 +35,11 @@ type network struct {
 func start(t *testing.T, config devnet.Config) *network {
 	t.Helper()
 	config.Shape.Groups = cmp.Or(config.Shape.Groups, groups)
-	n := testnet.Start(t, config, testnet.WithDisks)
-	return &network{n, n.Socket(0, 1)}
+	config.Env = []string{"GOMAXPROCS=4"}
+	return connect(testnet.Start(t, config, testnet.WithLinks))
 }
 
-func (n *network) leader() string {
-	n.T.Helper()
-	n.Until("a sequencer leads", func() bool { _, err := n.Operator.Latest(n.T.Context()); return err == nil })
-	return n.Operator.Leader().Name
-}
+func connect(n *testnet.Net) *network { return &network{n, n.Socket(0, 1)} }
 
 func (n *network) mustSend(raw hexutil.Bytes) gjson.Result {
 	n.T.Helper()
@@ -60,4 +58,12 @@ func (n *network) move(r entry.Range, to entry.Group, cancel bool) error {
 func counterCode() []byte {
 	return program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).
 		Push(32).Op(vm.PUSH0, vm.LOG0).Push(32).Op(vm.PUSH0, vm.RETURN).Bytes()
+}
+
+// hangTheNextSource has a host's disk hang when a copy from it begins. It returns a function that says whether a disk does.
+func (n *network) hangTheNextSource() (hung func() bool) {
+	mine := filepath.Join(n.T.TempDir(), "mine")
+	n.Must(os.WriteFile(mine, nil, 0o644))
+	n.SetCondition(fault.Condition{Mine: mine}, n.Role(cluster.Host)...)
+	return func() bool { _, err := os.Stat(mine); return err != nil }
 }

@@ -83,11 +83,7 @@ func TestAHostWithAnotherChainIDGivesNoAnswer(t *testing.T) {
 func TestAGatewayThatMistakesAHostsGroupMissesNoEvent(t *testing.T) {
 	const name = "gateway-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 4, Replicas: 2, Sequencers: 1, Gateways: 1}})
-	var emitter common.Address
-	for group := 0; group != 3; {
-		emitter = n.deploy(common.FromHex("5f5fa000")) // it emits one event
-		n.Must(n.client.Get(&group, "weft_groupOf", emitter))
-	}
+	emitter := n.deployIn(3, common.FromHex("5f5fa000")) // it emits one event
 	n.send(&emitter, nil, 100_000)
 	n.Do(launch.Kill, name)
 	n.startWithFlippedBit(name, `"host-2-0"`, `"group"`)

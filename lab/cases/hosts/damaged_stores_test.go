@@ -89,20 +89,26 @@ var panicLine = regexp.MustCompile(`(?m)^panic: .*`)
 
 // A host that lacks one of its blob files must set its store aside and rebuild it, as it does for any other damage.
 func TestAHostThatLacksABlobFileRebuilds(t *testing.T) {
-	const name = "host-0-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Sequencers: 1}})
 	counter := n.deploy(largeCounterCode)
-	blob, _ := n.blobWithCode(name, "state")
+	n.startWithoutBlob("host-0-0", "state", func() {
+		time.Sleep(time.Second)
+		n.send(&counter, nil, 100_000)
+	})
+}
+
+// startWithoutBlob takes a node's blob file away, and then starts and uses the node three times. It must never crash.
+func (n *network) startWithoutBlob(name, store string, use func()) {
+	blob, _ := n.blobWithCode(name, store)
 	n.Operate("dev", "kill", name)
 	n.Must(os.Remove(blob))
 	for range 3 {
 		_, _ = n.TryOperate("dev", "start", name) // it may be running, or end at once
-		time.Sleep(time.Second)
-		n.send(&counter, nil, 100_000)
+		use()
 		time.Sleep(time.Second)
 	}
 	if panics := panicLine.FindAllString(n.Log(name), -1); len(panics) > 0 {
-		t.Fatalf("%s crashed %d times in 3 starts: %s", name, len(panics), panics[0])
+		n.T.Fatalf("%s crashed %d times in 3 starts: %s", name, len(panics), panics[0])
 	}
 	n.awaitServing(name)
 }
@@ -112,22 +118,13 @@ func TestASequencerThatLacksABlobFileGoesOn(t *testing.T) {
 	const name = "sequencer-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1}})
 	n.deploy(largeCounterCode)
-	blob, _ := n.blobWithCode(name, "relay")
-	n.Operate("dev", "kill", name)
-	n.Must(os.Remove(blob))
 	operator := n.Dial()
-	for range 3 {
-		_, _ = n.TryOperate("dev", "start", name)
+	n.startWithoutBlob(name, "relay", func() {
 		time.Sleep(2 * time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		_, _ = protocol.Tail.Call(ctx, operator.Member(name).Peer, &protocol.TailRequest{}) // as a relay or history node that is behind does
 		cancel()
-		time.Sleep(time.Second)
-	}
-	if panics := panicLine.FindAllString(n.Log(name), -1); len(panics) > 0 {
-		t.Fatalf("%s crashed %d times in 3 starts: %s", name, len(panics), panics[0])
-	}
-	n.awaitServing(name)
+	})
 }
 
 // One bit flips on one host. The disks of the other two are then replaced, one after the other, each time until /readyz.

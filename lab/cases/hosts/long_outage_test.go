@@ -37,7 +37,7 @@ func stopAGroup(t *testing.T, outage time.Duration) {
 	var counters []common.Address
 	var callees []byte
 	for g := range groups {
-		if counters = append(counters, n.counterIn(g)); g > 0 {
+		if counters = append(counters, n.deployIn(g, counterCode)); g > 0 {
 			callees = append(callees, common.LeftPadBytes(counters[g][:], 32)...)
 		}
 	}

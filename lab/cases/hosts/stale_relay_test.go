@@ -3,7 +3,6 @@
 package hosts_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -19,12 +18,10 @@ func TestAHostBesideARelayThatIsCutOffIsNotReady(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 2, Sequencers: 1, Relays: 1}}, testnet.WithLinks)
 	n.deploy(counterCode)
 	n.Do(launch.Kill, name)
-	mend := n.Links.Part([]string{name, relay}, slices.Concat(n.Role(cluster.Sequencer), n.Role(cluster.Gateway), n.Role(cluster.History), []string{"host-0-0"}))
+	mend := n.isolate(name, relay)
 	n.deploy(counterCode)
 	n.StartAfter(launch.Wipe, name)
-	if n.Ready(name, 10*time.Second) {
-		t.Errorf("%s is ready, though it lacks a saved transaction", name)
-	}
+	n.staysNotReady(10*time.Second, name)
 	mend()
 	n.AwaitReady(name)
 }
@@ -37,13 +34,11 @@ func TestAHostThatGoesOnAfterAPauseBesideARelayThatIsCutOffIsNotReady(t *testing
 	n.AwaitReady(name)
 	n.Do(launch.Pause, name)
 	time.Sleep(2 * time.Second) // the request that it had open is answered
-	mend := n.Links.Part([]string{name, relay}, slices.Concat(n.Role(cluster.Sequencer), n.Role(cluster.Gateway), n.Role(cluster.History), []string{"host-0-0"}))
+	mend := n.isolate(name, relay)
 	n.deploy(counterCode)
 	time.Sleep(5 * time.Second)
 	n.Do(launch.Resume, name)
-	if n.Ready(name, 5*time.Second) {
-		t.Errorf("%s is ready, though it lacks a saved transaction", name)
-	}
+	n.staysNotReady(5*time.Second, name)
 	mend()
 	n.AwaitReady(name)
 }

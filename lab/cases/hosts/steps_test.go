@@ -41,10 +41,10 @@ func (n *network) deploy(code []byte) common.Address {
 // counterCode adds one to slot 0. It then calls the address in its input's first word, if any, with the rest.
 var counterCode = common.FromHex("5f546001015f5536600c57005b365f5f375f5f6020360360205f5f355af100")
 
-// counterIn deploys counters until one lands in the group.
-func (n *network) counterIn(group int) common.Address {
+// deployIn deploys the code until a copy lands in the group.
+func (n *network) deployIn(group int, code []byte) common.Address {
 	for {
-		address, g := n.deploy(counterCode), 0
+		address, g := n.deploy(code), 0
 		n.Must(n.client.Get(&g, "weft_groupOf", address))
 		if g == group {
 			return address

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -55,8 +54,7 @@ func spreadDamage(t *testing.T, flip bool) {
 	mark := make([]byte, 8000)
 	rand.Read(mark)
 	code := slices.Concat(counterCode, mark)
-	constructor := append([]byte{0x61, byte(len(code) >> 8), byte(len(code))}, common.FromHex("80600c6000396000f3")...)
-	deploy := types.MustSignNewTx(keys[0], types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), &types.LegacyTx{Gas: 5_000_000, Data: append(constructor, code...)})
+	deploy := types.MustSignNewTx(keys[0], types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), &types.LegacyTx{Gas: 5_000_000, Data: testnet.Creation(code)})
 	contract := *n.mustSend(deploy).ContractAddress
 	n.mustSend(sign(keys[0], 1, &contract, nil)) // a call puts its code in the log
 

@@ -26,15 +26,13 @@ func (n *network) announcedRoles() (leader string, followers []string) {
 // leave kills a sequencer, whose next start is then as on another machine, with a copy of its disk.
 // The function that it returns kills it there, and puts back the first machine's memory, and its disk if told to.
 func (n *network) leave(name string) (back func(withDisk bool)) {
-	n.Do(launch.Kill, name)
-	path, disk := node.MemoPath(certs.Beside(n.ClusterFile), name), n.T.TempDir()
+	disk, path := n.CopyDisks(launch.Kill, name), node.MemoPath(certs.Beside(n.ClusterFile), name)
 	memo, err := os.ReadFile(path)
 	n.Must(err)
 	n.Must(os.Remove(path))
-	n.Must(os.CopyFS(disk, os.DirFS(launch.NodeFolder(n.Dir, name))))
 	return func(withDisk bool) {
 		if n.Do(launch.Kill, name); withDisk {
-			n.rollBack(map[string]string{name: disk})
+			n.RollBack(disk)
 		}
 		n.Must(os.WriteFile(path, memo, 0o600))
 	}
@@ -81,8 +79,8 @@ func TestAPeerThatKeptRunningVouchesForNoOldDisk(t *testing.T) {
 			n, saved := startWithCalls(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
 			holder, others := n.announcedRoles()
 			forgetful, laggard := others[0], others[1]
-			old := n.copyDisk(forgetful)
-			back := func(bool) { n.rollBack(old) }
+			old := n.CopyDisks(launch.Pause, forgetful)
+			back := func(bool) { n.RollBack(old) }
 			if how != "an old disk" {
 				back = n.leave(forgetful)
 				n.rejoin(forgetful)
@@ -122,12 +120,16 @@ func TestTwoSequencersThatMoveBackDoNotVouchForEachOther(t *testing.T) {
 
 // Two of three move at once. Only one returns to an old disk: the other brings its own.
 func TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody(t *testing.T) {
+	twoMoveAndReturn(t, false)
+}
+
+func twoMoveAndReturn(t *testing.T, bothToOldDisks bool) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	holder, others := n.announcedRoles()
 	forgetful, laggard := others[0], others[1]
 	forgetfulBack, laggardBack := n.leave(forgetful), n.leave(laggard)
 	n.rejoin(others...)
-	laggardBack(false)
+	laggardBack(bothToOldDisks) // its disk lacks no transaction that it has saved
 	saved.bump(n, 4)
 
 	n.Do(launch.Pause, holder)
@@ -138,12 +140,12 @@ func TestASequencerWhoseDiskHasBeenElsewhereVouchesForNobody(t *testing.T) {
 
 func TestADiskFromBeforeGrowthCannotGiveUpTheOthers(t *testing.T) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(1)})
-	old := n.copyDisk("sequencer-0")
+	old := n.CopyDisks(launch.Pause, "sequencer-0")
 	n.Operate("node", "add", "sequencer-1", "--role", "sequencer")
 	n.Operate("node", "add", "sequencer-2", "--role", "sequencer")
 	saved.bump(n, 2)
 	n.Do(launch.Kill, "role:sequencer")
-	n.rollBack(old)
+	n.RollBack(old)
 	n.Do(launch.Start, "sequencer-0")
 	n.waitsFor("sequencer-0", "sequencer-1")
 	n.refuses("no majority", "node", "give-up", "sequencer-1", "sequencer-2")
@@ -152,20 +154,7 @@ func TestADiskFromBeforeGrowthCannotGiveUpTheOthers(t *testing.T) {
 }
 
 // Two of three move at once, and return to the machines and disks that they left. Their memos fit each other, and know nothing of the move.
-func TestAMajorityThatMovesBackDoesNotVouchForItself(t *testing.T) {
-	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
-	holder, others := n.announcedRoles()
-	forgetful, laggard := others[0], others[1]
-	forgetfulBack, laggardBack := n.leave(forgetful), n.leave(laggard)
-	n.rejoin(others...)
-	laggardBack(true) // its disk lacks no transaction that it has saved
-	saved.bump(n, 4)
-
-	n.Do(launch.Pause, holder)
-	forgetfulBack(true)
-	n.Do(launch.Start, others...)
-	n.keepsWaiting(forgetful, holder, &saved)
-}
+func TestAMajorityThatMovesBackDoesNotVouchForItself(t *testing.T) { twoMoveAndReturn(t, true) }
 
 // One of three moves while there is a fourth voter, which is then removed again. The laggard never runs at the same time as it does.
 func TestNobodyVouchesOnceASequencerHasComeAndGone(t *testing.T) {
@@ -201,12 +190,12 @@ func TestACopyFromAnotherMachineIsNotVouchedForAmongFewerVoters(t *testing.T) {
 	n.rejoin(mover)
 	n.Operate("node", "remove", removed)
 	saved.bump(n, 1)
-	old := n.copyDisk(mover)
+	old := n.CopyDisks(launch.Pause, mover)
 	saved.bump(n, 4)
 
 	n.Do(launch.Pause, holder)
 	back(false)
-	n.rollBack(old)
+	n.RollBack(old)
 	mend()
 	n.Do(launch.Start, mover)
 	n.keepsWaiting(mover, holder, &saved)

@@ -5,7 +5,6 @@ package log_test
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -91,12 +90,12 @@ var small = cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 3}
 // The other two keep their disks, and the cluster file names all three.
 func TestAnOldDiskFromBeforeGrowthLeadsNoSecondLog(t *testing.T) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 3}})
-	old := n.copyDisk("sequencer-0")
+	old := n.CopyDisks(launch.Pause, "sequencer-0")
 	n.Operate("node", "add", "sequencer-1", "--role", "sequencer")
 	n.Operate("node", "add", "sequencer-2", "--role", "sequencer")
 	saved.bump(n, 3)
 
-	n.rollBack(old)
+	n.RollBack(old)
 	saved.bump(n, 3) // the other two carry on
 
 	// The other two are slow for a moment. Without that it is a race between sequencer-0's
@@ -111,9 +110,7 @@ func TestAnOldDiskFromBeforeGrowthLeadsNoSecondLog(t *testing.T) {
 	}
 	n.Do(launch.Resume, "sequencer-1", "sequencer-2")
 	time.Sleep(2 * time.Second)
-	if heads := n.heads(); len(heads) > 1 {
-		t.Errorf("more than one sequencer vouches for the end of the log, at these positions: %v", heads)
-	}
+	n.expectOneLeader()
 	saved.check(n, 0)
 }
 
@@ -126,20 +123,16 @@ func TestAnOldDiskAndTheFirstFileLeadNoSecondLog(t *testing.T) {
 	n.Must(errors.Join(err, os.WriteFile(firstFile, data, 0o600)))
 	var saved savedCalls
 	saved.bump(n, 2)
-	old := n.copyDisk("sequencer-0")
+	old := n.CopyDisks(launch.Pause, "sequencer-0")
 	n.Operate("node", "add", "sequencer-1", "--role", "sequencer")
 	n.Operate("node", "add", "sequencer-2", "--role", "sequencer")
 	saved.bump(n, 3)
-	n.rollBack(old)
+	n.RollBack(old)
 	saved.bump(n, 3)
 
-	revived := exec.CommandContext(t.Context(), n.Binary(), "run", "--cluster", firstFile, "--name", "sequencer-0", "--dir", launch.NodeFolder(n.Dir, "sequencer-0"))
-	n.Must(revived.Start())
-	t.Cleanup(func() { _ = revived.Wait() })
+	n.Background("run", "--cluster", firstFile, "--name", "sequencer-0", "--dir", launch.NodeFolder(n.Dir, "sequencer-0"))
 	time.Sleep(3 * time.Second)
-	if heads := n.heads(); len(heads) > 1 {
-		t.Errorf("more than one sequencer vouches for the end of the log, at these positions: %v", heads)
-	}
+	n.expectOneLeader()
 	n.StartAfter(launch.Kill, "gateway-0") // a gateway that starts asks sequencer-0 first
 	n.Ready("gateway-0", 10*time.Second)
 	saved.check(n, 0)
@@ -149,11 +142,11 @@ func TestAnOldDiskAndTheFirstFileLeadNoSecondLog(t *testing.T) {
 // All hosts, the gateway and history keep running, and know later positions. To stop would be right.
 func TestSequencersThatAllGoBackGiveNoWrongAnswer(t *testing.T) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: small})
-	old := n.copyDisk("role:sequencer")
+	old := n.CopyDisks(launch.Pause, "role:sequencer")
 	saved.bump(n, 6)
 	time.Sleep(3 * time.Second)
 
-	n.rollBack(old)
+	n.RollBack(old)
 	n.Do(launch.Start, "role:sequencer")
 	n.Ready("sequencer-0", 10*time.Second)
 	saved.check(n, 0)
@@ -218,13 +211,13 @@ func TestAMajorityThatForgetsWaitsForThePausedOther(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			n, saved := startWithCalls(t, devnet.Config{Shape: small})
 			leader, followers := n.roles()
-			old := n.copyDisk(followers...)
+			old := n.CopyDisks(launch.Pause, followers...)
 			saved.bump(n, 6)
 			n.Do(launch.Pause, leader)
 			if how == "wiped" {
 				n.Do(launch.Wipe, followers...)
 			} else {
-				n.rollBack(old)
+				n.RollBack(old)
 			}
 			n.Do(launch.Start, followers...)
 			if slices.ContainsFunc(followers, func(name string) bool { return n.Ready(name, 2*time.Second) }) {

@@ -70,11 +70,7 @@ func TestReplacingEachSequencersDiskInTurnLosesNothing(t *testing.T) {
 	sender := testnet.Address(cluster.DevKeys()[0])
 	var nonce, count uint64
 	var err error
-	for deadline := time.Now().Add(40 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if nonce, err = n.number(0, "eth_getTransactionCount", sender, "latest"); err == nil {
-			break
-		}
-	}
+	testnet.Within(40*time.Second, func() bool { nonce, err = n.number(0, "eth_getTransactionCount", sender, "latest"); return err == nil })
 	if err != nil || nonce != 4 {
 		t.Errorf("eth_getTransactionCount: %d, %v", nonce, err)
 	}
@@ -137,11 +133,7 @@ func TestTwoHostsThatKeptTheirDisksBringTheGroupBack(t *testing.T) {
 	n.Do(launch.Start, "group:0")
 	var count uint64
 	var err error
-	for deadline := time.Now().Add(40 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if count, err = n.counted(0); err == nil {
-			break
-		}
-	}
+	testnet.Within(40*time.Second, func() bool { count, err = n.counted(0); return err == nil })
 	if err != nil || count != uint64(len(saved.txs)) {
 		t.Errorf("with every node running, the counter reads %d (%v), after %d receipts", count, err, len(saved.txs))
 	}

@@ -15,10 +15,9 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
 )
-
-func TestMain(m *testing.M) { testnet.Main(m) }
 
 // strand cuts the leader off from the other sequencers, and gives it a record that no quorum saves.
 func (n *network) strand(leader string, others []string) (mends map[string]func()) {
@@ -27,10 +26,7 @@ func (n *network) strand(leader string, others []string) (mends map[string]func(
 		mends[other] = n.Links.Part([]string{leader}, []string{other})
 	}
 	_, _ = n.send(0, time.Second, sign(testnet.NewKey(), 0, new(testnet.Address(testnet.NewKey())), nil))
-	n.Until("another leader", func() bool {
-		name, err := n.Leader(n.T.Context())
-		return err == nil && name != leader
-	})
+	n.Until("another leader", func() bool { return n.Leading() != leader })
 	return mends
 }
 
@@ -49,9 +45,9 @@ func (n *network) awaitMemo(name, what string, says func(*consensus.Memo) bool) 
 func TestAKillAmidReplacingRecords(t *testing.T) {
 	for _, disk := range []string{"its own disk", "an old disk", "a copy from amid the write, after it has saved more"} {
 		t.Run(disk, func(t *testing.T) {
-			n, saved := startWithCalls(t, devnet.Config{Shape: tiny}, testnet.WithLinks, testnet.WithDisks)
+			n, saved := startWithCalls(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
 			time.Sleep(announced)
-			copies := n.copyDisk(n.Role(cluster.Sequencer)...)
+			copies := n.CopyDisks(launch.Pause, n.Role(cluster.Sequencer)...)
 			saved.bump(n, 2)
 			former, others := n.roles()
 			old := map[string]string{former: copies[former]}
@@ -64,7 +60,7 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 			}
 			mends[third]() // or else the sync that hangs would be that of the new term
 			n.awaitMemo(former, "the new term", func(m *consensus.Memo) bool { return m.Term > m.End.Term })
-			n.Disks.Set(testnet.Condition{Syncs: true}, former)
+			n.SetCondition(fault.Condition{SyncsHang: true}, former)
 			time.Sleep(500 * time.Millisecond)
 			mends[holder]()
 			n.awaitMemo(former, "a write that replaces records", func(m *consensus.Memo) bool { return len(m.Instead) > 0 })
@@ -74,7 +70,7 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 			case "its own disk":
 				n.Do(launch.Pause, holder)
 				n.Do(launch.Kill, former)
-				n.Disks.Set(testnet.Condition{}, former)
+				n.SetCondition(fault.Condition{}, former)
 				n.rejoin(former)
 				saved.bump(n, 2)
 				n.Do(launch.Resume, holder)
@@ -83,15 +79,15 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 			case "an old disk":
 				n.Do(launch.Pause, holder)
 			default:
-				old = n.copyDisk(former)
-				n.Disks.Set(testnet.Condition{}, former)
+				old = n.CopyDisks(launch.Pause, former)
+				n.SetCondition(fault.Condition{}, former)
 				saved.bump(n, 1)
 				mend = n.Links.Part([]string{third}, []string{holder})
 				saved.bump(n, 4)
 				n.Do(launch.Pause, holder)
 			}
-			n.rollBack(old)
-			n.Disks.Set(testnet.Condition{}, former)
+			n.RollBack(old)
+			n.SetCondition(fault.Condition{}, former)
 			mend()
 			for range 2 {
 				n.StartAfter(launch.Kill, former)
@@ -109,7 +105,7 @@ func TestGivingUpOnceTheRightDiskIsBackOnARestartedMachine(t *testing.T) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
 	former, others := n.roles()
 	mends := n.strand(former, others)
-	old, dir := n.copyDisk(former), launch.NodeFolder(n.Dir, former)
+	old := n.CopyDisks(launch.Pause, former)
 	for _, mend := range mends {
 		mend()
 	}
@@ -117,15 +113,6 @@ func TestGivingUpOnceTheRightDiskIsBackOnARestartedMachine(t *testing.T) {
 	n.Do(launch.Kill, others[0])
 	saved.bump(n, 2)
 	n.powerOff(former)
-	n.Must(os.Rename(dir, dir+".right"))
-	n.rollBack(old)
-	n.Do(launch.Start, former)
-	n.waitsFor(former, others[0])
-
-	n.Do(launch.Wipe, former)
-	n.Must(os.Rename(dir+".right", dir))
-	n.Do(launch.Start, former)
-	n.waitsFor(former, others[0])
-	n.Operate("node", "give-up", others[0])
+	n.startOnWrongDisk(former, others[0], old, func() {})
 	saved.goOn(n)
 }

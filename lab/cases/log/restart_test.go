@@ -55,26 +55,19 @@ func TestARestartOnAnOldDiskStillWaits(t *testing.T) {
 			n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 			holder, followers := n.roles()
 			laggard, forgetful := followers[0], followers[1]
-			memoPath := node.MemoPath(certs.Beside(n.ClusterFile), forgetful)
-			n.Do(launch.Kill, forgetful)
-			memo, err := os.ReadFile(memoPath)
-			n.Must(err)
-			old := map[string]string{forgetful: t.TempDir()}
-			n.Must(os.CopyFS(old[forgetful], os.DirFS(launch.NodeFolder(n.Dir, forgetful))))
-			if how != "an old disk" {
-				n.Must(os.Remove(memoPath))
+			var back func(withDisk bool)
+			if how == "an old disk" {
+				old := n.CopyDisks(launch.Kill, forgetful)
+				back = func(bool) { n.RollBack(old) }
+			} else {
+				back = n.leave(forgetful)
 			}
-			n.Do(launch.Start, forgetful)
-			if !n.Ready(forgetful, 30*time.Second) {
-				t.Fatal("it did not rejoin")
-			}
+			n.rejoin(forgetful)
 			n.Do(launch.Kill, laggard)
 			saved.bump(n, 4)
 
 			n.Do(launch.Pause, holder)
-			if n.rollBack(old); how != "an old disk" {
-				n.Must(os.WriteFile(memoPath, memo, 0o600))
-			}
+			back(true)
 			n.Do(launch.Start, followers...)
 			n.waitsFor(forgetful, holder)
 			if n.Ready(laggard, 4*time.Second) {
@@ -172,22 +165,27 @@ func TestAMajorityCarriesOnByItselfAfterALossOfPower(t *testing.T) {
 func TestGivingUpOnceTheRightDiskIsBack(t *testing.T) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	gone, left := n.roles()
-	old, dir := n.copyDisk(left[0]), launch.NodeFolder(n.Dir, left[0])
+	old := n.CopyDisks(launch.Pause, left[0])
 	n.Do(launch.Kill, gone)
 	saved.bump(n, 2)
 	n.Do(launch.Kill, left[0])
-	n.Must(os.Rename(dir, dir+".right"))
-	n.rollBack(old)
-	n.Do(launch.Start, left[0])
-	n.waitsFor(left[0], gone)
-	n.refuses("no majority", "node", "give-up", gone)
-
-	n.Do(launch.Wipe, left[0])
-	n.Must(os.Rename(dir+".right", dir))
-	n.Do(launch.Start, left[0])
-	n.waitsFor(left[0], gone)
-	n.Operate("node", "give-up", gone)
+	n.startOnWrongDisk(left[0], gone, old, func() { n.refuses("no majority", "node", "give-up", gone) })
 	saved.goOn(n)
+}
+
+// startOnWrongDisk starts a sequencer that is down on an old copy, and then on its own disk. Then the operator gives up the sequencer that it waits for.
+func (n *network) startOnWrongDisk(name, gone string, old map[string]string, meanwhile func()) {
+	dir := launch.NodeFolder(n.Dir, name)
+	n.Must(os.Rename(dir, dir+".right"))
+	n.RollBack(old)
+	n.Do(launch.Start, name)
+	n.waitsFor(name, gone)
+	meanwhile()
+	n.Do(launch.Wipe, name)
+	n.Must(os.Rename(dir+".right", dir))
+	n.Do(launch.Start, name)
+	n.waitsFor(name, gone)
+	n.Operate("node", "give-up", gone)
 }
 
 // The command that added it was killed before it had saved the cluster file.

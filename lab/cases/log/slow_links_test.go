@@ -44,8 +44,7 @@ func TestLargeTransactionsAreSavedByABareMajorityOverSlowLinks(t *testing.T) {
 	n.Do(launch.Kill, followers[0])
 	n.Links.Narrow(n.Role(cluster.Sequencer), n.Role(cluster.Sequencer), 100_000)
 	for range 3 {
-		_, err := n.sendUntil(0, time.Minute, sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000)))
-		if err != nil {
+		if _, err := n.sendUntil(0, time.Minute, large()); err != nil {
 			t.Fatalf("%v\n%s", err, n.Metrics(followers[1], "term"))
 		}
 	}
@@ -57,7 +56,6 @@ func TestLargeTransactionsAreSavedByABareMajorityOverSlowLinks(t *testing.T) {
 // At first each large transaction takes 80 ms on every link, which deposes nobody.
 func TestALeaderWhoseLinksAloneBecomeSlowIsReplaced(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}}, testnet.WithLinks)
-	large := func() *types.Transaction { return sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000)) }
 	n.Links.Narrow(n.Role(cluster.Sequencer), n.Role(cluster.Sequencer), 1_500_000)
 	n.mustSend(large())
 	first, _ := n.roles()
@@ -76,7 +74,6 @@ func TestALeaderWhoseLinksAloneBecomeSlowIsReplaced(t *testing.T) {
 // Large transactions have deposed one leader, so the next is borne. Then its links alone become far slower, and minutes of records wait on them.
 func TestASlowLeaderThatIsBorneHandsOverPastItsBacklog(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}}, testnet.WithLinks)
-	large := func() *types.Transaction { return sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000)) }
 	all := n.Role(cluster.Sequencer)
 	n.Links.Narrow(all, all, 200_000)
 	for range 4 {
@@ -94,4 +91,8 @@ func TestASlowLeaderThatIsBorneHandsOverPastItsBacklog(t *testing.T) {
 		})
 	}
 	senders.Wait()
+}
+
+func large() *types.Transaction {
+	return sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000))
 }

@@ -8,8 +8,6 @@ import (
 	"crypto/ecdsa"
 	"fmt"
 	"math/big"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -46,8 +44,7 @@ func start(t *testing.T, config devnet.Config, options ...testnet.Option) *netwo
 // roles returns the leader and the other sequencers.
 func (n *network) roles() (leader string, followers []string) {
 	n.T.Helper()
-	leader, err := n.Leader(n.T.Context())
-	n.Must(err)
+	leader = n.Leading()
 	for _, p := range n.Do(launch.Status, "role:sequencer") {
 		if p.Name != leader {
 			followers = append(followers, p.Name)
@@ -56,8 +53,8 @@ func (n *network) roles() (leader string, followers []string) {
 	return leader, followers
 }
 
-// heads asks each sequencer for the end of the log. Only the leader may answer.
-func (n *network) heads() map[string]entry.Position {
+// expectOneLeader asks each sequencer for the end of the log. Only one may answer.
+func (n *network) expectOneLeader() {
 	n.T.Helper()
 	operator := n.Dial()
 	heads := map[string]entry.Position{}
@@ -68,31 +65,8 @@ func (n *network) heads() map[string]entry.Position {
 		}
 		cancel()
 	}
-	return heads
-}
-
-// copyDisk returns a copy of a running node's folder, as a snapshot of its volume would.
-func (n *network) copyDisk(names ...string) (copies map[string]string) {
-	n.T.Helper()
-	copies = map[string]string{}
-	for _, p := range n.Do(launch.Pause, names...) {
-		time.Sleep(20 * time.Millisecond)
-		copies[p.Name] = filepath.Join(n.T.TempDir(), p.Name)
-		n.Must(os.CopyFS(copies[p.Name], os.DirFS(p.Dir)))
-	}
-	n.Do(launch.Resume, names...)
-	return copies
-}
-
-// rollBack kills the nodes, and gives them those copies. It does not start them.
-func (n *network) rollBack(copies map[string]string) {
-	n.T.Helper()
-	var names []string
-	for name := range copies {
-		names = append(names, name)
-	}
-	for _, p := range n.Do(launch.Wipe, names...) {
-		n.Must(os.CopyFS(p.Dir, os.DirFS(copies[p.Name])))
+	if len(heads) > 1 {
+		n.T.Errorf("more than one sequencer vouches for the end of the log, at these positions: %v", heads)
 	}
 }
 

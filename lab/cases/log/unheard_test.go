@@ -16,9 +16,9 @@ import (
 // Every disk goes back, so only the machine's memory knows better.
 func TestALogStopsThoughEveryDiskHasGoneBack(t *testing.T) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
-	old := n.copyDisk(launch.All)
+	old := n.CopyDisks(launch.Pause, launch.All)
 	saved.bump(n, 3)
-	n.rollBack(old)
+	n.RollBack(old)
 	n.Do(launch.Start, launch.All)
 	if !testnet.Within(testnet.Patience, func() bool { return strings.Contains(n.NotReady("sequencer-0"), "lost saved transactions") }) {
 		t.Errorf("sequencer-0 says %q", n.NotReady("sequencer-0"))
@@ -26,7 +26,7 @@ func TestALogStopsThoughEveryDiskHasGoneBack(t *testing.T) {
 	saved.check(n, 0)
 
 	// To start a dev network's whole folder from an older copy is no fault.
-	n.rollBack(old)
+	n.RollBack(old)
 	n.Stop()
 	n.Launch(devnet.Config{Dir: n.Dir})
 	n.AwaitReady(launch.All)

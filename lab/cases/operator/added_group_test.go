@@ -25,9 +25,7 @@ func TestAGroupThatIsNewerThanTheBackupIsRecovered(t *testing.T) {
 
 	elsewhere, release := n.otherMachine()
 	out := t.TempDir()
-	if said, err := n.TryWeft(append([]string{"recover", "--from", backup, "--out", out}, elsewhere...)...); err != nil {
-		t.Fatalf("the network can't be recovered: %s", said)
-	}
+	n.Weft(append([]string{"recover", "--from", backup, "--out", out}, elsewhere...)...)
 	release()
 	n.restoreAndStart(backup, out)
 	n.count(counter)

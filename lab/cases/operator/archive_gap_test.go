@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -54,21 +52,9 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			n.awaitPruned(receipts[4])
 
 			if name == "GapInTheMiddle" || name == "ControlGapAtTheStart" { // a segment is lost, and given up as the node advises
-				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
-				file := n.LoadFile()
-				for _, path := range segments {
-					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
-					if last >= lost || name == "ControlGapAtTheStart" {
-						n.Must(os.Remove(path))
-					}
-					if file.History.DroppedBeforeBlock = last + 1; last >= lost {
-						break
-					}
-				}
-				n.Must(file.Save(n.ClusterFile))
+				n.dropThrough(lost, name == "ControlGapAtTheStart")
 				n.Restart("role:history")
-				file.History.DroppedBeforeBlock = 0 // only history nodes need that setting, so a host may not have it
-				n.Must(file.Save(n.ClusterFile))
+				n.EditFile(func(file *cluster.File) { file.History.DroppedBeforeBlock = 0 }) // only history nodes need that setting, so a host may not have it
 			}
 			check := func(when string) {
 				for i, receipt := range receipts {
@@ -87,14 +73,8 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			largest := slices.MaxFunc(blobs, func(a, b string) int { return size(a) - size(b) })
 			n.flipIn(largest, func(size int) int { return size / 3 })
 			if name == "UnnoticedRot" { // history's scrub has yet to come there
-				segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
-				rotten := segments[slices.IndexFunc(segments, func(path string) bool {
-					last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
-					return last >= lost
-				})]
-				file := n.LoadFile()
-				file.RetentionSeconds = 3600 // so that the scrub begins as late as it usually does
-				n.Must(file.Save(n.ClusterFile))
+				rotten := segmentWith(n.store(), lost)
+				n.EditFile(func(file *cluster.File) { file.RetentionSeconds = 3600 }) // so that the scrub begins as late as it usually does
 				n.Do(launch.Kill, "history-0")
 				n.Must(os.WriteFile(rotten, make([]byte, size(rotten)), 0o644))
 				n.Do(launch.Start, "history-0")

@@ -3,10 +3,7 @@
 package operator_test
 
 import (
-	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -38,17 +35,8 @@ func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
 		t.Fatal("the restored host has all of the past")
 	}
 
-	file := n.LoadFile()
 	n.Do(launch.Kill, "role:history")
-	segments, _ := filepath.Glob(filepath.Join(n.store(), "segments", "*"))
-	for _, path := range segments {
-		last, _ := strconv.ParseUint(strings.Split(filepath.Base(path), "-")[0], 10, 64)
-		n.Must(os.Remove(path))
-		if file.History.DroppedBeforeBlock = last + 1; last >= blockOf(first) {
-			break
-		}
-	}
-	n.Must(file.Save(n.ClusterFile))
+	n.dropThrough(blockOf(first), true)
 	n.Do(launch.Start, "role:history")
 
 	n.Do(launch.Start, "archive-1")

@@ -4,7 +4,6 @@ package operator_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -53,14 +52,7 @@ func TestANewBackupRecoversANetworkThatHasDroppedHistory(t *testing.T) {
 
 	// "Dropping history", the first way.
 	n.Do(launch.Kill, "history-0")
-	file := n.LoadFile()
-	for _, ref := range refsIn(n.store(), segment.Segments) {
-		if ref.FirstBlock <= blockOf(old) {
-			n.Must(os.Remove(filepath.Join(n.store(), ref.Name())))
-			file.History.DroppedBeforeBlock = ref.LastBlock + 1
-		}
-	}
-	n.Must(file.Save(n.ClusterFile))
+	n.dropThrough(blockOf(old), true)
 	n.Do(launch.Start, "history-0")
 	n.AwaitReady("history-0")
 
@@ -70,11 +62,7 @@ func TestANewBackupRecoversANetworkThatHasDroppedHistory(t *testing.T) {
 		_, _ = n.TryWeft("backup", "--cluster", n.ClusterFile, "--to", backup) // recover will tell
 	}
 	n.Do(launch.Wipe, launch.All)
-	out := t.TempDir()
-	if said, err := n.TryWeft("recover", "--from", backup, "--out", out); err != nil {
-		t.Fatalf("the backup has every group's state and all history since, but the network is lost for good: %s", said)
-	}
-	n.restoreAndStart(backup, out)
+	n.recoverFrom(backup)
 	n.send(sender.Sign(counter, nil))
 	n.expectCount(counter, 4)
 }
@@ -93,10 +81,7 @@ func TestANewGroupDoesNotKeepTheNetworkFromBeingRecovered(t *testing.T) {
 			backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 			old := n.count(counter)
 			n.awaitPruned(old)
-			keeper := exec.Command(n.Binary(), "backup", "--cluster", n.ClusterFile, "--to", backup, "--every", "1h")
-			n.Must(keeper.Start())
-			stopKeeper := func() { _ = keeper.Process.Kill(); _ = keeper.Wait() }
-			t.Cleanup(stopKeeper)
+			stopKeeper := n.keepBackingUp(backup)
 			n.Until("the backup has a snapshot and a ledger, and an index covers the old blocks", func() bool {
 				snapshots, _ := filepath.Glob(filepath.Join(backup, "group-0-*"))
 				_, noLedger := os.Stat(filepath.Join(backup, "ledger"))
@@ -126,11 +111,7 @@ func TestANewGroupDoesNotKeepTheNetworkFromBeingRecovered(t *testing.T) {
 			stopKeeper()
 			n.Do(launch.Wipe, launch.All)
 
-			out := t.TempDir()
-			if said, err := n.TryWeft("recover", "--from", backup, "--out", out); err != nil {
-				t.Fatalf("the whole network can't be recovered: %s", said)
-			}
-			n.restoreAndStart(backup, out)
+			n.recoverFrom(backup)
 			n.expectCount(counter, 2)
 		})
 	}

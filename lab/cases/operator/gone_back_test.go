@@ -3,8 +3,6 @@
 package operator_test
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -18,18 +16,13 @@ import (
 // The operator learns of the loss from the status, and takes the one way on that there is.
 func TestALogThatHasGoneBackIsReportedAndRecovered(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Relays: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
-	backup, counter, older := filepath.Join(t.TempDir(), "backup"), n.deployCounter(), t.TempDir()
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
-	for _, p := range n.Do(launch.Kill, "role:sequencer") {
-		n.Must(os.CopyFS(filepath.Join(older, p.Name), os.DirFS(p.Dir)))
-	}
+	counter, backup := n.deployCounter(), n.newBackup()
+	older := n.CopyDisks(launch.Kill, "role:sequencer")
 	n.Do(launch.Start, "role:sequencer")
 	once := testnet.NewAccount().Sign(counter, nil)
 	receipt := n.send(once)
 	n.awaitSealed(receipt)
-	for _, p := range n.Do(launch.Wipe, "role:sequencer") {
-		n.Must(os.CopyFS(p.Dir, os.DirFS(filepath.Join(older, p.Name))))
-	}
+	n.RollBack(older)
 	n.Do(launch.Start, "role:sequencer")
 	n.Until("the status fails, and says why", func() bool {
 		said, err := n.TryWeft("status", "--dir", n.Dir)
@@ -49,12 +42,8 @@ func TestALogThatHasGoneBackIsReportedAndRecovered(t *testing.T) {
 func TestAWholeFirstMachineThatGoesBackCatchesUp(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}})
 	const machine = "sequencer-0,host-0-0,gateway-0,history-0"
-	counter, etc, older := n.deployCounter(), t.TempDir(), t.TempDir()
-	n.Must(os.CopyFS(filepath.Join(etc, "certs"), os.DirFS(filepath.Join(n.Dir, "certs"))))
-	n.Must(n.File.Save(devnet.ClusterFile(etc)))
-	for _, p := range n.Do(launch.Kill, machine) {
-		n.Must(os.CopyFS(filepath.Join(older, p.Name), os.DirFS(p.Dir)))
-	}
+	counter, etc := n.deployCounter(), n.copySettings(n.File)
+	older := n.CopyDisks(launch.Kill, machine)
 	n.Do(launch.Start, machine)
 	n.Weft("node", "add", "sequencer-1", "--role", "sequencer", "--dir", n.Dir)
 	n.Weft("node", "add", "sequencer-2", "--role", "sequencer", "--dir", n.Dir)
@@ -62,7 +51,7 @@ func TestAWholeFirstMachineThatGoesBackCatchesUp(t *testing.T) {
 
 	n.Do(launch.Kill, machine)
 	for _, name := range []string{"host-0-0", "gateway-0", "sequencer-0"} {
-		n.runApart(etc, name, filepath.Join(older, name))
+		n.runApart(etc, name, older[name])
 	}
 	// On starved cores it may lead for a moment before it is heard, and must then stop.
 	n.Until("the first sequencer has caught up, or stopped", func() bool {

@@ -28,11 +28,7 @@ import (
 
 // flipFirstPage changes a bit that no merge of indexes reads, in the segment with a receipt's block.
 func (n *network) flipFirstPage(store string, receipt gjson.Result) (path string) {
-	for _, ref := range refsIn(store, segment.Segments) {
-		if ref.FirstBlock <= blockOf(receipt) && blockOf(receipt) <= ref.LastBlock {
-			path = filepath.Join(store, ref.Name())
-		}
-	}
+	path = segmentWith(store, blockOf(receipt))
 	n.flipAt(path, 20)
 	return path
 }

@@ -5,7 +5,6 @@ package operator_test
 import (
 	"encoding/binary"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,10 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
-	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
@@ -95,12 +91,7 @@ func TestNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
 			n.awaitSealed(n.count(counter))
 			receipt := n.count(counter) // in the second segment
 			n.awaitSealed(receipt)
-			var path string
-			for _, ref := range refsIn(store, segment.Segments) {
-				if ref.FirstBlock <= blockOf(receipt) && blockOf(receipt) <= ref.LastBlock {
-					path = filepath.Join(store, ref.Name())
-				}
-			}
+			path := segmentWith(store, blockOf(receipt))
 			n.flipIn(path, func(size int) int { return size - 20 })
 
 			n.Until("the writer finds the damage, when it merges indexes", func() bool { return strings.Contains(n.NotReady("history-0"), "is damaged") })
@@ -126,11 +117,9 @@ func TestNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
 // One reply of the S3 server stalls after its headers, and its connection stays open. Every other request is served at once.
 // docs/history.md: with a bucket, pruning goes on while "any one runs", and if the writer fails "the next takes over within seconds".
 func TestHistoryOutlastsOneStalledReplyOfItsBucket(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "test")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	var armed, merged atomic.Bool
-	bucket, stalled := gofakes3.New(s3mem.New()).Server(), make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	stalled := make(chan struct{})
+	store := serveBucket(t, func(bucket http.Handler, w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet && strings.Contains(r.URL.Path, "/indexes/") {
 			merged.Store(armed.Load())
 		} else if strings.HasSuffix(r.URL.Query().Get("prefix"), "/indexes/") && merged.Load() && armed.CompareAndSwap(true, false) {
@@ -140,10 +129,9 @@ func TestHistoryOutlastsOneStalledReplyOfItsBucket(t *testing.T) {
 			return
 		}
 		bucket.ServeHTTP(w, r)
-	}))
-	t.Cleanup(server.Close)
+	})
 	n := start(t, devnet.Config{
-		Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second, HistoryStore: "s3://weft/main?endpoint=" + server.URL,
+		Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second, HistoryStore: store,
 	})
 	n.Do(launch.Kill, "history-1") // so that it is the writer's request
 	armed.Store(true)

@@ -44,12 +44,10 @@ func TestALateSurvivorBringsItsTeams(t *testing.T) {
 			n.Do(launch.Wipe, "sequencer-0,sequencer-1")
 			n.Stop()
 
-			survivor, out := launch.NodeFolder(n.Dir, "sequencer-2"), t.TempDir()
 			if name == "Late" {
 				n.Weft("recover", "--from", backup, "--out", t.TempDir())
 			}
-			n.Weft("recover", "--from", backup, "--out", out, "--log", survivor)
-			n.restoreAndStart(backup, out)
+			n.recoverFrom(backup, "--log", launch.NodeFolder(n.Dir, "sequencer-2"))
 			n.count(counter)
 			n.expectKeys(fresh, stolen)
 		})
@@ -82,8 +80,7 @@ type deposal struct {
 func depose(t *testing.T, whileDown func(n *network, others []string)) deposal {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: time.Hour})
 	counter, backup := n.deployCounter(), n.newBackup()
-	deposed, err := n.Leader(t.Context())
-	n.Must(err)
+	deposed := n.Leading()
 	others := slices.DeleteFunc([]string{"sequencer-0", "sequencer-1", "sequencer-2"}, func(name string) bool { return name == deposed })
 	var unsaved []hexutil.Bytes
 	for range 500 {

@@ -35,9 +35,7 @@ func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
 	n.StartAfter(launch.Kill, "sequencer-0") // for another tenure
 	n.awaitSealed(n.count(counter))
 	n.Stop()
-	out := t.TempDir()
-	n.Weft("recover", "--from", backup, "--out", out, "--log", n.Dir)
-	n.restoreAndStart(backup, out)
+	n.recoverFrom(backup, "--log", n.Dir)
 	for range 3 { // each within the time that one wait may take
 		from := n.sealed("history-0")
 		n.Until("more is sealed", func() bool { return n.sealed("history-0") > max(from, end)+entry.AncestryDepth/2 })
@@ -53,15 +51,13 @@ func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
 	if first := refsIn(store, segment.Segments)[0].FirstBlock; first <= end+entry.AncestryDepth+1 {
 		t.Fatalf("the gap is short: from block %d to %d", end, first)
 	}
-	second, again := filepath.Join(t.TempDir(), "backup"), t.TempDir()
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", second)
+	second := n.newBackup()
 	n.Stop()
 	before, after := n.lastTenures(older), n.lastTenures(filepath.Join(second, "history"))
 	if len(before) == 0 || len(after) < len(before)+2 || !slices.Equal(after[:len(before)], before) {
 		t.Errorf("the older store has the tenures %v, and the new one %v", before, after)
 	}
-	n.Weft("recover", "--from", second, "--out", again, "--history", older, "--join-gaps") // no hashes link the two
-	n.restoreAndStart(second, again)
+	n.recoverFrom(second, "--history", older, "--join-gaps") // no hashes link the two
 	n.Until("the receipts are back", func() bool { return n.differs(early) == "" && n.differs(late) == "" })
 }
 

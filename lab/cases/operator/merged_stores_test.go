@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
@@ -34,14 +33,11 @@ func TestNoStoreThatIsMergedInChangesAReceipt(t *testing.T) {
 		n.awaitSealed(receipts[count-1])
 		return receipts
 	}
-	storeOf := func(name string) string { return filepath.Join(launch.NodeFolder(n.Dir, name), history.OwnStore) }
 	backUp := func(to string) { n.Weft("backup", "--cluster", n.ClusterFile, "--to", to) }
 	recoverFrom := func(from string) {
 		n.Stop()
-		others = append(others, storeOf("history-0"))
-		out := t.TempDir()
-		n.Weft("recover", "--from", from, "--out", out)
-		n.restoreAndStart(from, out)
+		others = append(others, n.ownStore("history-0"))
+		n.recoverFrom(from)
 	}
 
 	kept := run(5)
@@ -78,23 +74,21 @@ func TestNoStoreThatIsMergedInChangesAReceipt(t *testing.T) {
 		n.Must(err)
 		return slices.DeleteFunc(all, func(path string) bool { return slices.Contains(except, filepath.Base(path)) })
 	}
-	for _, directory := range directories(storeOf("history-0"), "network", "unfinished", segment.Segments, segment.Indexes) {
+	for _, directory := range directories(n.ownStore("history-0"), "network", "unfinished", segment.Segments, segment.Indexes) {
 		n.Must(os.RemoveAll(directory))
 	}
 	for _, other := range others {
 		for _, directory := range directories(other, "network") {
-			n.Must(exec.Command("cp", "-a", directory, storeOf("history-0")).Run())
+			n.Must(exec.Command("cp", "-a", directory, n.ownStore("history-0")).Run())
 		}
 	}
 	n.Do(launch.Start, "role:history")
 	check("after the merge")
 
 	// A backup that has seen none of those recoveries has the past from the log too.
-	fresh, out := filepath.Join(t.TempDir(), "fresh"), t.TempDir()
-	backUp(fresh)
+	fresh := n.newBackup()
 	n.Stop()
-	n.Weft("recover", "--from", fresh, "--out", out, "--history", storeOf("history-0"))
-	n.restoreAndStart(fresh, out)
+	n.recoverFrom(fresh, "--history", n.ownStore("history-0"))
 	check("after a recovery with the merged store")
 	n.Weft("verify", "--cluster", n.ClusterFile)
 }

@@ -79,10 +79,7 @@ func TestVerifyAndStatusSeeNodesThatWereAdded(t *testing.T) {
 func TestSequencersThatAllGoBackAreNoticed(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 1}})
 	other, counter := n.counterIn(0), n.counterIn(1)
-	older := t.TempDir()
-	for _, p := range n.Do(launch.Kill, "role:sequencer") {
-		n.Must(os.CopyFS(filepath.Join(older, p.Name), os.DirFS(p.Dir)))
-	}
+	older := n.CopyDisks(launch.Kill, "role:sequencer")
 	n.Do(launch.Kill, "host-0-0") // so that it will take the older log's next entries
 	n.Do(launch.Start, "role:sequencer")
 	once := testnet.NewAccount().Sign(counter, nil)
@@ -94,7 +91,7 @@ func TestSequencersThatAllGoBackAreNoticed(t *testing.T) {
 	for _, sequencer := range n.File.WithRole(cluster.Sequencer) {
 		dir := launch.NodeFolder(n.Dir, sequencer.Name)
 		n.Must(os.RemoveAll(dir))
-		n.Must(os.CopyFS(dir, os.DirFS(filepath.Join(older, sequencer.Name))))
+		n.Must(os.CopyFS(dir, os.DirFS(older[sequencer.Name])))
 	}
 	n.launch(devnet.Config{Dir: n.Dir})
 	for range 2 {

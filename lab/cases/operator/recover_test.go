@@ -7,7 +7,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,8 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/history/segment"
@@ -45,9 +42,7 @@ func TestRecoveryKeepsWhatTheSurvivorsHave(t *testing.T) {
 	n.Do(launch.Wipe, "role:sequencer")
 	time.Sleep(20 * time.Second) // twice the time between segments
 	n.Stop()                     // step 1, gently
-	out := t.TempDir()
-	n.Weft("recover", "--from", backup, "--out", out) // a fix may want a flag here that names the old relay's folder
-	n.restoreAndStart(backup, out)
+	n.recoverFrom(backup)
 
 	lost := 0
 	for _, receipt := range receipts {
@@ -187,55 +182,39 @@ func TestRecoverCanBeRepeatedWithASurvivingStore(t *testing.T) {
 	n.Stop()
 
 	n.Weft("recover", "--from", backup, "--out", t.TempDir()) // nothing is restored or started from this
-	out, survivor := t.TempDir(), filepath.Join(launch.NodeFolder(n.Dir, "history-0"), "history")
-	if said, err := n.TryWeft("recover", "--from", backup, "--out", out, "--history", survivor); err != nil {
-		t.Fatalf("the sealed transactions in a surviving store can no longer be recovered: %s", said)
-	}
-	n.restoreAndStart(backup, out)
+	n.recoverFrom(backup, "--history", n.ownStore("history-0"))
 	n.expectReceipts(later)
-}
-
-// A slowBucket is an S3 server that can take its time over one upload of a segment, whose whole body it has got.
-type slowBucket struct {
-	http.Handler
-	armed         atomic.Bool
-	held, release chan struct{}
-	stored        chan struct{}
-}
-
-func (b *slowBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/segments/") && b.armed.CompareAndSwap(true, false) {
-		body, _ := io.ReadAll(r.Body)
-		r = r.Clone(context.Background())
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		close(b.held)
-		<-b.release
-		defer close(b.stored)
-	}
-	b.Handler.ServeHTTP(w, r)
 }
 
 // docs/recovery.md: "no old node can join or write to the store". The fence is a wait of 5 s at most, an upload may take a minute,
 // and a segment does not say which log it is of. A history node whose machine was frozen during the recovery has the same effect.
 func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "test")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	for _, control := range []bool{true, false} {
 		t.Run(map[bool]string{true: "control, it never arrives", false: "it arrives late"}[control], func(t *testing.T) {
-			bucket := &slowBucket{Handler: gofakes3.New(s3mem.New()).Server(), held: make(chan struct{}), release: make(chan struct{}), stored: make(chan struct{})}
-			server := httptest.NewServer(bucket)
-			release := sync.OnceFunc(func() { close(bucket.release) })
-			t.Cleanup(server.Close)
+			var armed atomic.Bool
+			held, released, stored := make(chan struct{}), make(chan struct{}), make(chan struct{})
+			store := serveBucket(t, func(bucket http.Handler, w http.ResponseWriter, r *http.Request) { // it takes its time over one upload, whose whole body it has got
+				if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/segments/") && armed.CompareAndSwap(true, false) {
+					body, _ := io.ReadAll(r.Body)
+					r = r.Clone(context.Background())
+					r.Body = io.NopCloser(bytes.NewReader(body))
+					close(held)
+					<-released
+					defer close(stored)
+				}
+				bucket.ServeHTTP(w, r)
+			})
+			release := sync.OnceFunc(func() { close(released) })
 			t.Cleanup(release)
 			n := start(t, devnet.Config{
-				Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 16 * time.Second, HistoryStore: "s3://weft/main?endpoint=" + server.URL,
+				Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 16 * time.Second, HistoryStore: store,
 			})
 			backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 			n.awaitSealed(n.count(counter))
-			bucket.armed.Store(true)
+			armed.Store(true)
 			lost := n.count(counter)
 			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
-			<-bucket.held
+			<-held
 			n.Do(launch.Wipe, launch.All) // no old node is left
 
 			out := t.TempDir()
@@ -243,7 +222,7 @@ func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 			n.Weft("restore", "--cluster", devnet.ClusterFile(out), "--from", backup, "--machine", "127.0.0.1", "--dir", out)
 			if !control {
 				release()
-				<-bucket.stored
+				<-stored
 			}
 			n.Stop()
 			n.launch(devnet.Config{Dir: out})

@@ -4,9 +4,7 @@ package operator_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -32,7 +30,7 @@ func TestARecoveredAccountIsThatOfTheRecoveredLog(t *testing.T) {
 				Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second,
 				Genesis: map[common.Address]cluster.Account{contract: {Code: common.FromHex("600133555f5f195455335f1955")}},
 			})
-			client := n.ClientAt(0, 1, regexp.MustCompile(`weft_\w{20,}`).FindString(n.Weft("team", "add", "a", "--cluster", n.ClusterFile)))
+			client := n.ClientAt(0, 1, n.addTeam("a"))
 			n.Until("the gateway knows the key", func() bool { _, err := client.Try("weft_quota"); return err == nil })
 			want := protocol.Usage{StateBytes: 200} // the last sender's slot, and the slot that names that sender
 			send := func(count int, kept bool) (last gjson.Result) {
@@ -62,10 +60,7 @@ func TestARecoveredAccountIsThatOfTheRecoveredLog(t *testing.T) {
 					n.Must(err)
 					return info.ModTime()
 				}
-				keeper := exec.Command(n.Binary(), "backup", "--cluster", n.ClusterFile, "--to", backup, "--every", "1h")
-				n.Must(keeper.Start())
-				stop := sync.OnceFunc(func() { _, _ = keeper.Process.Kill(), keeper.Wait() })
-				defer stop()
+				stop := n.keepBackingUp(backup)
 				for range 2 {
 					before := teams()
 					n.Until("the teams are saved again", func() bool { return teams().After(before) })

@@ -10,8 +10,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -21,10 +19,7 @@ func TestAHostThatIsCutOffRefusesARemovedGateway(t *testing.T) {
 	const deaf, besideRelay = "host-0-0", "host-1-0"
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 2, Groups: 2, Replicas: 1}}, testnet.WithLinks)
 	serves := func(gateway string) func(host string) bool {
-		identity, err := certs.Load(certs.Beside(n.ClusterFile), gateway, cluster.Gateway)
-		n.Must(err)
-		network := peers.New(n.File, gateway, identity)
-		t.Cleanup(network.Close)
+		network := n.DialAs(gateway)
 		return func(host string) bool {
 			_, err := protocol.Read.Call(t.Context(), network.Member(host).Peer, &protocol.ReadRequest{Keys: []entry.Key{}})
 			t.Logf("%s answers %s: %v", host, gateway, err)

@@ -24,10 +24,8 @@ func TestASecondRecoveryKeepsTheNewLogsTeams(t *testing.T) {
 			time.Sleep(20 * time.Second) // longer than the second log will run
 			n.awaitSealed(n.count(counter))
 			n.Stop()
-			old, second, third := launch.NodeFolder(n.Dir, "sequencer-0"), t.TempDir(), t.TempDir()
-
-			n.Weft("recover", "--from", backup, "--out", second)
-			n.restoreAndStart(backup, second)
+			old, third := launch.NodeFolder(n.Dir, "sequencer-0"), t.TempDir()
+			n.recoverFrom(backup)
 			n.Weft("team", "revoke", "old", "--cluster", n.ClusterFile)
 			fresh := n.addTeam("new")
 			receipt := n.count(counter)

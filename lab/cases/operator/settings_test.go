@@ -4,7 +4,6 @@ package operator_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -18,10 +17,7 @@ func TestARunningBackupSavesSettingsThatChange(t *testing.T) {
 	t.Parallel()
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
 	backup, out := t.TempDir(), t.TempDir()
-	running := exec.CommandContext(t.Context(), n.Binary(), "backup", "--cluster", n.ClusterFile, "--to", backup, "--every", "1h")
-	n.Must(running.Start())
-	defer running.Wait()
-	defer running.Process.Kill()
+	stop := n.keepBackingUp(backup)
 	awaitRounds := func(count int) {
 		var last time.Time
 		n.Until("the backup saves its teams again", func() bool {
@@ -39,8 +35,7 @@ func TestARunningBackupSavesSettingsThatChange(t *testing.T) {
 	n.Must(file.Save(n.ClusterFile))
 	awaitRounds(2)
 	n.Until("the backup has a ledger", func() bool { _, err := os.Stat(filepath.Join(backup, "ledger")); return err == nil })
-	n.Must(running.Process.Kill())
-	_ = running.Wait()
+	stop()
 	n.Stop()
 
 	n.Weft("recover", "--from", backup, "--out", out)

@@ -14,19 +14,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 )
 
 func TestABackupOutlastsOneStalledReplyOfItsBucket(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "nodes")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	var stalled atomic.Bool
-	bucket := gofakes3.New(s3mem.New()).Server()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	store := serveBucket(t, func(bucket http.Handler, w http.ResponseWriter, r *http.Request) {
 		ofBackup := strings.Contains(r.Header.Get("Authorization"), "Credential=backup/")
 		if ofBackup && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/segments/") && stalled.CompareAndSwap(false, true) {
 			whole := httptest.NewRecorder()
@@ -40,10 +34,9 @@ func TestABackupOutlastsOneStalledReplyOfItsBucket(t *testing.T) {
 			return
 		}
 		bucket.ServeHTTP(w, r)
-	}))
-	t.Cleanup(server.Close)
+	})
 	n := start(t, devnet.Config{
-		Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: "s3://weft/main?endpoint=" + server.URL,
+		Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: store,
 	})
 	n.awaitSealed(n.count(n.deployCounter()))
 	backup := filepath.Join(t.TempDir(), "backup")

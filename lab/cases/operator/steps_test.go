@@ -6,9 +6,10 @@ package operator_test
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -19,6 +20,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/history/segment"
@@ -144,8 +147,7 @@ func (n *network) restoreAndStart(backup, out string) {
 // store returns the folder that the history nodes share.
 func (n *network) store() string {
 	n.T.Helper()
-	file := n.LoadFile()
-	return file.HistoryStore()
+	return n.LoadFile().HistoryStore()
 }
 
 // counterIn returns a new counter that a group hosts.
@@ -242,11 +244,7 @@ func (n *network) settingsThatMiss(role cluster.Role) string {
 
 // runApart runs a node on such settings, without the launcher.
 func (n *network) runApart(etc, name, dir string) (stop func()) {
-	process := exec.Command(n.Binary(), "run", "--cluster", devnet.ClusterFile(etc), "--name", name, "--dir", dir)
-	n.Must(process.Start())
-	stop = func() { _ = process.Process.Kill(); _ = process.Wait() }
-	n.T.Cleanup(stop)
-	return stop
+	return n.Background("run", "--cluster", devnet.ClusterFile(etc), "--name", name, "--dir", dir)
 }
 
 // addTeam returns its key.
@@ -263,4 +261,41 @@ func (n *network) expectKeys(valid, revoked string) {
 	if try(revoked) == nil {
 		n.T.Error("the revoked key works again")
 	}
+}
+
+// keepBackingUp runs weft backup with --every.
+func (n *network) keepBackingUp(backup string) (stop func()) {
+	return n.Background("backup", "--cluster", n.ClusterFile, "--to", backup, "--every", "1h")
+}
+
+// dropThrough gives up history as far as the segment that has a block. It deletes that segment, and the earlier ones too if told to.
+func (n *network) dropThrough(block uint64, fromTheStart bool) {
+	n.EditFile(func(file *cluster.File) {
+		n.removeSegments(n.store(), func(ref segment.Ref) bool {
+			if ref.FirstBlock <= block {
+				file.History.DroppedBeforeBlock = ref.LastBlock + 1
+			}
+			return ref.FirstBlock <= block && (fromTheStart || block <= ref.LastBlock)
+		})
+	})
+}
+
+// segmentWith returns the path of the segment that has a block.
+func segmentWith(store string, block uint64) (path string) {
+	for _, ref := range refsIn(store, segment.Segments) {
+		if ref.FirstBlock <= block && block <= ref.LastBlock {
+			path = filepath.Join(store, ref.Name())
+		}
+	}
+	return path
+}
+
+// serveBucket returns the address of a store on an S3 server that lets a test come between the requests and the bucket.
+func serveBucket(t *testing.T, serve func(bucket http.Handler, w http.ResponseWriter, r *http.Request)) string {
+	t.Setenv("AWS_ACCESS_KEY_ID", "nodes")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	bucket := gofakes3.New(s3mem.New()).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(bucket, w, r) }))
+	t.Cleanup(server.Close)
+	return "s3://weft/main?endpoint=" + server.URL
 }

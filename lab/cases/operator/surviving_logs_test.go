@@ -44,10 +44,7 @@ func TestOneSurvivingLogKeepsEveryReceipt(t *testing.T) {
 			}
 			last := sender.Sign(later, nil)
 			receipts = append(receipts, n.send(last))
-			folder, out := survivor(n), t.TempDir()
-
-			n.Weft("recover", "--from", backup, "--out", out, "--log", folder)
-			n.restoreAndStart(backup, out)
+			n.recoverFrom(backup, "--log", survivor(n))
 			n.AwaitReady("history-0")
 			n.expectReceipts(receipts...)
 			if again := n.send(last); again.Raw != receipts[len(receipts)-1].Raw {

@@ -4,8 +4,6 @@ package pool_test
 
 import (
 	"encoding/json"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,10 +46,9 @@ func TestFirstTransactionsDoNotLeaveARealHostBehind(t *testing.T) {
 			n.Do(launch.Resume, host)
 			time.Sleep(runsFor)
 		}
-		metric := n.Metrics(host, `weft_host_executed_total{verdict="committed"}`)
-		count, err := strconv.ParseFloat(metric[strings.LastIndex(metric, " ")+1:], 64)
-		if err != nil {
-			t.Fatal(metric)
+		count := n.Metric(host, `weft_host_executed_total{verdict="committed"}`)
+		if count == 0 {
+			t.Fatal("the host has run nothing, or does not say")
 		}
 		return int(receipts.Load()), int(count)
 	}

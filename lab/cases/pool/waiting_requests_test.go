@@ -4,9 +4,7 @@ package pool_test
 
 import (
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,18 +25,10 @@ import (
 // any transaction of over about 1 KB, of which it takes 65,536.
 func TestRequestsThatWaitForAGroupLeaveTheirClientRoomForOthers(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: groups, Replicas: 1}})
-	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	client := n.Client(0)
 	send := func(raw hexutil.Bytes) string {
-		body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_sendRawTransactionSync","params":[%q]}`, raw)
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, n.URLs()[0], strings.NewReader(body))
-		request.Header.Set("Content-Type", "application/json")
-		response, err := client.Do(request)
-		if err != nil {
-			return err.Error()
-		}
-		defer response.Body.Close()
-		reply, _ := io.ReadAll(response.Body)
-		return string(reply)
+		reply, err := client.Post(t.Context(), testnet.Request("eth_sendRawTransactionSync", raw))
+		return fmt.Sprint(string(reply), err)
 	}
 	elsewhere := func(bytes int) string {
 		return send(testnet.Call(testnet.AddressIn(0, groups, rand.Int()), make([]byte, bytes)))

@@ -33,13 +33,7 @@ func TestAPollThatItsClientHasGivenUpOnTakesNoEvents(t *testing.T) {
 			n.Do(launch.Resume, paused)
 			<-abandoned
 
-			var got []int
-			n.Until("a poll succeeds", func() bool {
-				changes, err := c.Try("eth_getFilterChanges", filter)
-				got = numbersOf(changes)
-				return err == nil
-			})
-			if !slices.Equal(got, []int{1}) {
+			if got := c.pollUntilAnswered(filter); !slices.Equal(got, []int{1}) {
 				t.Errorf("the next poll gave %v", got)
 			}
 		})

@@ -13,9 +13,7 @@ import (
 // With so small a limit, one transaction is to a reply what hundreds are by default.
 func TestABlocksCalldataDoesNotCountAgainstItsReceiptsOrTraces(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 1}})
-	file := n.LoadFile()
-	file.Limits.ReplyBytes = 200_000
-	n.Must(file.Save(n.ClusterFile))
+	n.EditFile(func(file *cluster.File) { file.Limits.ReplyBytes = 200_000 })
 	n.Restart("gateway-0")
 
 	c := n.client(0)

@@ -26,9 +26,7 @@ func TestLongRevertReasonsLeaveABlockItsReceipts(t *testing.T) {
 		c.Call("eth_getBlockByNumber", receipt.Get("blockNumber").Str, false) // waits for its end
 		receipts = append(receipts, receipt)
 	}
-	file := n.LoadFile()
-	file.Limits.ReplyBytes = 250_000
-	n.Must(file.Save(n.ClusterFile))
+	n.EditFile(func(file *cluster.File) { file.Limits.ReplyBytes = 250_000 })
 	n.Restart("gateway-0")
 	c = n.client(0)
 

@@ -119,10 +119,7 @@ func TestGetLogsCoversAGroupThatWasAdded(t *testing.T) {
 func TestEventsGoOnWhileAGroupIsCutOffFromTheLog(t *testing.T) {
 	for _, outage := range []string{"paused", "cut off from the log"} {
 		t.Run(outage, func(t *testing.T) {
-			other := common.Address{0: 0xe0, 19: 2}
-			for placement.ByHash(other, 2) == placement.ByHash(emitter, 2) {
-				other[19]++
-			}
+			other := testnet.AddressIn(1-placement.ByHash(emitter, 2), 2, "other")
 			genesis := map[common.Address]cluster.Account{other: {Nonce: 1, Code: emitterCode}}
 			n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1}, Genesis: genesis}, testnet.WithLinks)
 			c, from, busy := n.client(0), newAccount(), newAccount()

@@ -19,10 +19,7 @@ func TestFiltersOutlastRemovalsThatAreForcedOrAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 8}})
 			c := n.client(7)
-			filters := make([]string, 30)
-			for i := range filters {
-				filters[i] = c.Call("eth_newFilter", object{"address": emitter}).Str
-			}
+			filters := c.newFilters(30)
 			c.emit(testnet.NewAccount(), 7)
 			var commands sync.WaitGroup
 			for i, editor := range []*membership.Editor{n.Editor(), n.Editor(), n.Editor(), n.Editor(), n.Editor(), n.Editor()} {

@@ -20,10 +20,7 @@ func TestAPollBehindAPileOfCallsAtAFrozenGatewayTakesNoEvents(t *testing.T) {
 	const ahead, polls = 18_000, 200
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 1}})
 	c, socket := n.client(0), n.Socket(0, 1)
-	var filters []string
-	for range polls {
-		filters = append(filters, c.Call("eth_newFilter", object{"address": emitter}).Str)
-	}
+	filters := c.newFilters(polls)
 	c.emit(testnet.NewAccount(), 1)
 
 	n.Do(launch.Pause, "gateway-0")

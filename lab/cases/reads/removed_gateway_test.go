@@ -20,8 +20,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/membership"
-	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -29,10 +27,7 @@ import (
 // It has the new list by the time that the leader takes its requests again.
 func TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Lanes: 1, Gateways: 2}}, testnet.WithLinks)
-	identity, err := certs.Load(certs.Beside(n.ClusterFile), "gateway-1", cluster.Gateway)
-	n.Must(err)
-	thief := peers.New(n.File, "gateway-1", identity)
-	defer thief.Close()
+	thief := n.DialAs("gateway-1")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var said strings.Builder
@@ -65,10 +60,7 @@ func TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed(t *testing.T) {
 	silent := common.Address{0: 0xe2}
 	genesis := map[common.Address]cluster.Account{silent: {Nonce: 1, Code: []byte{0}}}
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Lanes: 1, Gateways: 2}, Genesis: genesis}, testnet.WithLinks)
-	identity, err := certs.Load(certs.Beside(n.ClusterFile), "gateway-1", cluster.Gateway)
-	n.Must(err)
-	thief := peers.New(n.File, "gateway-1", identity)
-	defer thief.Close()
+	thief := n.DialAs("gateway-1")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	editor := n.Editor()
@@ -80,7 +72,7 @@ func TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed(t *testing.T) {
 	lie := entry.Claim{Key: entry.Key{Address: emitter, Kind: entry.Code}, Witness: entry.Witness{Value: crypto.Keccak256Hash([]byte{0}), AsOf: entry.Forever}}
 	unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), To: &emitter, Gas: 50_000}).MarshalBinary()
 	offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: newAccount().Address, Raw: unsigned, Keys: entry.Claims{lie}, Client: "thief", Term: math.MaxUint32}
-	_, err = protocol.Offer.Call(ctx, thief.Member("lane-0").Peer, &protocol.OfferRequest{Offers: []protocol.Offered{offer}})
+	_, err := protocol.Offer.Call(ctx, thief.Member("lane-0").Peer, &protocol.OfferRequest{Offers: []protocol.Offered{offer}})
 	n.Must(err)
 	mend()
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/rpc"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/devnet"
@@ -26,15 +28,7 @@ func TestASubscriptionAtAGatewayThatIsCutOffDoesNotStaySilent(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				mend()
 			}
-			select {
-			case <-events:
-			case err := <-subscription.Err():
-				if t.Log(err); mended {
-					t.Error("a short cut has ended the subscription")
-				}
-			case <-time.After(70 * time.Second):
-				t.Errorf("70 s after the event was saved, the subscription is open and silent. Its gateway says %q", n.NotReady("gateway-1"))
-			}
+			n.expectEventOrEnd(events, subscription, !mended)
 		})
 	}
 }
@@ -49,15 +43,20 @@ func TestASubscriptionAtAGatewayThatHearsNoHostDoesNotStaySilent(t *testing.T) {
 
 			n.Links.Part([]string{"gateway-1"}, n.Hosts(placement.ByHash(emitter, groups)))
 			n.client(0).emit(testnet.NewAccount(), 1)
-			select {
-			case <-events:
-			case err := <-subscription.Err():
-				if t.Log(err); groups > 1 {
-					t.Error("the subscription has ended, though another group can recompute its event")
-				}
-			case <-time.After(70 * time.Second):
-				t.Errorf("70 s after the event was saved, the subscription is open and silent. Its gateway says %q", n.NotReady("gateway-1"))
-			}
+			n.expectEventOrEnd(events, subscription, groups == 1)
 		})
+	}
+}
+
+// expectEventOrEnd demands that a subscription at gateway-1 gets an event. If that gateway can't get the event, the subscription may end instead.
+func (n *network) expectEventOrEnd(events <-chan object, subscription *rpc.ClientSubscription, mayEnd bool) {
+	select {
+	case <-events:
+	case err := <-subscription.Err():
+		if !mayEnd {
+			n.T.Errorf("the subscription has ended, though its gateway can get the event: %v", err)
+		}
+	case <-time.After(70 * time.Second):
+		n.T.Errorf("70 s after the event was saved, the subscription is open and silent. Its gateway says %q", n.NotReady("gateway-1"))
 	}
 }

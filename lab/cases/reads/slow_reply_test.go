@@ -4,7 +4,6 @@ package reads_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"io"
 	"net/http"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
@@ -43,7 +41,7 @@ func TestAReplyThatWasOvertakenIsNeverFinished(t *testing.T) {
 			return response.Body
 		},
 		"WebSocket": func(n *network, request []byte) io.Reader {
-			conn := n.bareSocket(1)
+			conn := n.Client(1).WebSocket()
 			n.Must(conn.WriteMessage(websocket.TextMessage, request))
 			_, reply, err := conn.NextReader()
 			n.Must(err)
@@ -62,8 +60,7 @@ func TestAReplyThatWasOvertakenIsNeverFinished(t *testing.T) {
 					other.Call("eth_sendRawTransactionSync", from.Sign(&large, common.Hash{31: byte(number)}.Bytes()))
 					want = append(want, number)
 				}
-				request, _ := json.Marshal(object{"jsonrpc": "2.0", "id": 1, "method": "eth_getFilterChanges", "params": []string{filter}})
-				reply := begin(n, request)
+				reply := begin(n, testnet.Request("eth_getFilterChanges", filter))
 
 				var given []int
 				switch fault {
@@ -100,16 +97,10 @@ func TestAGatewayThatIsCutOffGivesNoEventsThatItHasHeld(t *testing.T) {
 	other.emit(newAccount(), 1)
 
 	early.Nonce++
-	var held []object
-	batch := []rpc.BatchElem{
-		{Method: "eth_getFilterChanges", Args: []any{filter}, Result: &held},
-		{Method: "eth_sendRawTransactionSync", Args: []any{early.Sign(&early.Address, nil), 2000}, Result: new(object)},
-	}
-	answered := make(chan error, 1)
-	go func() { answered <- struck.RPC.BatchCallContext(t.Context(), batch) }()
+	answered := struck.holdPoll(filter, early, 2000)
 	time.Sleep(500 * time.Millisecond)
 	n.Links.Part([]string{"gateway-1"}, append(n.Role(cluster.Sequencer), "gateway-0"))
-	<-answered
+	held := <-answered
 	if polled := other.pollUntilAnswered(filter); len(held)+len(polled) != 1 {
 		t.Errorf("one event was emitted; the batch gave %d, and the other gateway %v", len(held), polled)
 	}

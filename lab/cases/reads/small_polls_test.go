@@ -17,13 +17,8 @@ import (
 // A reply has room for 32 entries' events or 7 blocks' opening logs. So pages end among empty blocks, and within full ones.
 func TestPollsWithLittleRoomGiveEachOpeningLogAndEventOnce(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 2}})
-	file := n.LoadFile()
-	file.Limits.ReplyBytes = 25_000
-	n.Must(file.Save(n.ClusterFile))
-	for _, name := range n.Role(cluster.Gateway) {
-		n.Restart(name)
-		n.AwaitReady(name)
-	}
+	n.EditFile(func(file *cluster.File) { file.Limits.ReplyBytes = 25_000 })
+	n.Restart("role:gateway")
 	gateways, from := []*client{n.client(0), n.client(1)}, newAccount()
 	alone, shared := gateways[0].Call("eth_newFilter", object{}).Str, gateways[0].Call("eth_newFilter", object{}).Str
 	var last gjson.Result

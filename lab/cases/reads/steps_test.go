@@ -12,7 +12,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
-	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -86,14 +85,6 @@ func newAccount() *testnet.Account {
 	return account
 }
 
-// bareSocket returns a WebSocket to a gateway, which ends with the test.
-func (n *network) bareSocket(gateway int) *websocket.Conn {
-	conn, err := n.Client(gateway).WebSocket()
-	n.Must(err)
-	n.T.Cleanup(func() { conn.Close() })
-	return conn
-}
-
 func (n *network) subscribe(gateway int, query object) (<-chan object, *rpc.ClientSubscription) {
 	socket, err := rpc.Dial(strings.Replace(n.URLs()[gateway], "http", "ws", 1))
 	n.Must(err)
@@ -102,4 +93,12 @@ func (n *network) subscribe(gateway int, query object) (<-chan object, *rpc.Clie
 	subscription, err := socket.EthSubscribe(n.T.Context(), events, "logs", query)
 	n.Must(err)
 	return events, subscription
+}
+
+// newFilters returns the IDs of so many filters of the emitter's events.
+func (c *client) newFilters(count int) (ids []string) {
+	for range count {
+		ids = append(ids, c.Call("eth_newFilter", object{"address": emitter}).Str)
+	}
+	return ids
 }

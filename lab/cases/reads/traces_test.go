@@ -4,9 +4,6 @@ package reads_test
 
 import (
 	"fmt"
-	"io"
-	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +26,7 @@ func TestATraceDoesNotWaitForOtherClientsHeavyCalls(t *testing.T) {
 			receipt := c.emit(newAccount(), 1)
 			opening := c.Call("eth_getBlockByNumber", receipt.Get("blockNumber").Str, false).Get("transactions.0").Str
 
-			var sockets []*websocket.Conn
+			sockets := []*websocket.Conn{n.ClientAt(0, 2, "").DrainedSocket(), n.ClientAt(0, 3, "").DrainedSocket()}
 			send := func(times int, method, params string) {
 				for _, socket := range sockets {
 					for range times {
@@ -37,14 +34,7 @@ func TestATraceDoesNotWaitForOtherClientsHeavyCalls(t *testing.T) {
 					}
 				}
 			}
-			for i := range byte(2) {
-				dialer := websocket.Dialer{NetDial: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2+i)}}).Dial}
-				socket, _, err := dialer.Dial(strings.Replace(n.URLs()[0], "http", "ws", 1), nil)
-				n.Must(err)
-				defer socket.Close()
-				go func() { _, _ = io.Copy(io.Discard, socket.NetConn()) }()
-				sockets = append(sockets, socket)
-			}
+
 			send(500, "eth_call", fmt.Sprintf(`{"to":"%s"}`, spinner))
 			time.Sleep(3 * time.Second)
 			send(500, "eth_call", fmt.Sprintf(`{"to":"%s"}`, spinner))

@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
 )
 
 // The poll has ended, but its reply waits for a send in the same batch, whose nonce comes too early.
@@ -23,13 +24,7 @@ func TestTheEventsOfAReplyThatWasNeverWrittenComeAgain(t *testing.T) {
 			other.emit(from, 1)
 
 			missing := early.Sign(&early.Address, nil)
-			var held []object
-			batch := []rpc.BatchElem{
-				{Method: "eth_getFilterChanges", Args: []any{filter}, Result: &held},
-				{Method: "eth_sendRawTransactionSync", Args: []any{early.Sign(&early.Address, nil)}, Result: new(object)},
-			}
-			answered := make(chan error, 1)
-			go func() { answered <- struck.RPC.BatchCallContext(t.Context(), batch) }()
+			answered := struck.holdPoll(filter, early)
 			time.Sleep(700 * time.Millisecond)
 			heal := func() {}
 			switch fault {
@@ -42,19 +37,23 @@ func TestTheEventsOfAReplyThatWasNeverWrittenComeAgain(t *testing.T) {
 				heal = n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Sequencer))
 			}
 
-			var polled []int
-			for deadline := time.Now().Add(time.Minute); ; {
-				events, err := other.Try("eth_getFilterChanges", filter)
-				if polled = numbersOf(events); err == nil || time.Now().After(deadline) {
-					break
-				}
-			}
+			polled := other.pollUntilAnswered(filter)
 			other.Call("eth_sendRawTransactionSync", missing)
 			heal()
-			<-answered
-			if !slices.Equal(polled, []int{1}) || len(held) > 0 {
-				t.Errorf("one event was emitted; the other gateway gave %v, and the batch %d (error %v)", polled, len(held), batch[0].Error)
+			if held := <-answered; !slices.Equal(polled, []int{1}) || len(held) > 0 {
+				t.Errorf("one event was emitted; the other gateway gave %v, and the batch %d", polled, len(held))
 			}
 		})
 	}
+}
+
+// holdPoll sends a poll in one batch with an account's transaction whose nonce comes too early. The channel gets the poll's events.
+func (c *client) holdPoll(filter string, early *testnet.Account, timeoutMs ...any) <-chan []object {
+	var held []object
+	batch, answered := []rpc.BatchElem{
+		{Method: "eth_getFilterChanges", Args: []any{filter}, Result: &held},
+		{Method: "eth_sendRawTransactionSync", Args: append([]any{early.Sign(&early.Address, nil)}, timeoutMs...), Result: new(object)},
+	}, make(chan []object, 1)
+	go func() { _ = c.RPC.BatchCallContext(c.T.Context(), batch); answered <- held }()
+	return answered
 }

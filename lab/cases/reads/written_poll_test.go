@@ -17,10 +17,7 @@ import (
 func TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites(t *testing.T) {
 	n := startGateways(t, 2)
 	other, struck, from := n.client(0), n.client(1), newAccount()
-	given, filters := make([][]int, 64), make([]string, 64)
-	for i := range filters {
-		filters[i] = other.Call("eth_newFilter", object{"address": emitter}).Str
-	}
+	given, filters := make([][]int, 64), other.newFilters(64)
 	var want []int
 	for round := range 3 {
 		other.emit(from, round)
@@ -66,10 +63,7 @@ func TestNoEventComesTwiceIfAGatewayIsCutOffAsItWrites(t *testing.T) {
 func TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut(t *testing.T) {
 	n := startGateways(t, 3)
 	other, struck := n.client(0), n.client(1)
-	given, filters := make([][]int, 64), make([]string, 64)
-	for i := range filters {
-		filters[i] = other.Call("eth_newFilter", object{"address": emitter}).Str
-	}
+	given, filters := make([][]int, 64), other.newFilters(64)
 	defer n.Links.Part([]string{"gateway-1"}, []string{"gateway-0", "gateway-2"})()
 	other.emit(newAccount(), 0)
 	kill := sync.OnceFunc(func() {
