@@ -30,7 +30,11 @@ func runRandom(t *testing.T, seed uint64, o options, reached ...string) {
 	t.Run(fmt.Sprint(seed, o.faults), func(t *testing.T) {
 		sc := must(chosen(map[bool]string{false: "random", true: "abuse"}[o.abuser]))[0]
 		o.scale, o.workload.Rate = cmp.Or(o.scale, 0.5), cmp.Or(o.workload.Rate, 100)
-		v := kept(t, performed(t, sc, seed, o))
+		r := performed(t, sc, seed, o)
+		if o.binary != "" {
+			r.Faults = append(r.Faults, &Fault{What: "a planted bug may cost time, though every call must end", Class: severe, Outside: true, Ended: time.Hour})
+		}
+		v := kept(t, r)
 		for _, what := range append(reached, heldVoids, laneOffers) {
 			if v.totals[what] == 0 {
 				t.Errorf("the run was too tame: no %s", what)
@@ -126,6 +130,9 @@ func catch(t *testing.T, bug plantedBug) {
 		sc.script = func(s *stage) {
 			if script := scripts[bug.needs]; script != nil {
 				script(s)
+			}
+			for i := 0; bug.breaks == "L10" && i < 4; i++ { // one try fills a gateway to its last byte only about half the time
+				_ = stallRequests(s.ctx, s.newAbuser(""), nil)
 			}
 		}
 		sc.shape = func(*rand.Rand) cluster.Shape {
