@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -54,8 +55,7 @@ func replaceTwoSequencersDisks(t *testing.T, flip byte) {
 	n.awaitServing(damaged)
 	for _, name := range []string{first, second} {
 		time.Sleep(2 * time.Second)
-		n.Operate("dev", "wipe", name)
-		n.Operate("dev", "start", name)
+		n.StartAfter(launch.Wipe, name)
 		n.awaitServing(name)
 	}
 	time.Sleep(2 * time.Second)

@@ -47,7 +47,7 @@ func (n *network) startWithFlippedBit(name string, marks ...string) {
 
 func (n *network) startOnDamagedFile(name string, damage func(whole []byte) []byte) {
 	n.T.Helper()
-	path := filepath.Join(n.Dir, cluster.FileName)
+	path := n.ClusterFile
 	whole, err := os.ReadFile(path)
 	n.Must(err)
 	n.Must(os.WriteFile(path, damage(whole), 0o644))

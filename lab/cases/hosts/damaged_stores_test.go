@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/testnet"
 )
@@ -152,8 +153,7 @@ func replaceTwoDisks(t *testing.T, flip byte) {
 	n.Operate("dev", "start", c)
 	for _, name := range []string{a, b} {
 		n.awaitServing(c)
-		n.Operate("dev", "wipe", name)
-		n.Operate("dev", "start", name)
+		n.StartAfter(launch.Wipe, name)
 		n.awaitServing(name)
 	}
 

@@ -3,7 +3,6 @@
 package operator_test
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,9 +14,9 @@ import (
 // The backup's list of nodes is from before the group, and history has all its entries.
 func TestAGroupThatIsNewerThanTheBackupIsRecovered(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
-	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
+	counter := n.deployCounter()
 	n.count(counter)
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup := n.newBackup()
 	n.Weft("node", "add", "host-1-0", "--role", "host", "--group", "1", "--dir", n.Dir)
 	n.Weft("move", counter.Hex(), "--to", "1", "--dir", n.Dir)
 	n.awaitSealed(n.count(counter))

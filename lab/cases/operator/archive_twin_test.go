@@ -3,7 +3,6 @@
 package operator_test
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -23,8 +22,7 @@ func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
 	n.Restart("role:sequencer") // its relay also has the log in memory
 	n.awaitPruned(first)
 	n.Until("the host has pruned", func() bool { n.count(counter); return n.Metric("host-0-0", "weft_host_oldest") > 0 })
-	backup := filepath.Join(t.TempDir(), "backup")
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup := n.newBackup()
 	n.Weft("node", "add", "archive-0", "archive-1", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
 	n.Do(launch.Wipe, "archive-0", "archive-1")
 	n.Weft("restore", "--cluster", n.ClusterFile, "--from", backup, "--name", "archive-0", "--dir", launch.NodeFolder(n.Dir, "archive-0"))

@@ -3,8 +3,6 @@
 package operator_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -26,18 +24,12 @@ func TestAllThatIsGivenUpCanBeDeletedOnceHistoryIsReady(t *testing.T) {
 	n.awaitSealed(n.count(counter))
 	n.Do(launch.Kill, "history-0")
 	store := n.store()
-	for _, ref := range refsIn(store, segment.Indexes) {
-		n.Must(os.Remove(filepath.Join(store, ref.Name())))
-	}
+	n.remove(store, refsIn(store, segment.Indexes))
 	given := refsIn(store, segment.Segments)
-	file := n.LoadFile()
-	file.History.DroppedBeforeBlock = given[len(given)-1].LastBlock + 1
-	n.Must(file.Save(n.ClusterFile))
+	n.EditFile(func(file *cluster.File) { file.History.DroppedBeforeBlock = given[len(given)-1].LastBlock + 1 })
 	n.Do(launch.Start, "history-0")
 	n.AwaitReady("history-0")
-	for _, ref := range given {
-		n.Must(os.Remove(filepath.Join(store, ref.Name())))
-	}
+	n.remove(store, given)
 	n.StartAfter(launch.Kill, "history-0") // which may have them in memory
 	n.awaitPruned(n.count(counter))
 	n.Until("an unknown hash gets null", func() bool {

@@ -3,7 +3,6 @@
 package operator_test
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -42,9 +41,7 @@ func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
 	}
 	n.Do(launch.Kill, "history-0")
 	store := n.store()
-	for _, ref := range slices.Concat(refsIn(store, segment.Segments), refsIn(store, segment.Indexes)) {
-		n.Must(os.Remove(filepath.Join(store, ref.Name())))
-	}
+	n.remove(store, slices.Concat(refsIn(store, segment.Segments), refsIn(store, segment.Indexes)))
 	n.Do(launch.Start, "history-0")
 	late := n.count(counter)
 	n.awaitSealed(late)

@@ -277,7 +277,7 @@ func TestABackupWithADamagedSegmentIsNoticedOrMended(t *testing.T) {
 		return
 	}
 	n.Stop()
-	out, survivor := t.TempDir(), filepath.Join(launch.NodeFolder(n.Dir, "history-0"), "history")
+	out, survivor := t.TempDir(), n.ownStore("history-0")
 	if _, err := n.TryWeft("recover", "--from", backup, "--out", out, "--history", survivor); err != nil {
 		return
 	}
@@ -294,7 +294,7 @@ func TestAFailedRecoverLeavesTheBackupUsable(t *testing.T) {
 	n.awaitSealed(inGap)
 	n.awaitSealed(n.count(counter))
 	n.Stop()
-	survivor := filepath.Join(launch.NodeFolder(n.Dir, "history-0"), "history")
+	survivor := n.ownStore("history-0")
 	n.removeSegments(survivor, func(ref segment.Ref) bool { return ref.FirstBlock <= blockOf(inGap) && blockOf(inGap) <= ref.LastBlock })
 	if _, err := n.TryWeft("recover", "--from", backup, "--out", t.TempDir(), "--history", survivor); err == nil {
 		return

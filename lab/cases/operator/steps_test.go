@@ -211,10 +211,12 @@ func (n *network) otherMachine() (flags []string, release func()) {
 }
 
 func (n *network) removeSegments(store string, isLost func(segment.Ref) bool) {
-	for _, ref := range refsIn(store, segment.Segments) {
-		if isLost(ref) {
-			n.Must(os.Remove(filepath.Join(store, ref.Name())))
-		}
+	n.remove(store, slices.DeleteFunc(refsIn(store, segment.Segments), func(ref segment.Ref) bool { return !isLost(ref) }))
+}
+
+func (n *network) remove(store string, refs []segment.Ref) {
+	for _, ref := range refs {
+		n.Must(os.Remove(filepath.Join(store, ref.Name())))
 	}
 }
 
