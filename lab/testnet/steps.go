@@ -81,3 +81,14 @@ func (n *Net) RollBack(copies map[string]string) {
 		n.Must(os.CopyFS(p.Dir, os.DirFS(copies[p.Name])))
 	}
 }
+
+// Isolate cuts some nodes off from all the others. It needs WithLinks.
+func (n *Net) Isolate(names ...string) (mend func()) {
+	var others []string
+	for _, node := range n.File.Nodes {
+		if !slices.Contains(names, node.Name) {
+			others = append(others, node.Name)
+		}
+	}
+	return n.Links.Part(names, others)
+}

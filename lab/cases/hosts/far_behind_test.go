@@ -21,17 +21,6 @@ import (
 // A node that says that it is ready has all that was saved 5 s before. An operator may empty the next disk on that word.
 const mostBehind = 5 * time.Second
 
-// isolate cuts some nodes off from all the others.
-func (n *network) isolate(names ...string) (mend func()) {
-	var others []string
-	for _, node := range n.File.Nodes {
-		if !slices.Contains(names, node.Name) {
-			others = append(others, node.Name)
-		}
-	}
-	return n.Links.Part(names, others)
-}
-
 // staysNotReady demands that of some nodes for a while.
 func (n *network) staysNotReady(period time.Duration, names ...string) {
 	n.T.Helper()
@@ -106,7 +95,7 @@ func TestARelayOrSequencerThatGoesOnAfterAPauseAndIsCutOffIsNotReady(t *testing.
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 3, Relays: 1}}, testnet.WithLinks)
 	names := []string{"relay-0", "sequencer-1"}
 	n.Do(launch.Pause, names...)
-	mend := n.isolate(names...)
+	mend := n.Isolate(names...)
 	n.deploy(counterCode)
 	time.Sleep(mostBehind)
 	for _, name := range names {
@@ -124,7 +113,7 @@ func TestAHistoryNodeBesideACutOffRelayIsNotReady(t *testing.T) {
 	n.Until("the relay has pruned", func() bool { return n.health(relay).OldestBlock > 1 })
 	n.AwaitReady(name)
 	n.Do(launch.Pause, name)
-	mend := n.isolate(name, relay)
+	mend := n.Isolate(name, relay)
 	block := uint64(n.send(nil, testnet.Creation(counterCode), 8_000_000).BlockNumber)
 	n.Until("the transaction is pruned", func() bool { return n.health("sequencer-0").OldestBlock > block })
 	time.Sleep(mostBehind)

@@ -18,7 +18,7 @@ func TestAHostBesideARelayThatIsCutOffIsNotReady(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 2, Sequencers: 1, Relays: 1}}, testnet.WithLinks)
 	n.deploy(counterCode)
 	n.Do(launch.Kill, name)
-	mend := n.isolate(name, relay)
+	mend := n.Isolate(name, relay)
 	n.deploy(counterCode)
 	n.StartAfter(launch.Wipe, name)
 	n.staysNotReady(10*time.Second, name)
@@ -34,7 +34,7 @@ func TestAHostThatGoesOnAfterAPauseBesideARelayThatIsCutOffIsNotReady(t *testing
 	n.AwaitReady(name)
 	n.Do(launch.Pause, name)
 	time.Sleep(2 * time.Second) // the request that it had open is answered
-	mend := n.isolate(name, relay)
+	mend := n.Isolate(name, relay)
 	n.deploy(counterCode)
 	time.Sleep(5 * time.Second)
 	n.Do(launch.Resume, name)

@@ -35,7 +35,7 @@ func TestAnOfferThatALaneTookFromARemovedGatewayNeverRuns(t *testing.T) {
 	n.Must(err)
 	defer editor.Close()
 
-	mend := n.Links.Part([]string{"lane-0"}, n.Role(cluster.Sequencer))
+	mend := n.Isolate("lane-0")
 	n.Must(editor.Remove(ctx, "gateway-1", false))
 	if !strings.Contains(said.String(), "lane-0") {
 		t.Errorf("the command does not name the lane: %q", said.String())
@@ -67,7 +67,7 @@ func TestAWitnessThatALaneTookFromARemovedGatewayIsNeverUsed(t *testing.T) {
 	c, from := n.client(0), newAccount()
 	c.Call("eth_sendRawTransactionSync", from.Sign(&silent, nil))
 
-	mend := n.Links.Part([]string{"lane-0"}, n.Role(cluster.Sequencer))
+	mend := n.Isolate("lane-0")
 	n.Must(editor.Remove(ctx, "gateway-1", false))
 	lie := entry.Claim{Key: entry.Key{Address: emitter, Kind: entry.Code}, Witness: entry.Witness{Value: crypto.Keccak256Hash([]byte{0}), AsOf: entry.Forever}}
 	unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), To: &emitter, Gas: 50_000}).MarshalBinary()
