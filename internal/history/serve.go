@@ -57,6 +57,9 @@ func (h *historian) serve() {
 		if request.Part == protocol.StatePart { // for a host, whose input the relays have pruned
 			return h.statePart(ctx, r)
 		}
+		if err := h.catalog.Undisputed(request.Position, request.Position); err != nil {
+			return nil, err
+		}
 		h.metrics.receipts.Inc()
 		return r.Receipt(), nil
 	})
@@ -86,7 +89,7 @@ func (h *historian) serve() {
 		}
 		return h.block(ctx, request)
 	})
-	handle(h, protocol.Logs, inTurn(large, h.catalog.Linked().Events))
+	handle(h, protocol.Logs, inTurn(large, h.events))
 	handle(h, protocol.RunEntries, helper(h.env.Cluster.ChainID, h.library))
 	protocol.SealThrough.Handle(h.env.Server, func(_ context.Context, request *protocol.BlockRequest) (*protocol.None, error) {
 		h.wanted.Store(request.Number)
@@ -146,6 +149,18 @@ func (h *historian) record(ctx context.Context, p entry.Position) (*segment.Reco
 		h.env.FollowRules(r.Entry.Rules)
 	}
 	return r, err
+}
+
+func (h *historian) events(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+	page, err := h.catalog.Linked().Events(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	last := request.Last
+	if page.Next != 0 {
+		last = page.Next - 1
+	}
+	return page, h.catalog.Undisputed(request.First, last)
 }
 
 // statePart runs an entry again, since a record does not keep what it wrote.
@@ -261,6 +276,9 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 	}
 	if !request.List {
 		return reply, nil
+	}
+	if err := h.catalog.Undisputed(b.First, b.Last); err != nil {
+		return nil, err
 	}
 	size := 0
 	err = h.catalog.Linked().EachIn(ctx, b.First, b.Last, func(r *segment.Record) bool {

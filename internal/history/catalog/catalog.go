@@ -65,6 +65,8 @@ type state struct {
 	unknown atomic.Pointer[error]              // see Unknown
 	wholeAt *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
+	disputes atomic.Pointer[[]dispute]
+
 	files   *lru.Cache[segment.Ref, *segment.File]
 	pages   *lru.SizeConstrainedCache[pageKey, []byte]
 	code    *lru.SizeConstrainedCache[common.Hash, []byte]
@@ -86,6 +88,7 @@ func New(store objects.Store, file *cluster.File) *Catalog {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
 	}
 	c.current.Store(&contents{})
+	c.disputes.Store(new([]dispute))
 	return c
 }
 
@@ -189,9 +192,6 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	old := c.current.Load()
 	var after string
 	if all {
-		if err := CheckUndisputed(ctx, c.store); err != nil {
-			return c.explain(err)
-		}
 		old = &contents{}
 	} else if end := old.end(); end.LastBlock > 0 {
 		after = end.Name()
@@ -203,6 +203,11 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	merged, err := c.list(ctx, segment.Indexes, "")
 	if err != nil {
 		return err
+	}
+	if all { // after the segments, since a copy brings the disputes first
+		if err := c.refreshDisputes(ctx); err != nil {
+			return err
+		}
 	}
 	for _, bad := range c.Damaged() { // forget those that have been deleted
 		if bad.Level > 0 && !slices.Contains(merged, bad) || bad.Level == 0 && all && !slices.Contains(added, bad) {

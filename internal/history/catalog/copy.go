@@ -41,7 +41,7 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 		if c.contradictsTip(ctx, request.EndBlock, request.EndHash, request.EndBatch) {
 			return &protocol.SegmentsReply{OtherSide: true}, nil
 		}
-		reply, refs := &protocol.SegmentsReply{}, c.Segments(request.AfterBlock)
+		reply, refs := &protocol.SegmentsReply{Disputes: c.disputeNames()}, c.Segments(request.AfterBlock)
 		reply.EndBlock, reply.EndHash, reply.EndBatch = c.tip(ctx)
 		if request.Indexes {
 			refs = slices.DeleteFunc(slices.Clone(c.current.Load().indexes), func(r segment.Ref) bool { return r.LastBlock <= request.AfterBlock })
@@ -174,7 +174,7 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 	return passedOver
 }
 
-// listObjects returns some of a node's.
+// listObjects returns some of a node's. It takes that node's disputes, so that those are in this store before the objects are.
 //
 // Each of the two looks the other's last block up, since a gap may keep their segments from being compared.
 func (c *Catalog) listObjects(ctx context.Context, from *rpc.Peer, afterBlock uint64, indexes bool) (refs []segment.Ref, _ error) {
@@ -188,6 +188,9 @@ func (c *Catalog) listObjects(ctx context.Context, from *rpc.Peer, afterBlock ui
 	}
 	if err != nil {
 		return nil, fmt.Errorf("listing the segments of %s: %w: %w", from.Name, ErrSource, err)
+	}
+	if err := c.takeDisputes(ctx, reply.Disputes); err != nil {
+		return nil, err
 	}
 	for _, file := range reply.Segments {
 		if ref, ok := segment.ParseRef(file.Name, file.Bytes); ok && ref.LastBlock > afterBlock { // so each listing gets further

@@ -46,7 +46,7 @@ func (l Lineage) Has(ref segment.Ref) bool {
 	return ref.Log == l.Log || isPast && ref.LastBlock <= last
 }
 
-// In returns a store without the segments and indexes that are no part of the log's history, whenever and however they got there.
+// In returns a store without the segments, indexes and disputes that are no part of the log's history, whenever and however they got there.
 func (l Lineage) In(store objects.Store) objects.Store { return lineageStore{store, l} }
 
 type lineageStore struct {
@@ -57,6 +57,9 @@ type lineageStore struct {
 func (s lineageStore) List(ctx context.Context, directory, after string) ([]objects.Object, error) {
 	listed, err := s.Store.List(ctx, directory, after)
 	return slices.DeleteFunc(listed, func(object objects.Object) bool {
+		if d, ok := parseDispute(object.Name); ok {
+			return !s.lineage.Has(segment.Ref{Log: d.log, LastBlock: d.block})
+		}
 		ref, ok := segment.ParseRef(object.Name, object.Bytes)
 		return ok && !s.lineage.Has(ref)
 	}), err

@@ -109,6 +109,8 @@ type SegmentsRequest struct {
 // A SegmentsReply names segments.
 type SegmentsReply struct {
 	Segments []SnapshotFile
+	// Disputes name the receipts of version 1 that must be given to no client. A store that takes any segments needs these too.
+	Disputes []string `msg:",omitempty"`
 	// EndBlock and EndHash name the last block in the node's store, or are zero.
 	EndBlock uint64
 	EndHash  common.Hash

@@ -12298,31 +12298,52 @@ func (z *SealedReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Segments"
-	o = append(o, 0x85, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
-	for za0001 := range z.Segments {
-		// map header, size 2
-		// string "Name"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Segments[za0001].Name)
-		// string "Bytes"
-		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendInt64(o, z.Segments[za0001].Bytes)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Disputes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
 	}
-	// string "EndBlock"
-	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.EndBlock)
-	// string "EndHash"
-	o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x48, 0x61, 0x73, 0x68)
-	o = msgp.AppendBytes(o, (z.EndHash)[:])
-	// string "EndBatch"
-	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x63, 0x68)
-	o = msgp.AppendUint64(o, z.EndBatch)
-	// string "OtherSide"
-	o = append(o, 0xa9, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x53, 0x69, 0x64, 0x65)
-	o = msgp.AppendBool(o, z.OtherSide)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Segments"
+		o = append(o, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+		for za0001 := range z.Segments {
+			// map header, size 2
+			// string "Name"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+			o = msgp.AppendString(o, z.Segments[za0001].Name)
+			// string "Bytes"
+			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.Segments[za0001].Bytes)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Disputes"
+			o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Disputes)))
+			for za0002 := range z.Disputes {
+				o = msgp.AppendString(o, z.Disputes[za0002])
+			}
+		}
+		// string "EndBlock"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.EndBlock)
+		// string "EndHash"
+		o = append(o, 0xa7, 0x45, 0x6e, 0x64, 0x48, 0x61, 0x73, 0x68)
+		o = msgp.AppendBytes(o, (z.EndHash)[:])
+		// string "EndBatch"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x63, 0x68)
+		o = msgp.AppendUint64(o, z.EndBatch)
+		// string "OtherSide"
+		o = append(o, 0xa9, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x53, 0x69, 0x64, 0x65)
+		o = msgp.AppendBool(o, z.OtherSide)
+	}
 	return
 }
 
@@ -12392,6 +12413,25 @@ func (z *SegmentsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Disputes":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputes")
+				return
+			}
+			if cap(z.Disputes) >= int(zb0004) {
+				z.Disputes = (z.Disputes)[:zb0004]
+			} else {
+				z.Disputes = make([]string, zb0004)
+			}
+			for za0002 := range z.Disputes {
+				z.Disputes[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disputes", za0002)
+					return
+				}
+			}
 		case "EndBlock":
 			z.EndBlock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -12433,6 +12473,10 @@ func (z *SegmentsReply) Msgsize() (s int) {
 	s = 1 + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Segments[za0001].Name) + 6 + msgp.Int64Size
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Disputes {
+		s += msgp.StringPrefixSize + len(z.Disputes[za0002])
 	}
 	s += 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + msgp.Uint64Size + 10 + msgp.BoolSize
 	return

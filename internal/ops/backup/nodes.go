@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -102,7 +103,11 @@ func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Fold
 	if err := id.takeOver(ctx, store); err != nil {
 		return "", err
 	}
-	return result, b.copyObjects(ctx, id.lineage().In(source), store)
+	copied := id.lineage().In(source)
+	if err := catalog.CopyDisputes(ctx, copied, store); err != nil {
+		return "", err
+	}
+	return result, b.copyObjects(ctx, copied, store)
 }
 
 // copyObjects copies those of history's objects that a store lacks, or has with damage.

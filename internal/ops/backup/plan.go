@@ -295,6 +295,11 @@ func (p *plan) next() catalog.Lineage {
 // what is added is either part of it, or has the new log's name, which is no part of the old one's lineage.
 func (p *plan) fill(ctx context.Context) error {
 	gaps, next := gapsOf(p.sealed), p.next()
+	for _, store := range p.stores[1:] {
+		if err := catalog.CopyDisputes(ctx, next.In(store), p.own); err != nil {
+			return fmt.Errorf("copying the notes of %v: %w", store, err)
+		}
+	}
 	for _, o := range p.all.inUse() {
 		// The index of dropped blocks is their only record. Other indexes can be merged again.
 		needed := o.ref.Level == 0 || slices.ContainsFunc(gaps, func(gap catalog.Gap) bool { return o.ref.FirstBlock <= gap.Last && gap.First <= o.ref.LastBlock })

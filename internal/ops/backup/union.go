@@ -59,13 +59,7 @@ func (u *union) add(ctx context.Context, store objects.Store, lineage catalog.Li
 	for _, ref := range refs {
 		u.replicas[ref.Name()] = append(u.replicas[ref.Name()], &replica{store: store, ref: ref})
 	}
-	if err != nil {
-		return err
-	}
-	if err := catalog.CheckUndisputed(ctx, store); err != nil {
-		return fmt.Errorf("history's store, %v: %w", store, err)
-	}
-	return nil
+	return err
 }
 
 // inUse returns a replica of each object, in the order of their names.

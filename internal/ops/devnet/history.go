@@ -68,7 +68,7 @@ func mergeStore(into, from string) error {
 	if len(labels) > 0 && len(oldLabels) > 0 && !slices.Equal(labels, oldLabels) {
 		return errors.New("they hold the histories of different networks")
 	}
-	if err := catalog.CheckUndisputed(ctx, old); err != nil {
+	if err := catalog.CopyDisputes(ctx, old, heir); err != nil {
 		return err
 	}
 	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, segment.Segments, segment.Indexes} {
