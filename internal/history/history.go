@@ -322,6 +322,7 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 		return err
 	}
 	h.twoSides.Store(nil)
+	h.anchor(ctx)
 	if h.listed.Store(true); relist {
 		h.standing.noteListing(began)
 	}

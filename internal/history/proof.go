@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
@@ -30,7 +31,7 @@ func (h *historian) prove(ctx context.Context, block uint64) error {
 
 // checkEnd returns entry.ErrFork if the relays go on from another batch than the last that is sealed. All that the node
 // serves is linked to that batch. If no relay has the next one yet, the node's proof stops a log that has gone back.
-func (h *historian) checkEnd(ctx context.Context) (fork error) {
+func (h *historian) checkEnd(ctx context.Context) error {
 	last := h.catalog.End()
 	if last.LastBlock == 0 {
 		return nil
@@ -41,14 +42,32 @@ func (h *historian) checkEnd(ctx context.Context) (fork error) {
 	if err != nil { // the writer will say what is wrong
 		return nil
 	}
+	if goesOn, other := h.askAbout(end); !goesOn && other != "" {
+		return fmt.Errorf("%w: %s in %v is of another side than the log of %s", entry.ErrFork, last.Name(), h.store, other)
+	}
+	return nil
+}
+
+// anchor has the relays link the blocks that damage has cut off from the last segment.
+func (h *historian) anchor(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	h.catalog.Anchor(ctx, func(end *segment.Block) bool {
+		goesOn, _ := h.askAbout(end)
+		return goesOn
+	})
+}
+
+// askAbout reports whether some relay's log goes on from a block's last batch. It also names a relay whose log goes on from another.
+func (h *historian) askAbout(end *segment.Block) (goesOn bool, other string) {
 	for name, reply := range health.AskAll(h.env.Network.Relays(), protocol.Tail, &protocol.TailRequest{After: end.Seq}) {
 		switch {
 		case len(reply.Batches) == 0:
 		case reply.Batches[0].Parent == end.Hash:
-			return nil
+			goesOn = true
 		default:
-			fork = fmt.Errorf("%w: %s in %v is of another side than the log of %s", entry.ErrFork, last.Name(), h.store, name)
+			other = name
 		}
 	}
-	return fork
+	return goesOn, other
 }

@@ -65,6 +65,7 @@ type state struct {
 	unknown atomic.Pointer[error]              // see Unknown
 	wholeAt *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
+	anchors  sync.Map // of the hashes of batches that the running log is known to go on from: see Anchor
 	disputes atomic.Pointer[[]dispute]
 
 	files   *lru.Cache[segment.Ref, *segment.File]

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -15,14 +17,16 @@ import (
 // coveredChecked is how many of the newest segments that others hide are compared by CheckSides.
 const coveredChecked = 16
 
+var errUnlinked = errors.New("nothing shows that these blocks are this log's")
+
 // Linked returns a view of the catalog for answering clients. It reads an object only if batches' hashes link that to the
 // last segment, which the caller must compare with the running log. So it does not matter how an object got into the store.
 //
 // Each object is compared with a later one that has its last block or the next. An index has the hash of every block that it
 // covers, so the way to the last segment has about as many steps as a search has indexes. Nothing leads across a gap that has no
-// index, so the blocks before it are errors until the operator vouches for them.
+// index, or across a segment that has no index and whose footer is damaged. The blocks before those are errors until the operator vouches for them.
 //
-// Two steps have only the tenures to go by: over a damaged object, and from one index to the next if no segment is left where they meet.
+// One step has only the tenures to go by: into an index of version 1 whose first segment is gone. Such an index lacks its parent's hash.
 func (c *Catalog) Linked() *Catalog { return &Catalog{state: c.state, linkedOnly: true} }
 
 // Unlinked returns the last gap that cuts the blocks before it off from the last segment, or zero if there is none.
@@ -71,24 +75,64 @@ func (c *Catalog) compareOnward(ctx context.Context, s *contents, ref segment.Re
 	if err != nil {
 		return segment.Ref{}, c.blame(ref, err)
 	}
-	o, later := segment.Object{Ref: ref, File: file}, s.after(ref.LastBlock)
-	if len(later) == 0 { // it reaches as far as the last segment
-		_, err := c.compare(ctx, s.end(), o)
-		return segment.Ref{}, err
+	if _, ok := c.anchors.Load(file.End().Hash); ok {
+		return segment.Ref{}, nil
 	}
-	index := s.indexes[sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].LastBlock > ref.LastBlock })]
-	// An index lacks the hash of the block before its first, which only a segment has.
-	if index.FirstBlock <= ref.LastBlock || index.FirstBlock < later[0].FirstBlock {
-		if compared, err := c.compare(ctx, index, o); compared || err != nil {
-			return index, err
-		}
-	}
-	for _, next := range later {
-		if compared, err := c.compare(ctx, next, o); compared || err != nil {
+	o := segment.Object{Ref: ref, File: file}
+	var readable segment.Ref // the first that could be compared
+	for next := range s.onward(ref) {
+		side, compared, err := c.compare(ctx, next, o)
+		if side == segment.SameSide || err != nil {
 			return next, err
 		}
+		if compared {
+			if readable = cmp.Or(readable, next); next.Level == 0 {
+				break
+			}
+		}
 	}
-	return segment.Ref{}, nil
+	resumes := readable.FirstBlock
+	if readable == (segment.Ref{}) {
+		resumes = s.end().LastBlock + 1
+	}
+	if isOldIndex := readable.Level > 0 && resumes == ref.LastBlock+1; isOldIndex || resumes <= c.vouchedBefore {
+		return readable, nil
+	}
+	return segment.Ref{}, fmt.Errorf("%w: what follows block %d in history's store is damaged or missing. The operator may put a good copy back, "+
+		"or vouch for the earlier blocks by setting history.vouchedBeforeBlock to %d", errUnlinked, ref.LastBlock, resumes)
+}
+
+// onward yields the objects that may have the hash of an object's last batch: the next index, and then the later segments.
+// Nothing is later than an object that reaches as far as the last segment, so that segment stands in.
+func (s *contents) onward(ref segment.Ref) iter.Seq[segment.Ref] {
+	return func(yield func(segment.Ref) bool) {
+		later := s.after(ref.LastBlock)
+		if len(later) == 0 {
+			yield(s.end())
+			return
+		}
+		more := yield(s.indexes[sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].LastBlock > ref.LastBlock })])
+		for i := 0; more && i < len(later); i++ {
+			more = yield(later[i])
+		}
+	}
+}
+
+// Anchor links the objects that damage has cut off from the last segment straight to the running log, which keeps all that follows
+// a segment that is known to be damaged. The function goesOn reports whether that log has a batch after a block's last.
+func (c *Catalog) Anchor(ctx context.Context, goesOn func(end *segment.Block) bool) {
+	if len(c.Damaged()) == 0 {
+		return
+	}
+	s := c.current.Load()
+	for _, ref := range s.indexes {
+		if _, err := c.compareOnward(ctx, s, ref); !errors.Is(err, errUnlinked) {
+			continue
+		}
+		if end, err := c.EndOf(ctx, ref); err == nil && end.Hash != 0 && goesOn(end) {
+			c.anchors.Store(end.Hash, true)
+		}
+	}
 }
 
 // linkedIndexes returns those that a view may search, and why it has left any out.

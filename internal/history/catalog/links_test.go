@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
@@ -110,11 +112,64 @@ func TestTwoSidesAreNeverMergedIntoOneIndex(t *testing.T) {
 	}
 }
 
-func TestADamagedSegmentCutsNoEarlierBlockOff(t *testing.T) {
-	store := holding{segments: [][2]uint64{{1, 10}, {11, 20}, {21, 30}}}.store(t, segmenttest.Side{})
-	for _, bad := range []segment.Ref{open(t, store).Before(21), open(t, store).End()} {
-		must(t, store.Put(t.Context(), bad.Name(), strings.NewReader(strings.Repeat("x", int(bad.Bytes))), bad.Bytes))
-		_, err := open(t, store).Linked().Block(t.Context(), 5)
+// overwrite damages the first bytes of an object.
+func overwrite(t *testing.T, store objects.Store, ref segment.Ref, bytes int64) {
+	data, err := store.Read(t.Context(), ref.Name(), 0, int(ref.Bytes))
+	must(t, err)
+	must(t, store.Put(t.Context(), ref.Name(), strings.NewReader(strings.Repeat("x", int(bytes))+string(data[bytes:])), ref.Bytes))
+}
+
+func TestDamageCutsNoBlockOffWhileAFooterOrAnIndexLinksIt(t *testing.T) {
+	segments := [][2]uint64{{1, 10}, {11, 20}, {21, 30}, {31, 40}, {41, 50}, {51, 60}, {61, 70}, {71, 80}, {81, 90}}
+	for _, isMerged := range []bool{false, true} {
+		for i := 1; i < len(segments); i++ {
+			store := holding{segments: segments}.store(t, segmenttest.Side{})
+			bad, bytes := open(t, store).Segments(0)[i], int64(8) // its page of blocks
+			if isMerged && i < 8 {
+				mergeAll(t, open(t, store))
+				bytes = bad.Bytes
+			}
+			overwrite(t, store, bad, bytes)
+			for number := uint64(5); number < 90; number += 10 {
+				if _, err := open(t, store).Linked().Block(t.Context(), number); (err != nil) != (number/10 == uint64(i)) {
+					t.Errorf("with %d bytes of %s damaged, block %d gives %v", bytes, bad.Name(), number, err)
+				}
+			}
+		}
+	}
+}
+
+// The sides of a release's fork have the same tenures. Here they meet under a segment of which nothing can be read.
+func TestBlocksThatDamageHasCutOffNeedTheRunningLogOrTheOperatorsWord(t *testing.T) {
+	for _, later := range [][][2]uint64{{{21, 30}, {31, 40}}, {{21, 30}}} {
+		store := holding{segments: later}.store(t, segmenttest.Side{})
+		putByHand(t, open(t, store), forkedSide, [2]uint64{1, 10}, [2]uint64{11, 20})
+		bad := open(t, store).Before(31)
+		overwrite(t, store, bad, bad.Bytes)
+		c := open(t, store)
+		for _, goesOn := range []bool{false, true} {
+			_, _ = c.Block(t.Context(), 25) // which finds the damage
+			c.Anchor(t.Context(), func(end *segment.Block) bool { return goesOn && end.Seq == 20 })
+			if _, err := c.Linked().Block(t.Context(), 15); (err == nil) != goesOn || err != nil && !strings.Contains(err.Error(), "vouchedBeforeBlock to 31") {
+				t.Errorf("if the log goes on from block 20 (%v), block 15 gives %v", goesOn, err)
+			}
+		}
+		_, err := vouched(t, store, 31).Linked().Block(t.Context(), 15)
 		must(t, err)
+	}
+}
+
+func TestIndexesOfDroppedBlocksAreLinkedByHashes(t *testing.T) {
+	early, late := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}, [][2]uint64{{21, 25}, {26, 30}, {31, 35}, {36, 40}}
+	for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: entry.ErrFork} {
+		store, other := holding{late, [][2]uint64{{41, 50}}}.store(t, segmenttest.Side{}), holding{dropped: early}.store(t, side)
+		indexes, err := other.List(t.Context(), segment.Indexes, "")
+		must(t, err)
+		data, err := other.Read(t.Context(), indexes[0].Name, 0, int(indexes[0].Bytes))
+		must(t, err)
+		must(t, store.Put(t.Context(), indexes[0].Name, strings.NewReader(string(data)), indexes[0].Bytes))
+		if _, err := open(t, store).Linked().Locate(t.Context(), common.Hash{1}, 50); !errors.Is(err, want) {
+			t.Errorf("with an early index of %+v, an unknown hash gives %v", side, err)
+		}
 	}
 }

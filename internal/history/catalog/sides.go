@@ -47,7 +47,7 @@ func (c *Catalog) admit(ctx context.Context, o segment.Object) error {
 			from := sort.Search(len(chained), func(i int) bool { return chained[i].LastBlock >= o.FirstBlock })
 			for _, walk := range []iter.Seq2[int, segment.Ref]{slices.Backward(chained[:from]), slices.All(chained[from:])} {
 				for _, own := range walk {
-					compared, err := c.compare(ctx, own, o)
+					_, compared, err := c.compare(ctx, own, o)
 					if err != nil {
 						return false, err
 					}
@@ -63,9 +63,9 @@ func (c *Catalog) admit(ctx context.Context, o segment.Object) error {
 }
 
 // compare returns entry.ErrFork if one of the store's objects is of another side than another object. It compares nothing if its own is damaged.
-func (c *Catalog) compare(ctx context.Context, own segment.Ref, o segment.Object) (compared bool, _ error) {
+func (c *Catalog) compare(ctx context.Context, own segment.Ref, o segment.Object) (_ segment.Side, compared bool, _ error) {
 	if own.Name() == o.Name() {
-		return false, nil
+		return segment.Unlinked, false, nil
 	}
 	side, err := readAny(ctx, c, own, func(f *segment.File) (segment.Side, error) {
 		return segment.Compare(ctx, o, segment.Object{Ref: own, File: f})
@@ -75,11 +75,11 @@ func (c *Catalog) compare(ctx context.Context, own segment.Ref, o segment.Object
 	}
 	switch {
 	case side == segment.OtherSide:
-		return true, fmt.Errorf("%w: %s is of another side than %s in %v", entry.ErrFork, o.Name(), own.Name(), c.store)
+		return side, true, fmt.Errorf("%w: %s is of another side than %s in %v", entry.ErrFork, o.Name(), own.Name(), c.store)
 	case err != nil && c.isDamaged(own):
-		return false, nil
+		return segment.Unlinked, false, nil
 	}
-	return true, err
+	return side, true, err
 }
 
 // ContradictsBatch reports whether history is known to have gone through another tenure at a Seq than this one. It can tell in a gap too.

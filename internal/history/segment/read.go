@@ -322,6 +322,10 @@ func Cut(ctx context.Context, out io.Writer, f *File, lastBlock uint64, last ent
 func merge(ctx context.Context, out io.Writer, parts []*File, end *Block, keep func(Posting) bool) error {
 	w, count := &fileWriter{out: out}, uint64(0)
 	w.endWith(end)
+	var err error
+	if w.footer.Parent, err = parts[0].parent(ctx); err != nil {
+		return &PartError{0, err}
+	}
 	scanners := make([]*scanner, len(parts)) // nil once at its end
 	advance := func(i int) {
 		ok, err := scanners[i].next(ctx)

@@ -74,6 +74,8 @@ type footer struct {
 	// These are the last block's. So an index has them too, and they can be compared though a page is damaged.
 	Seq, Hash uint64
 	Tenures   entry.Tenures
+	// Parent is the first block's. Version 1 did not store it, so it is zero there, and in an index that begins with an index of version 1.
+	Parent uint64
 	// Teams has the settings of all a segment's blocks, as entry.MergeTeams lists them. An index has none.
 	Teams []entry.TeamSettings
 }

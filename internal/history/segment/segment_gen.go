@@ -312,8 +312,8 @@ func (z *codes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *footer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
 		o, err = z.Blocks[za0001].MarshalMsg(o)
@@ -354,6 +354,7 @@ func (z *footer) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tenures")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Parent)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
 	for za0005 := range z.Teams {
 		o, err = z.Teams[za0005].MarshalMsg(o)
@@ -373,8 +374,8 @@ func (z *footer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -469,6 +470,11 @@ func (z *footer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tenures")
 		return
 	}
+	z.Parent, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
 	var zb0006 uint32
 	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -509,7 +515,7 @@ func (z *footer) Msgsize() (s int) {
 	for za0004 := range z.Index {
 		s += z.Index[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tenures.Msgsize() + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tenures.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0005 := range z.Teams {
 		s += z.Teams[za0005].Msgsize()
 	}

@@ -31,7 +31,7 @@ type Object struct {
 
 // Compare asks the object that ends later about the other's last batch, whose hash covers all of the log before it.
 //
-// Only a batch's hash gives SameSide, so that takes objects that overlap, or a later segment that meets the other object.
+// Only a batch's hash gives SameSide, so that takes objects that overlap or meet.
 // Another tenure gives OtherSide across a gap of any length. The same tenure shows nothing, since a release's fork keeps it.
 func Compare(ctx context.Context, earlier, later Object) (Side, error) {
 	if earlier.LastBlock > later.LastBlock {
@@ -53,24 +53,40 @@ func (f *File) SideOfBatch(seq, tenure uint64) Side {
 	return sideIf(own == tenure)
 }
 
-// SideOfEnd compares the object with a block that has this number, and this hash of its last batch, if that is among its own or just before a segment's.
+// SideOfEnd compares the object with a block that has this number, and this hash of its last batch, if that is among its own or just before them.
 func (o Object) SideOfEnd(ctx context.Context, number, hash uint64) (side Side, err error) {
 	switch {
-	case hash == 0 || number > o.LastBlock || number+1 < o.FirstBlock || o.Level > 0 && number < o.FirstBlock:
+	case hash == 0 || number > o.LastBlock || number+1 < o.FirstBlock:
 		return Unlinked, nil
+	case number < o.FirstBlock:
+		var parent uint64
+		if parent, err = o.parent(ctx); parent != 0 {
+			side = sideIf(parent == hash)
+		}
+	case number == o.LastBlock && o.footer.Hash != 0:
+		side = sideIf(o.footer.Hash == hash)
 	case o.Level > 0:
 		var found []uint64
 		found, _, err = o.Search(ctx, lastBatch(hash), number, number, 1)
 		side = sideIf(len(found) > 0)
 	default:
 		var b *Block
-		b, err = o.Block(ctx, max(number, o.FirstBlock))
-		side = sideIf(b.Number == number && b.Hash == hash || b.Number > number && b.Parent == hash)
+		b, err = o.Block(ctx, number)
+		side = sideIf(b.Hash == hash)
 	}
 	if err != nil {
 		return Unlinked, err
 	}
 	return side, nil
+}
+
+// parent returns the hash of the batch before the file's first, or zero if it is an index that lacks that hash.
+func (f *File) parent(ctx context.Context) (uint64, error) {
+	if f.footer.Parent != 0 || len(f.footer.Blocks) == 0 {
+		return f.footer.Parent, nil
+	}
+	first, err := f.Block(ctx, f.footer.Blocks[0].Key)
+	return first.Parent, err
 }
 
 // SideOf compares the object with a block that has this number and hash, if that is among its own, or shortly before a segment's.

@@ -137,7 +137,7 @@ func (b *Builder) Bytes() int { return b.plainBytes }
 // Add takes the next block, with a record for each of its positions, and the code that it brought to the log or created.
 func (b *Builder) Add(block *Block, records []*Record, code [][]byte) {
 	if b.ref.FirstBlock == 0 {
-		b.ref.FirstBlock, b.ref.First = block.Number, block.First
+		b.ref.FirstBlock, b.ref.First, b.file.footer.Parent = block.Number, block.First, block.Parent
 	}
 	b.ref.LastBlock, b.ref.Last = block.Number, block.Last
 	b.file.endWith(block)
