@@ -101,10 +101,15 @@ func (a *assembler) isFull() bool {
 	return isLarge && len(a.open) > 1 && a.open[0].unsettled > 0
 }
 
-// searchAhead reads the log after a head, and keeps only the open blocks' settlements, until the oldest block has all of its own.
-// It ends early if more gives no batch.
+// isSettled reports whether no open block waits for a settlement.
+func (a *assembler) isSettled() bool {
+	return !slices.ContainsFunc(a.open, func(b *block) bool { return b.unsettled > 0 })
+}
+
+// searchAhead reads the log after a head, and keeps only the open blocks' settlements, until it has them all. It ends early if more gives no batch.
+// If it ended with the oldest block's, a log whose settlements all come late would be searched once for each block.
 func (a *assembler) searchAhead(head protocol.Head, more func(after protocol.Head) ([]*entry.Batch, error)) error {
-	for a.open[0].unsettled > 0 {
+	for !a.isSettled() {
 		batches, err := more(head)
 		if err != nil || len(batches) == 0 {
 			return err
@@ -139,6 +144,9 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 		return nil
 	}
 	ahead := func(after protocol.Head) ([]*entry.Batch, error) {
+		if err := yield(); err != nil { // a settled block does not wait for the search to end
+			return nil, err
+		}
 		reply, err := t.fetch(ctx, after.Seq)
 		if err != nil {
 			return nil, err

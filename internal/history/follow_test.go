@@ -96,3 +96,34 @@ func TestABlockIsGivenOnlyWithItsSettlementsHoweverLate(t *testing.T) {
 		t.Error("the block comes without its settlement")
 	}
 }
+
+// Each block has an entry that is settled only after more blocks than may wait in memory, as while a busy group is down.
+func TestALogWhoseSettlementsAllComeLateIsFetchedOnlyAFewTimes(t *testing.T) {
+	const late, end = uint64(2 * mostWaitingBlocks), uint64(6 * mostWaitingBlocks)
+	c := nodetest.New(t, cluster.Shape{})
+	log := logOf(nil, nil, 0, end)
+	for _, b := range log {
+		b.Checked, b.Last = b.Seq-1, entry.Position(min(b.Seq, end-late))
+		if b.Entries = nil; b.Seq <= end-late {
+			b.Entries = []*entry.Entry{{}}
+		}
+		if b.Seq > late {
+			b.Settled = []entry.Settlement{{Position: entry.Position(b.Seq - late), Verdict: entry.Void}}
+		}
+	}
+	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	var fetched atomic.Uint64
+	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+		if request.After == end || fetched.Load() > 3*end { // which ends the following
+			return &protocol.TailReply{Batches: []*entry.Batch{{Seq: request.After + 1, Parent: 7}}}, nil
+		}
+		batches := log[request.After:min(request.After+100, end)]
+		fetched.Add(uint64(len(batches)))
+		return &protocol.TailReply{Batches: batches, End: end}, nil
+	})
+	blocks := make(chan *block, end)
+	err := follow(t.Context(), c.Dial(certs.Operator), new(segment.Block), blocks)
+	if len(blocks) != int(end-forkBlocks) {
+		t.Errorf("of %d blocks it gives %d, for %d batches fetched: %v", end, len(blocks), fetched.Load(), err)
+	}
+}

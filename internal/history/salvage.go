@@ -64,7 +64,7 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 				if err := a.searchAhead(head, ahead); err != nil {
 					return err
 				}
-				for isAllRead := a.open[0].unsettled > 0; isAllRead && len(a.open) > 1; { // what these lack is lost
+				for isAllRead := !a.isSettled(); isAllRead && len(a.open) > 1; { // what these lack is lost
 					ready = append(ready, a.take())
 				}
 			}
