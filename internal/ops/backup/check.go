@@ -143,19 +143,22 @@ func (k *keeper) awaitHistory(ctx context.Context, block uint64, limit time.Dura
 var errBehind = errors.New("history is too far behind the log")
 
 // catchUp follows history to the log's present end if that is quick. It fails unless it gets near.
+// Either way it saves the batches that history has not sealed by then.
 func (k *keeper) catchUp(ctx context.Context) error {
 	least, latest, err := k.leastEnd(ctx)
 	if err := errors.Join(err, k.follow(ctx)); err != nil {
 		return err
 	}
-	if err := k.awaitHistory(ctx, least, slack); err != nil {
+	if err := k.awaitHistory(ctx, least, slack); errors.Is(err, errBehind) {
+		return errors.Join(err, k.keepRest(ctx))
+	} else if err != nil {
 		return err
 	}
 	if err := k.awaitHistory(ctx, latest, newestPatience); !errors.Is(err, errBehind) {
 		return err
 	}
-	k.Log.Warn("history has not sealed the last blocks yet, so they are not in the backup", "sealed", k.sealed.End().LastBlock, "latest", latest)
-	return nil
+	k.Log.Warn("history has not sealed the last blocks yet, so only a recovery can use them", "sealed", k.sealed.End().LastBlock, "latest", latest)
+	return k.keepRest(ctx)
 }
 
 // check makes sure that the backup could bring the network back now. If history has yet to pass a snapshot for that, it waits.

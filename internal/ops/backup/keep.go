@@ -106,6 +106,10 @@ type keeper struct {
 	nodesVersion uint64        // of the newest list of nodes that saveSettings has seen
 	edited       *cluster.File // the last good content of ClusterFile
 
+	rest        history.Rest
+	lastSealed  segment.Ref // at the last round of keepRestIfStalled
+	sealedSince time.Time   // when that first was the last
+
 	ledgerRound round
 	ledgerHead  protocol.Head // after that round, unless it failed
 }
@@ -169,6 +173,9 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	})
 	tasks.Go(func() { k.repeat(ctx, min(copyEvery, soon), k.follow, "the copy of history is falling behind") })
 	tasks.Go(func() {
+		k.repeat(ctx, min(copyEvery, soon), k.keepRestIfStalled, "the blocks that history has not sealed are not saved")
+	})
+	tasks.Go(func() {
 		k.repeat(ctx, min(k.Every, copyEvery, soon), k.keepLedgerIfDue, "the ledger is falling behind")
 	})
 	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.scrubSnapshots, "the snapshots are not checked") })
@@ -225,6 +232,31 @@ func (k *keeper) follow(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// keepRest saves the batches that history has not sealed, for a recovery. A bucket has them from history's writer.
+func (k *keeper) keepRest(ctx context.Context) (err error) {
+	if !k.copiesHistory() {
+		return nil
+	}
+	end := new(segment.Block)
+	if last := k.sealed.End(); last.LastBlock > 0 {
+		if end, err = k.sealed.EndOf(ctx, last); err != nil {
+			return err
+		}
+	}
+	return k.rest.Save(ctx, k.net, k.store, k.id.Log, end)
+}
+
+// keepRestIfStalled is keepRest once the next segment is overdue.
+func (k *keeper) keepRestIfStalled(ctx context.Context) error {
+	if end := k.sealed.End(); end != k.lastSealed || k.sealedSince.IsZero() {
+		k.lastSealed, k.sealedSince, k.rest = end, time.Now(), history.Rest{}
+	}
+	if time.Since(k.sealedSince) < history.SealInterval(k.Cluster)+newestPatience {
+		return nil
+	}
+	return k.keepRest(ctx)
 }
 
 // listBucket learns of the segments that history's writer has added.
