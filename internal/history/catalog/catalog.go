@@ -102,7 +102,8 @@ type contents struct {
 	gaps     []Gap         // before and between those, from block 1 on
 	merged   []segment.Ref
 	indexes  []segment.Ref // the fewest of segments and undamaged merged that cover the most blocks, in order
-	covered  []segment.Ref // the newest segments whose blocks one of segments has too
+
+	overlapping []segment.Ref // the newest segments that share blocks with another
 
 	linked sync.Map // of the objects that are known to be linked to the last segment
 }
@@ -162,7 +163,7 @@ func (s *contents) after(block uint64) []segment.Ref {
 // Its cost does not grow with history as long as the segments follow the old ones. The lock is held.
 func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
 	s := &contents{segments: old.segments, gaps: old.gaps, merged: merged}
-	offered := slices.Concat(old.covered, added)
+	offered := slices.Concat(old.overlapping, added)
 	if added = chain(added); len(added) > 0 && added[0].FirstBlock == old.end().LastBlock+1 {
 		s.segments = append(s.segments, added...) // older contents do not see beyond their own length
 		s.gaps = slices.Concat(s.gaps, gapsIn(added, added[0].FirstBlock, s.end().LastBlock))
@@ -171,7 +172,7 @@ func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
 		s.segments = chain(slices.Concat(s.segments, added))
 		s.gaps = gapsIn(s.segments, 1, s.end().LastBlock)
 	}
-	s.covered = newestCovered(offered, s.segments)
+	s.overlapping = newestOverlapping(offered, s.segments)
 	var reached uint64
 	for _, m := range chain(slices.DeleteFunc(slices.Clone(merged), c.isDamaged)) {
 		for _, r := range s.after(reached) {

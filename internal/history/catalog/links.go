@@ -14,8 +14,8 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// coveredChecked is how many of the newest segments that others hide are compared by CheckSides.
-const coveredChecked = 16
+// overlappingChecked is how many of the newest segments that share blocks with others are compared by CheckSides.
+const overlappingChecked = 32
 
 var errUnlinked = errors.New("nothing shows that these blocks are this log's")
 
@@ -150,12 +150,12 @@ func (c *Catalog) linkedIndexes(ctx context.Context, s *contents) (indexes []seg
 }
 
 // CheckSides returns entry.ErrFork if it finds two sides of the log in the store, which takes a merge by hand.
-// It compares the indexes, and the newest segments that others hide. What can't be read at once is left to the next call.
+// It compares the indexes, and the newest segments that share blocks with others. What can't be read at once is left to the next call.
 func (c *Catalog) CheckSides(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	s := c.current.Load()
-	for _, ref := range slices.Backward(slices.Concat(s.indexes, s.covered)) {
+	for _, ref := range slices.Backward(slices.Concat(s.indexes, s.overlapping)) {
 		if _, ok := s.linked.Load(ref); ok || ctx.Err() != nil {
 			continue
 		}
@@ -166,12 +166,19 @@ func (c *Catalog) CheckSides(ctx context.Context) error {
 	return nil
 }
 
-// newestCovered returns the newest of some segments that are not among the chained ones.
-func newestCovered(all, chained []segment.Ref) []segment.Ref {
-	covered := slices.DeleteFunc(all, func(r segment.Ref) bool {
-		i := sort.Search(len(chained), func(i int) bool { return chained[i].LastBlock >= r.LastBlock })
-		return chained[i] == r
+// newestOverlapping returns the newest of some segments that share blocks with one of the chained segments, and those chained ones too.
+func newestOverlapping(some, chained []segment.Ref) (found []segment.Ref) {
+	for _, r := range some {
+		switch i := sort.Search(len(chained), func(i int) bool { return chained[i].LastBlock >= r.LastBlock }); {
+		case chained[i] != r:
+			found = append(found, r, chained[i])
+		case i > 0 && chained[i-1].LastBlock >= r.FirstBlock:
+			found = append(found, r, chained[i-1])
+		}
+	}
+	slices.SortFunc(found, func(a, b segment.Ref) int {
+		return cmp.Or(cmp.Compare(b.LastBlock, a.LastBlock), cmp.Compare(a.ID, b.ID))
 	})
-	sort.Slice(covered, func(i, k int) bool { return covered[i].LastBlock > covered[k].LastBlock })
-	return slices.Clone(covered[:min(len(covered), coveredChecked)])
+	found = slices.Compact(found)
+	return slices.Clone(found[:min(len(found), overlappingChecked)])
 }

@@ -88,6 +88,20 @@ func TestNoBlockOfAnotherSideIsGivenAfterAMergeByHand(t *testing.T) {
 	}
 }
 
+// Readers would get errors for these blocks, so the node must tell its operator without waiting for a read.
+func TestAnotherSideIsFoundAmongSegmentsThatAnIndexCovers(t *testing.T) {
+	for _, merged := range [][][2]uint64{{{11, 15}, {16, 25}}, {{15, 24}, {25, 34}}, {{11, 30}}} {
+		for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: entry.ErrFork} {
+			store := holding{segments: [][2]uint64{{1, 10}, {11, 20}, {21, 30}, {31, 40}, {41, 50}}}.store(t, segmenttest.Side{})
+			mergeAll(t, open(t, store))
+			putByHand(t, open(t, store), side, merged...)
+			if err := open(t, store).CheckSides(t.Context()); !errors.Is(err, want) {
+				t.Errorf("with %v of %+v, the check gives %v", merged, side, err)
+			}
+		}
+	}
+}
+
 func TestTheOperatorsWordJoinsNoSidesThatAreSeenToDiffer(t *testing.T) {
 	early := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}
 	for _, own := range []holding{{segments: early}, {dropped: early}} {
