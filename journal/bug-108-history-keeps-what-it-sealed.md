@@ -51,7 +51,7 @@ The blocks behind an unsettled one need a bound, since an orphan waits for secon
 
 A recovery still seals entries whose settlements no survivor has. It has nothing to compare them with.
 
-Version 1 sealed early, so its stores may have a note of a dispute. Such a store is refused until the operator has removed that segment (`catalog/version1.go`). A record that version 1 sealed early is not compared if its settlement comes only after the upgrade. Hosts still compare that settlement.
+Version 1 sealed early, so its stores may have a note of a dispute. Such a store was refused at first; see [the review](#review-of-the-second-fix). A record that version 1 sealed early is not compared if its settlement comes only after the upgrade. Hosts still compare that settlement.
 
 **A fork's wrong segment stays until an operator deletes it,** for the reasons above, and that is now a rule and no bug: a node with proof that something is wrong stops, and says why. Meanwhile it [gives no answers](bug-266-a-recovery-spliced-two-sides.md#the-fifth-fix-readers-follow-the-hashes).
 `TestASegmentOfAForksWrongSideIsReplaced` is deleted; `TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted` has what is promised.
@@ -62,3 +62,21 @@ Version 1 sealed early, so its stores may have a note of a dispute. Such a store
 The drill of a recovery failed at first: it saves an attempt while no gateway runs, and waited for that to be sealed. It now waits for those batches in `unsealed`, and demands of the recovery all that it did before.
 
 **Cost.** Sealing pauses while an entry is unsettled: for some seconds after a gateway's death, and for as long as no gateway or no host runs. Meanwhile the writer saves the waiting batches in `unsealed` every two seconds.
+
+## Review of the second fix
+A reviewer tried it on real processes, with one host in each group, and found no wrong answer in 127,000 checked receipts.
+
+| Fault | Sealing |
+|---|---|
+| The only host of a group is dead for 20 s, at 1,500 tx/s | A segment every 5 s, as before |
+| A flood of 50 transactions a second that follow links in storage, with hundreds in flight for over a second | It went on, at most 4 s behind |
+| Both gateways are killed at 3,000 tx/s, and stay away for 70 s | It stops, and `weft status` names the unsettled transaction. The writer passed its bound and searched ahead, at a steady 150 MiB. It had caught up 4 s after the gateways' return |
+
+Three things were mended.
+- **[Bug 349](bug-349-a-backup-lacked-what-follows-an-unsettled-entry.md):** a backup kept less than the release's. The changed drill could not show that, since history's store survives there. For what it tests, it is as strict as before.
+- **A search for each block.** `searchAhead` ended once the oldest block was settled. If every block has an entry that is settled later than the bound allows, the same batches were thus fetched once for each block.
+  At 100,000 tx/s the bound is under a second of the log, so a group that is down would be enough. In `TestALogWhoseSettlementsAllComeLateIsFetchedOnlyAFewTimes`, 10,900 fetched batches gave 17 blocks.
+  A search now settles all waiting blocks, and the same number gives all 3,596. Each batch is still fetched once for each bound's worth of lateness. To keep the later settlements too would end that, but needs a second bound on memory.
+- **A store with a dispute was refused,** though the release's history must open whole. Version 1's notes are read and copied again, and only that receipt, its events and its block's list are errors. The release's three tests of that are back.
+
+While one entry stays unsettled, history saves only the first minute or 128 MiB after it. Relays keep the rest, as they prune nothing that is unsealed. A move's steps were tried only by the drill.

@@ -148,8 +148,28 @@ Deleted: seams and their notes, a store's word for both ends of a gap, and the c
 
 **Cost.** While a segment that no merged index covers is lost, the blocks before it are errors too, until the relays or another store fill the gap or the operator vouches. Before, they were served. After each seal the first read makes a few comparisons again, mostly from cached pages. That was not measured.
 
-**Only the tenures are compared** over a damaged object, between an index and the next object if that has lost its first segment, and for a snapshot or a ledger whose block is in a gap. They tell the sides of a log that has gone back apart, but not those of a release's fork.
+**At first only the tenures were compared** (see [the review](#review-of-the-fifth-fix)) over a damaged object, between an index and the next object if that has lost its first segment, and for a snapshot or a ledger whose block is in a gap. They tell the sides of a log that has gone back apart, but not those of a release's fork.
 To go wrong there takes a release that computes wrongly, a fork that ends just at that place, and the loss of the segments beside it. An index that version 1 merged from two sides is not noticed either.
 
 The tests are in `catalog/links_test.go`, with `TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord` and `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer`. On real processes, `TestAReceiptBeforeAGapIsGivenOnlyOnTheOperatorsWord` takes the place of the two tests that joined one side across a long gap. `TestTwoSidesThatAreMergedByHandChangeNoReceipt` merges the two sides of a real log into a running node.
 `TestTenuresOutlastARecoveryAndTheLossOfAllHistory` relied on tenures as a link. It now compares the two lists itself, and gives the recovery the operator's word.
+
+## Review of the fifth fix
+A reviewer closed two of the three places where equal tenures still passed for a link. **Each step now needs a hash, or the operator's word** (`compareOnward`).
+
+- **Between indexes.** An index lacked the hash of the batch before its first block. Each footer now has that hash, and a merge passes it on. With the other side's index put before a store's own, an unknown hash was null, and now is an error (`TestIndexesOfDroppedBlocksAreLinkedByHashes`).
+- **Over damage.** The footer has the hashes of both ends, so damaged pages cut nothing off, and nor does any damage under a merged index (`TestDamageCutsNoBlockOffWhileAFooterOrAnIndexLinksIt`).
+  That leaves a damaged footer with no index over it, which is mostly among the newest three segments. The relays keep all from such a segment on, so the node asks them whether their log goes on from the block before it (`Anchor`).
+  Only if they have pruned that do the earlier blocks need the operator's word. `TestBlocksThatDamageHasCutOffNeedTheRunningLogOrTheOperatorsWord` replaces `TestADamagedSegmentCutsNoEarlierBlockOff`, which pinned the old rule.
+
+Two places stay, both only for a release's fork, which is outside the fault model. The manual names them.
+- The start of an index of version 1 whose first segment is gone. The hash is stored nowhere, and to demand the word would turn every unknown hash into an error in a release's store that has dropped history as advised.
+- A snapshot or a ledger whose block is in a gap. This was only read.
+
+**A cold store.** With 4,095 segments under 18 indexes, the first read of the oldest block made 21 reads of the store, the second none, and the first after a seal one. A year's half a million segments have at most 30 indexes, which is reckoned, not measured.
+The reads follow one another, so a bucket's first answer after a start takes that many round trips.
+
+**A merge by hand could go unreported.** `TestTwoSidesThatAreMergedByHandChangeNoReceipt` failed twice on real processes, as the node never said that it had two sides. It compared only segments that another hides wholly.
+A wrong segment that overlaps its neighbours in part, under a merged index, gave its readers errors, and told the operator nothing. Now the newest 32 segments that share any block are compared (`TestAnotherSideIsFoundAmongSegmentsThatAnIndexCovers`), and that test has passed.
+
+A node now reads each index's footer before it is first ready, so damage there keeps it from being ready at once. The release was ready until a reader met the damage.

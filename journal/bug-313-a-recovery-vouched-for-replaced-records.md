@@ -61,3 +61,8 @@ A recovered log may also run and leave no trace. The backup records each sequenc
 A recovery knows only what it is given. If the sequencers were restored from another copy of the backup, and every disk of that network is gone, nothing shows that it ran. That is the limit of [bug 107](bug-107-what-no-disk-has.md).
 
 `TestAnOldDiskDoesNotHelpARecoveryToVouch`, on real processes, was expected to fail and now passes. `TestARepeatedRecoveryNamesNothingWhereARestoredLogMayHaveGivenReceipts` is new. The two tests of how a majority is counted went with the rule.
+
+## Review of the second fix
+A reviewer read it, saw the new test fail without `named`, and ran the case of the old disk again.
+After a restore from another copy of the backup, the named position is still true of the log that was recovered. But the other network may have given receipts at or below it, and those are lost without a word.
+No input of the recovery differs from that of a first recovery, so no rule can tell. The guide now says to repeat a recovery from the same copy.

@@ -31,3 +31,7 @@ If no relay answers, as after a recovery, or the host's certificate is not besid
 
 `TestARestoreThatKeepsAnArchiveBringsItsGroupBack` no longer accepts a refusal, and passes. `TestARestoreSaysIfNothingLeadsOnFromTheBackup` takes the place of the refusal's test.
 `TestARestoredArchiveKeepsItsPastAndNeedsNoHistoryNode` has real processes.
+
+## Review of the second fix
+On real processes, an archive host was 40,000 positions behind the backup. Its restore was killed twice, once in the middle of the replay into its own store, and then repeated four times.
+The host came back with its state from the genesis on, and `weft verify` found no mismatch on three hosts. The test fails without the replay. The questions to the running network (`onward.go`) were only read.
