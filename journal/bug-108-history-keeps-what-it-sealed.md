@@ -78,5 +78,6 @@ Three things were mended.
   At 100,000 tx/s the bound is under a second of the log, so a group that is down would be enough. In `TestALogWhoseSettlementsAllComeLateIsFetchedOnlyAFewTimes`, 10,900 fetched batches gave 17 blocks.
   A search now settles all waiting blocks, and the same number gives all 3,596. Each batch is still fetched once for each bound's worth of lateness. To keep the later settlements too would end that, but needs a second bound on memory.
 - **A store with a dispute was refused,** though the release's history must open whole. Version 1's notes are read and copied again, and only that receipt, its events and its block's list are errors. The release's three tests of that are back.
+  On real processes, a note was put into a network that the release had made. After the upgrade that receipt was an error, and the next in its block was given.
 
 While one entry stays unsettled, history saves only the first minute or 128 MiB after it. Relays keep the rest, as they prune nothing that is unsealed. A move's steps were tried only by the drill.

@@ -161,6 +161,7 @@ A reviewer closed two of the three places where equal tenures still passed for a
 - **Over damage.** The footer has the hashes of both ends, so damaged pages cut nothing off, and nor does any damage under a merged index (`TestDamageCutsNoBlockOffWhileAFooterOrAnIndexLinksIt`).
   That leaves a damaged footer with no index over it, which is mostly among the newest three segments. The relays keep all from such a segment on, so the node asks them whether their log goes on from the block before it (`Anchor`).
   Only if they have pruned that do the earlier blocks need the operator's word. `TestBlocksThatDamageHasCutOffNeedTheRunningLogOrTheOperatorsWord` replaces `TestADamagedSegmentCutsNoEarlierBlockOff`, which pinned the old rule.
+  `TestTheRelaysLinkTheBlocksBeforeADamagedLastSegment` fails without the relays' word. On real processes, a release's store whose last segment was cut to 20 bytes still gave an old receipt.
 
 Two places stay, both only for a release's fork, which is outside the fault model. The manual names them.
 - The start of an index of version 1 whose first segment is gone. The hash is stored nowhere, and to demand the word would turn every unknown hash into an error in a release's store that has dropped history as advised.
