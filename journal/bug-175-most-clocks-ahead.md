@@ -85,3 +85,7 @@ The last time that stood still is now in the sequencer's notes on disk, since a 
 
 **Considered, and not changed:** to let any one monotonic clock confirm a jump. If most sequencers' virtual machines are frozen, and their monotonic clocks do not count that, the log stays behind although one sequencer has measured the time.
 But a time that is behind is mended by one command, and a time that is ahead can't be taken back. A process that is only paused is no such case, since its machine's monotonic clock runs on.
+
+## The first start after the upgrade
+At first, a network of the first release that had been stopped for over an hour waited for the operator's word like any other. That hung every script which followed that release's manual, under `weft up` or systemd.
+So a log that is still under rules 1 believes the clocks once, as that release did at every start. The tests of the stored network give no word any more, and would hang without this.

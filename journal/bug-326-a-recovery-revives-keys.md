@@ -41,7 +41,9 @@ So was a recovery that was repeated three times, with the disk of a leader that 
 - **A repeated recovery with a survivor that turned up late.** The first try moves the export's position to the log's end, and the second looked for changes only from there.
   So it skipped the very segment that the first had lacked. The backup's teams now remember where the search begins. `TestARepeatedRecoveryTakesARevocationFromALateSurvivor` fails without that.
 
-**Left as it is:** in the deposed leader's run, its uncommitted quota stayed in force, since its version was higher than that of the team's later, committed change. Such a change can so hide the later settings of its own team, though never a revocation.
-It takes a change that was under way as its leader was deposed, and a recovery to which that leader's disk is the furthest Raft log. To mend it, versions would have to follow Raft's terms, which the rules do not see.
+**Bug 350:** in the deposed leader's run, its uncommitted quota stayed in force, since its version was higher than that of the team's later, committed change. Such a change can so hide the later settings of its own team, though never a revocation.
+It takes a change that was under way as its leader was deposed, and a recovery to which that leader's disk is the furthest Raft log. The first thought was that versions would have to follow Raft's terms, which the rules do not see.
+But now that batches carry the settings, a survivor's teams need not go beyond its last committed record. A later change counts if the recovery keeps its batch, and a revocation counts in any case.
+Only a survivor under rules 1 still gives its uncommitted changes, since nothing else has them. Test: `TestTheRemainsTeamsLackAChangeThatWasNeverCommitted`.
 
 Only read: `Batch.Teams` and a footer's teams have no reader in a gateway, so no client gets them.

@@ -3,9 +3,11 @@ package sequencer
 import (
 	"context"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
@@ -23,9 +25,11 @@ type Remains struct {
 	// Committed is the last batch that it knew to be committed. A later one may have been too, or may have been replaced.
 	Committed uint64
 	End       protocol.LogEnd
-	// Teams and Head are as of the last batch. Teams is nil if the log is empty.
-	Teams *protocol.TeamsExport
-	Head  protocol.Head
+	Head      protocol.Head // as of the last batch
+	// Teams is as of Committed, at TeamsTime, or nil if the log is empty. A later change may have been replaced, so it counts only
+	// if a recovery keeps its batch. But batches of rules 1 have no settings, so Teams has the changes of all of those.
+	Teams     *protocol.TeamsExport
+	TeamsTime time.Time
 }
 
 // ReadRemains derives the batches from a copy of a sequencer's RaftFolders, which it may change.
@@ -45,19 +49,29 @@ func ReadRemains(ctx context.Context, env *node.Env) (r *Remains, err error) {
 		return nil, err
 	}
 	r = &Remains{Committed: d.head().Seq, End: protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}}
+	exportTeams := func() {
+		if r.Teams == nil {
+			r.Teams, r.TeamsTime = d.live().ExportTeams()(), time.Unix(int64(d.head().Time), 0)
+		}
+	}
 	for _, e := range stored.Entries {
 		r.End = protocol.LogEnd{Term: e.GetTerm(), Index: e.GetIndex()}
 		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
 			continue
 		}
+		isCommitted := e.GetIndex() <= stored.State.GetCommit()
+		if !isCommitted && d.head().Rules > compat.Version1 {
+			exportTeams()
+		}
 		_, batch, _, err := d.derive(consensus.Record{Data: e.Data}, nil)
 		if err != nil {
 			return nil, fmt.Errorf("record %d of the Raft log: %w", e.GetIndex(), err)
 		}
-		if r.Batches = append(r.Batches, batch); e.GetIndex() <= stored.State.GetCommit() {
+		if r.Batches = append(r.Batches, batch); isCommitted {
 			r.Committed = batch.Seq
 		}
 	}
-	r.Teams, r.Head = d.live().ExportTeams()(), d.head()
+	exportTeams()
+	r.Head = d.head()
 	return r, nil
 }

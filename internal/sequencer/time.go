@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	machine "weft.dev/weft/internal/platform/uptime"
@@ -56,6 +57,9 @@ func (s *sequencer) noteGap(gap *clock.Gap) {
 }
 
 func stampsOf(m *order.Machine) clock.Stamps {
+	if m.Head().Rules == compat.Version1 { // the first release asked nobody, so its networks must start again without a person
+		return clock.Stamps{Last: milliseconds(m.WallMs())}
+	}
 	last, block := milliseconds(m.WallMs()), time.Duration(m.Head().Time)*time.Second
 	return clock.Stamps{Last: cmp.Or(last, block), Highest: max(last, block)} // a recovered log knows only its last block's time
 }

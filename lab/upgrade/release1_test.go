@@ -20,7 +20,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/ops/timeadmin"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/testnet"
 	"weft.dev/weft/lab/upgrade/release1"
@@ -134,7 +133,6 @@ type resumed struct {
 }
 
 func resume(t *testing.T, stored *release1.Network, dir string) *resumed {
-	go timeadmin.Follow(t.Context(), devnet.ClusterFile(dir)) // as weft dev does: the log's last time is long past
 	n := &resumed{Net: testnet.Start(t, devnet.Config{Dir: dir}), stored: stored}
 	n.client = n.Client(0)
 	n.Until("the log has switched by itself", func() bool {

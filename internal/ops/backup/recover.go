@@ -311,7 +311,7 @@ func (p *plan) newestTeams(former identity) (savedTeams, error) {
 	for _, r := range p.survivors {
 		beaten := slices.ContainsFunc(p.survivors, func(o *remnant) bool { return o.log == r.log && isFurther(o.raft.End, r.raft.End) }) // a deposed leader's clock may be ahead
 		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || teams.yieldTo(r, former)) {
-			teams, err = savedTeams{Time: time.Unix(int64(r.raft.Head.Time), 0), Export: export, Log: r.log, End: r.raft.End}, nil
+			teams, err = savedTeams{Time: r.raft.TeamsTime, Export: export, Log: r.log, End: r.raft.End}, nil
 		}
 	}
 	return teams, err

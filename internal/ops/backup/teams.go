@@ -18,7 +18,7 @@ import (
 func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, error) {
 	from := teams.Export.Position
 	var later []entry.TeamSettings
-	if saved, err := p.loadTeams(); err == nil { // a survivor's export may end with records that were never committed
+	if saved, err := p.loadTeams(); err == nil { // a survivor's export may be further than the backup's
 		if from = min(from, saved.Export.Position); saved.ChangesFrom != 0 {
 			from = min(from, saved.ChangesFrom-1)
 		}
@@ -95,7 +95,8 @@ func (p *plan) covers(read map[segment.Ref]bool, from entry.Position) bool {
 	return true
 }
 
-// unsealedTeams returns the settings of the committed batches beyond the recovered log's end. There are some only after a gap.
+// unsealedTeams returns the settings of the committed batches beyond the recovered log's end, which exist only after a gap,
+// and the revocations of batches that may never have been committed.
 func (p *plan) unsealedTeams(ctx context.Context) (found []entry.TeamSettings, _ error) {
 	runs, err := p.readUnsealed(ctx, p.base.Log)
 	if err != nil {
@@ -111,7 +112,13 @@ func (p *plan) unsealedTeams(ctx context.Context) (found []entry.TeamSettings, _
 		if r.log != p.base.Log { // without a label it may be of any log
 			continue
 		}
-		take(slices.DeleteFunc(slices.Clone(r.raft.Batches), func(b *entry.Batch) bool { return b.Seq > r.raft.Committed }))
+		for _, b := range r.raft.Batches {
+			if b.Seq <= r.raft.Committed {
+				found = entry.MergeTeams(found, b.Teams...)
+			} else {
+				found = entry.MergeTeams(found, onlyRevocations(b.Teams)...)
+			}
+		}
 		for after := p.ledger.Head.Seq; after < r.archive.Head().Seq && ctx.Err() == nil; {
 			var page []*entry.Batch
 			err := r.archive.Read(func(v *logstore.View) (err error) {
@@ -126,4 +133,14 @@ func (p *plan) unsealedTeams(ctx context.Context) (found []entry.TeamSettings, _
 		}
 	}
 	return found, ctx.Err()
+}
+
+// onlyRevocations keeps what is safe to take from changes that may have been replaced: the operator did ask to revoke those keys.
+func onlyRevocations(changes []entry.TeamSettings) (revocations []entry.TeamSettings) {
+	for _, t := range changes {
+		if len(t.Revoked) > 0 {
+			revocations = append(revocations, entry.TeamSettings{Number: t.Number, Name: t.Name, Revoked: t.Revoked})
+		}
+	}
+	return revocations
 }

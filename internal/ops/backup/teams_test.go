@@ -36,15 +36,16 @@ func teamsOf(t *testing.T, r *hosttest.Rig) []protocol.Team {
 	return all.Teams
 }
 
-// No Raft log survives, so the changes must come from the batches.
 func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 	stolen, fresh, contract := []common.Hash{protocol.KeyDigest("stolen")}, []common.Hash{protocol.KeyDigest("fresh")}, []common.Address{{1}}
 	for _, c := range []struct {
 		name             string
 		fromRelay, isGap bool
-		retention        int // in seconds. History seals sooner if it is short
+		hasOnlyRaft      bool // in place of the relay's archive
+		retention        int  // in seconds. History seals sooner if it is short
 	}{
-		{"from history", false, false, retentionSeconds}, {"from history beyond a gap", false, true, retentionSeconds}, {"from a relay", true, false, 600},
+		{"from history", false, false, false, retentionSeconds}, {"from history beyond a gap", false, true, false, retentionSeconds},
+		{"from a relay", true, false, false, 600}, {"from a Raft log", true, false, true, 600},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, c.retention)
@@ -71,7 +72,11 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 				r.Check()
 				r.Stop("sequencer-0")
 				disk := r.FS("sequencer-0")
-				for _, name := range sequencer.RaftFolders {
+				lost := sequencer.RaftFolders
+				if c.hasOnlyRaft {
+					lost = []string{"relay"}
+				}
+				for _, name := range lost {
 					mustSucceed(t, disk.RemoveAll(nodetest.Dir+"/"+name))
 				}
 				options.Logs = []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}

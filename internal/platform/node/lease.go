@@ -68,7 +68,7 @@ func (e *Env) shareLease(ctx context.Context) {
 		left := e.lease.left() // before the revision, which only grows
 		reply(&protocol.RosterLease{Revision: e.Network.Revision(), LeftMs: left.Milliseconds()}, nil)
 	})
-	for turn := 0; wait.For(ctx, borrowEvery); turn++ {
+	for turn := 0; wait.For(ctx, max(borrowEvery, e.lease.left()-borrowBelow)); turn++ { // a quiet host must seldom wake
 		if e.lease.left() >= borrowBelow {
 			continue
 		}

@@ -149,7 +149,7 @@ func date(t time.Duration) string {
 	return time.Unix(0, int64(t)).UTC().Format("2006-01-02 15:04:05 UTC")
 }
 
-// Stamps are a log's last and its highest. Both are 0 in a new log.
+// Stamps are a log's last and its highest. Both are 0 in a new log. Without Highest, any gap is believed.
 type Stamps struct{ Last, Highest time.Duration }
 
 // Lead goes on from the log's stamps. After an error, which is ErrUnheard or a *Gap, the leader must

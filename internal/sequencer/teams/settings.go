@@ -39,12 +39,14 @@ func (r *Registry) settingsOf(record *record) entry.TeamSettings {
 
 // Update takes those settings that are newer than its own. They are listed as by entry.MergeTeams.
 //
-// It takes every revocation, whatever its version: the registry may end with a deposed leader's changes, whose versions the log
-// has used again. It leaves out a team whose number can't be kept, because an earlier addition is lost, and returns its name.
+// It takes every revocation, whatever its version: settings without one are only a revocation, and a registry of rules 1 may end
+// with a deposed leader's changes. It leaves out a team whose number can't be kept, because an earlier addition is lost, and returns its name.
 func (r *Registry) Update(later []entry.TeamSettings, clockMs int64) (leftOut []string) {
 	for i := range later {
 		s := &later[i]
-		if _, known := r.byName[s.Name]; !known && int(s.Number) == len(r.state.Teams)+1 {
+		if _, known := r.byName[s.Name]; !known && s.Version == 0 {
+			continue
+		} else if !known && int(s.Number) == len(r.state.Teams)+1 {
 			r.byName[s.Name], r.state.Teams = len(r.state.Teams), append(r.state.Teams, record{})
 		}
 		index, known := r.byName[s.Name]
