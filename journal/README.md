@@ -17,6 +17,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Raft on disks that forget](consensus.md): a sequencer may return with an old or empty disk.
 - [Changing nodes, and telling logs apart](nodes.md)
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
+- [Freezing version 1](freezing-version-1.md), so that formats may change and what was stored still opens.
 - [The log's time](time.md), when clocks are wrong.
 - [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.
@@ -68,7 +69,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Wallets](wallets.md): sponsors, a share for each IP address, and who is credited for cleared state.
 - [Serving JSON-RPC](json-rpc.md)
 - [Blocks that tools accept](blocks.md), when a receipt can't wait for its block; and a quick send from viem.
-- [Filters behind a load balancer](filters.md); also why a header's bloom stays zero.
+- [Filters behind a load balancer](filters.md); also why a header's bloom was zero. † Its keepers, and that bloom.
 - [Following events once](subscriptions.md), for 20,000 subscriptions.
 - [Draining a gateway](draining.md), for a rolling restart.
 - [A design for EIP-7702](eip-7702.md), which is not built.
@@ -97,6 +98,8 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Measuring an overload, and the recovery from it](measuring-overload.md)
 - [What anvil and geth hold](peers.md)
 - [Chaos: what was tested, and what broke](chaos.md) † In part: the lane's bugs.
+- [One harness](one-harness.md) in place of three, and where each check went.
+- [A five-minute check, and CI in fifteen](quick-checks.md)
 - [The simulation](simulation.md)
 - [The reviews and checks of the first release](review.md)
 - [The review of the first design](first-review.md) †

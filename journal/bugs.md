@@ -34,11 +34,11 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [26](bug-26-arguments-that-were-ignored.md) | Calls ignored arguments, gave overridden code a wrong nonce, and mixed two blocks | fixed |
 | [27](bug-27-status-and-verify-pass-unchecked.md) | `weft status` and `weft verify` passed for what they had not checked | fixed |
 | [28](bug-28-a-spared-entry-raises-an-alarm.md) | A host with an old disk raised the alarm that a settlement differs | fixed |
-| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | [known issue](../docs/known-issues.md) |
-| [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | [known issue](../docs/known-issues.md) |
+| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | fixed |
 | [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
 | [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
-| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | [known issue](../docs/known-issues.md) |
+| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [34](bug-34-a-group-on-other-machines.md) | A group that returned on other machines was never used again | fixed |
 | [35](bug-35-missing-blob-file.md) | One missing blob file crashed a node at every start | fixed |
 | [36](bug-36-a-group-that-answers-only-pings.md) | A group that answered only pings blocked transactions that did not touch it | fixed |
@@ -67,7 +67,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [59](bug-59-one-transaction-freezes-the-lane.md) | One saved transaction froze the lane, and never ran | [known issue](../docs/known-issues.md) |
 | [60](bug-60-late-runs-stop-the-lane.md) | A burst of dear calls that read `block.number` stopped the lane | fixed |
 | [61](bug-61-late-runs-never-drain.md) | A burst of long calls that read `block.number` never drained at a gateway | fixed |
-| [62](bug-62-a-misled-quota.md) | A quota was asked only about the first prediction | [known issue](../docs/known-issues.md) |
+| [62](bug-62-a-misled-quota.md) | A quota was asked only about the first prediction | fixed |
 | [63](bug-63-a-gateways-memory.md) | One client took a gateway to gigabytes | fixed |
 | [64](bug-64-a-backlog-in-bounded-memory.md) | Small transactions took gigabytes on every host of a group that caught up | fixed |
 | [65](bug-65-old-nonces.md) | Asking for an old nonce stopped the sequencers | fixed |
@@ -91,7 +91,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [83](bug-83-a-scrub-misses-files.md) | A scrub could miss files, and so forget known damage | fixed |
 | [84](bug-84-a-slow-reply-repeats-events.md) | A filter's events came twice if a gateway failed while its reply was slow | fixed |
 | [85](bug-85-subscriptions-that-end-together.md) | Subscriptions that ended together stopped everybody's events | fixed |
-| [86](bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | [known issue](../docs/known-issues.md) |
+| [86](bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [87](bug-87-a-stake-taken-out-of-turn.md) | Under a quota, a burst that signed much gas crawled | fixed |
 | [88](bug-88-a-removed-gateways-witness.md) | A lane used a removed gateway's false witness for others' transactions | fixed |
 | [89](bug-89-history-ready-on-an-empty-disk.md) | A history node on an empty disk was ready before it had a copy | fixed |
@@ -101,7 +101,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [93](bug-93-pages-of-a-large-move.md) | After a large move, nobody could read that part of the log | fixed |
 | [94](bug-94-a-founder-dies-before-its-first-write.md) | A founder that died before its first write left the new log waiting for ever | fixed |
 | [95](bug-95-a-host-panics-in-a-page-of-slots.md) | A host panicked while it read a page of slots | fixed |
-| [96](bug-96-a-log-goes-on-unheard.md) | A log that has gone back goes on while no node that knows better can be heard | [known issue](../docs/known-issues.md) |
+| [96](bug-96-a-log-goes-on-unheard.md) | A log that has gone back goes on while no node that knows better can be heard | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [97](bug-97-a-stale-collector-percentage.md) | A jump of the live heap multiplied a node's garbage | fixed |
 | [98](bug-98-waiting-reads-shut-out-others.md) | Reads that waited for a group shut out their client's other calls | fixed |
 | [99](bug-99-a-new-accounts-nonce.md) | A new wallet could not send while the group of its address was down | fixed |
@@ -112,8 +112,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [104](bug-104-a-store-given-up-for-a-history-with-a-gap.md) | A damaged archive host gave up its store although history had a gap | fixed |
 | [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
 | [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
-| [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | [known issue](../docs/known-issues.md) |
-| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | [known issue](../docs/known-issues.md) |
+| [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed |
 | [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
 | [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
 | [111](bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |
@@ -150,9 +150,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [142](bug-142-a-damaged-cluster-file.md) | One flipped bit in a node's cluster file gave wrong answers | fixed |
 | [143](bug-143-a-compaction-meets-a-last-stores-damage.md) | A last store whose damage a compaction met was opened again for ever | fixed |
 | [144](bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
-| [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team (fixed in part) | [known issue](../docs/known-issues.md) |
+| [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed |
 | [146](bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
-| [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | [known issue](../docs/known-issues.md) |
+| [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [148](bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../docs/known-issues.md) |
 | [149](bug-149-others-wait-until-a-stop-is-noticed.md) | Others wait until a group's stop has been noticed | [known issue](../docs/known-issues.md) |
 | [150](bug-150-a-missing-nonce.md) | A missing nonce holds up later ones, for up to a minute | [known issue](../docs/known-issues.md) |
@@ -177,11 +177,11 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
 | [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
-| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | [known issue](../docs/known-issues.md) |
-| [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [known issue](../docs/known-issues.md) |
-| [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | [known issue](../docs/known-issues.md) |
+| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed |
+| [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
-| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | [known issue](../docs/known-issues.md) |
+| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [178](bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
 | [179](bug-179-five-neighbouring-groups-down.md) | With five neighbouring groups down, the first one's outcomes never came | fixed |
 | [180](bug-180-a-payment-overtakes-its-funds.md) | A payment that overtook the nonce which funds it was refused | fixed |
@@ -270,7 +270,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
 | [264](bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
 | [265](bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
-| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back (open for a release's fork, where history has lost what would show it) | [known issue](../docs/known-issues.md) |
+| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed |
 | [267](bug-267-lost-and-found.md) | A recovery took a disk's `lost+found` for a node | fixed |
 | [268](bug-268-a-poll-behind-a-pile.md) | A poll behind a pile of calls took its events too late | fixed |
 | [269](bug-269-damage-that-no-restore-needs.md) | Damage that no restore needs stopped a recovery | fixed |
@@ -312,19 +312,49 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [305](bug-305-access-lists-differed.md) | `eth_createAccessList` listed new accounts, missed keys, and answered for calls that can't run | fixed |
 | [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed |
 | [307](bug-307-a-tracer-crashed-on-a-guessed-nonce.md) | `prestateTracer` crashed on a creation from a contract at an earlier position | fixed |
-| [308](bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | [known issue](../docs/known-issues.md) |
+| [308](bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | fixed |
 | [309](bug-309-unknown-hashes-and-empty-positions.md) | An unknown hash as `fromBlock`, and an empty position, got an answer and no error | fixed |
-| [310](bug-310-an-old-copy-laid-over-a-folder.md) | An old copy laid over a host's folder made it serve other contracts' code | [known issue](../docs/known-issues.md) |
+| [310](bug-310-an-old-copy-laid-over-a-folder.md) | An old copy laid over a host's folder made it serve other contracts' code | fixed |
 | [311](bug-311-a-lane-could-report-usage.md) | A lane's certificate could report usage, or move a filter's cursor | fixed |
 | [312](bug-312-a-restore-destroyed-old-state.md) | `weft restore` replaced an archive host's store by a pruned one, and a second run deleted it | fixed |
-| [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | [known issue](../docs/known-issues.md) |
+| [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | fixed |
 | [314](bug-314-commands-overwrote-others-files.md) | `weft backup` took over any folder, and `weft certs` replaced the authority's key if `ca.crt` was missing | fixed |
 | [315](bug-315-a-poll-ended-early.md) | A poll was empty or short, though earlier receipts had events for it | fixed |
 | [316](bug-316-a-flipped-bit-in-a-relays-code.md) | One flipped bit in a relay's archive made its node panic at every start | fixed |
 | [317](bug-317-empty-batches-decided-a-repeated-recovery.md) | A repeated recovery preferred a deposed leader's empty batches to a receipt | fixed |
 | [318](bug-318-a-burst-in-an-outage-was-refused.md) | The fix of bug 288 refused most of a chain of dear calls that was sent while its group was down | fixed |
-| [319](bug-319-a-kept-archive-could-not-go-on.md) | `weft restore` left an archive host a store that could not catch up, and reported success | [known issue](../docs/known-issues.md) |
-| [320](bug-320-a-failed-write-ends-a-node.md) | A failed write of a blob file ends its node with a panic | [known issue](../docs/known-issues.md) |
+| [319](bug-319-a-kept-archive-could-not-go-on.md) | `weft restore` left an archive host a store that could not catch up, and reported success | fixed |
+| [320](bug-320-a-failed-write-ends-a-node.md) | A failed write of a blob file ends its node with a panic | fixed |
+| [321](bug-321-another-shape-is-no-damage.md) | A record of an unknown shape is taken for damage | fixed |
+| [322](bug-322-log-indices.md) | logIndex overflows what indexers take | fixed |
+| [323](bug-323-numbers-that-outgrow-tools.md) | A void's nonce is its position; other numbers that outgrow tools | fixed |
+| [324](bug-324-future-blocks-were-known.md) | Future blocks' hashes and PREVRANDAO are known in advance | fixed |
+| [325](bug-325-an-impossible-range-of-logs.md) | eth_getLogs answers an impossible range with an empty list | fixed |
+| [326](bug-326-a-recovery-revives-keys.md) | A recovery revives revoked keys | fixed |
+| [327](bug-327-away-is-not-damaged.md) | A store that is away is taken for damaged | fixed |
+| [328](bug-327-away-is-not-damaged.md) | Buckets failed with scoped keys, at Google's endpoint and with a role, and kept abandoned uploads | fixed |
+| [329](bug-329-a-restart-loses-filters.md) | A filter is lost when the only gateway restarts | fixed |
+| [330](bug-330-resends-use-up-a-clients-sends.md) | Resends to a group that is down use up the client's sends | fixed |
+| [331](bug-331-operators-files.md) | What follows the cluster file's first value is ignored | fixed |
+| [332](bug-331-operators-files.md) | Operators' files, as people save them, were refused or misread | fixed |
+| [333](bug-333-zones-and-shared-machines.md) | Replace copies the zone; replicas on one machine pass as healthy | fixed |
+| [334](bug-334-the-release-script.md) | release.sh stamps any commit | fixed |
+| [335](bug-335-a-refused-batch-matched-no-call.md) | A batch over the limit gets a reply that matches no request | fixed |
+| [336](bug-336-forms-of-arguments.md) | Some forms of arguments that go-ethereum takes were refused | fixed |
+| [337](bug-30-the-headers-bloom.md) | The emitter hid a genesis contract at its address | fixed |
+| [338](bug-327-away-is-not-damaged.md) | A proxy's 200 is taken for a bucket's bytes, listing or write | fixed |
+| [339](freezing-version-1.md) | Only the leader said that the log waits for `weft time confirm` | fixed |
+| [340](bug-333-zones-and-shared-machines.md) | A false zone can't be corrected as documented | fixed |
+| [341](bug-326-a-recovery-revives-keys.md) | A repeated recovery misses a late survivor's revocation | fixed |
+| [342](bug-175-most-clocks-ahead.md) | weft time confirm succeeds without effect | fixed |
+| [343](bug-324-future-blocks-were-known.md) | A void attempt's claims showed guesses that were learnt from a future block's mix | fixed |
+| [344](bug-344-the-block-after-the-latest.md) | A range from the block after the latest is refused on a busy network | fixed |
+| [345](freezing-version-1.md) | A node beside the first release was told that adjacent releases work together | fixed |
+| [346](bug-145-accounts-are-not-exact.md) | A team that had made room was refused while one replica was down | fixed |
+| [347](bug-347-spoiled-claims-of-logs.md) | Spoiled attempts push a block's logIndex past 65,535 | fixed |
+| [348](bug-348-a-tentative-sponsors-bar.md) | A tentative sponsor bars a wallet's deployment | fixed |
+| [349](bug-349-a-backup-lacked-what-follows-an-unsettled-entry.md) | A backup lacked what follows an unsettled entry | fixed |
+| [350](bug-326-a-recovery-revives-keys.md) | A deposed leader's unsaved change of a team hid a later saved one in a recovery | fixed |
 
 ## Earlier bugs
 

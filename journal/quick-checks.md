@@ -1,0 +1,1 @@
+# A five-minute check, and CI in fifteen
