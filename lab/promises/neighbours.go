@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,14 +51,8 @@ func attacks(s *stage) {
 	// The answers to these are too many or too large to keep.
 	pelt := func(what string, perSecond float64, body []byte) {
 		attack(what, func(ctx context.Context) {
-			s.repeat(perSecond, lasts, func(r *rand.Rand) {
-				post := must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+pick(r, s.gateways).addr, bytes.NewReader(body)))
-				post.Header.Set("Content-Type", "application/json")
-				if response, err := c.http.Do(post); err == nil {
-					_, _ = io.Copy(io.Discard, response.Body) // it may be cut short
-					response.Body.Close()
-				}
-			})
+			poster := &client{ctx: ctx, http: c.http}
+			s.repeat(perSecond, lasts, func(r *rand.Rand) { _, _ = poster.post(pick(r, s.gateways), body) })
 		})
 	}
 	pelt("simulations of a million empty calls", 4,

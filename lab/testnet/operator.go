@@ -95,6 +95,14 @@ func (n *Net) Ready(name string, within time.Duration) bool {
 	return poll(within, 10*time.Millisecond, func() bool { return WhyNotReady(ops) == "" })
 }
 
+// MustBeReady ends the test unless a node becomes ready in time. AwaitReady would pass over a node that has stopped.
+func (n *Net) MustBeReady(name string, within time.Duration) {
+	n.T.Helper()
+	if !n.Ready(name, within) {
+		n.T.Fatalf("after %v, %s says: %s", within, name, n.NotReady(name))
+	}
+}
+
 // Metrics returns those of a node's metrics that are not zero and have one of the words, or why there are none to be had.
 func (n *Net) Metrics(name string, words ...string) string {
 	text, ok := Page(n.Process(name).Ops, "/metrics", 3*time.Second)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
@@ -91,4 +92,15 @@ func (n *Net) Isolate(names ...string) (mend func()) {
 		}
 	}
 	return n.Links.Part(names, others)
+}
+
+// Health returns what a node says of itself.
+func (n *Net) Health(name string) *protocol.HealthReply {
+	n.T.Helper()
+	if n.Operator.Member(name) == nil {
+		n.Operator = n.Dial()
+	}
+	said, err := protocol.Health.Call(n.T.Context(), n.Operator.Member(name).Peer, &protocol.None{})
+	n.Must(err)
+	return said
 }

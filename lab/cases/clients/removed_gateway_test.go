@@ -4,12 +4,8 @@ package clients_test
 
 import (
 	"context"
-	"io"
 	"math"
 	"math/big"
-	"net"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -20,52 +16,10 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
 )
-
-// proxy forwards connections to an address until the context ends, and returns its own.
-func proxy(ctx context.Context, t *testing.T, to string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	context.AfterFunc(ctx, func() { listener.Close() })
-	go func() {
-		for {
-			near, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			far, err := net.Dial("tcp", to)
-			if err != nil {
-				near.Close()
-				continue
-			}
-			context.AfterFunc(ctx, func() { near.Close(); far.Close() })
-			go func() { _, _ = io.Copy(near, far); near.Close() }()
-			go func() { _, _ = io.Copy(far, near); far.Close() }()
-		}
-	}()
-	return listener.Addr().String()
-}
-
-// behindProxies starts a node again, so that it reaches the sequencers through links which the returned function cuts.
-func behindProxies(n *testnet.Net, node cluster.Node) (cut func()) {
-	links, cut := context.WithCancel(n.T.Context())
-	file := *n.File
-	file.Nodes = slices.Clone(file.Nodes)
-	for i, other := range file.Nodes {
-		if other.Role == cluster.Sequencer {
-			file.Nodes[i].Addr = proxy(links, n.T, other.Addr)
-		}
-	}
-	path := filepath.Join(filepath.Dir(n.ClusterFile), "proxied.json")
-	n.Must(file.Save(path))
-	n.Background("run", "--cluster", path, "--name", node.Name, "--dir", n.Do(launch.Kill, node.Name)[0].Dir)
-	n.AwaitReady(node.Name)
-	return cut
-}
 
 // "If a key has been stolen, replace that node by one of another name": "its certificate is of no more use" (docs/nodes.md).
 //
@@ -74,23 +28,23 @@ func TestARemovedGatewayCannotSpendOthersFunds(t *testing.T) {
 	for _, name := range []string{"control", "a relay is cut off"} {
 		t.Run(name, func(t *testing.T) {
 			victim, loot := testnet.Address(testnet.NewKey()), testnet.Address(testnet.NewKey())
-			n := testnet.Init(t, "--gateways", "2", "--lanes", "1", "--relays", "1", "--fund", victim.Hex()+"=1000")
+			all := new(big.Int).Mul(big.NewInt(1000), big.NewInt(1e18))
+			n := testnet.Start(t, devnet.Config{
+				Shape: cluster.Shape{Gateways: 2, Lanes: 1, Relays: 1, Groups: 2, Replicas: 1}, Genesis: map[common.Address]cluster.Account{victim: {Balance: (*hexutil.Big)(all)}},
+			}, testnet.WithLinks)
 			client, stolen := n.ClientAt(0, bystanderHost, ""), n.Node("gateway-1")
-			cut := behindProxies(n, n.File.WithRole(cluster.Relay)[0])
-			time.Sleep(6 * time.Second) // for the others to find the relay again
 			if name != "control" {
-				cut()
+				n.Links.Reset(n.Role(cluster.Relay), n.Role(cluster.Sequencer))
 			}
 			n.Do(launch.Kill, stolen.Name)
 			t.Log(n.Operate("node", "remove", stolen.Name))
 			time.Sleep(20 * time.Second)
-			if _, err := client.Send(t.Context(), plainCall()); err != nil {
+			if _, err := client.Send(t.Context(), testnet.Call(common.Address{0xee}, nil)); err != nil {
 				t.Fatalf("the network does not carry on: %v", err)
 			}
 
 			thief := n.DialAs(stolen.Name)
-			all := new(big.Int).Mul(big.NewInt(1000), big.NewInt(1e18))
-			unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(int64(testnet.Private)), To: &loot, Gas: 21_000, Value: all}).MarshalBinary()
+			unsigned, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(int64(testnet.Dev)), To: &loot, Gas: 21_000, Value: all}).MarshalBinary()
 			offer := protocol.Offered{Ticket: 1, Hash: crypto.Keccak256Hash(unsigned), Sender: victim, Raw: unsigned, Client: "thief", Term: math.MaxUint32}
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()

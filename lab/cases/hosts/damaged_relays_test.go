@@ -52,11 +52,11 @@ func replaceTwoSequencersDisks(t *testing.T, flip byte) {
 		}
 	}
 	n.Operate("dev", "start", damaged)
-	n.awaitServing(damaged)
+	n.MustBeReady(damaged, testnet.Patience)
 	for _, name := range []string{first, second} {
 		time.Sleep(2 * time.Second)
 		n.StartAfter(launch.Wipe, name)
-		n.awaitServing(name)
+		n.MustBeReady(name, testnet.Patience)
 	}
 	time.Sleep(2 * time.Second)
 

@@ -111,7 +111,7 @@ func (n *network) startWithoutBlob(name, store string, use func()) {
 	if panics := panicLine.FindAllString(n.Log(name), -1); len(panics) > 0 {
 		n.T.Fatalf("%s crashed %d times in 3 starts: %s", name, len(panics), panics[0])
 	}
-	n.awaitServing(name)
+	n.MustBeReady(name, testnet.Patience)
 }
 
 // The relay inside a sequencer opens its archive with the same guard, so there the missing file ends the sequencer.
@@ -152,9 +152,9 @@ func replaceTwoDisks(t *testing.T, flip byte) {
 	}
 	n.Operate("dev", "start", c)
 	for _, name := range []string{a, b} {
-		n.awaitServing(c)
+		n.MustBeReady(c, testnet.Patience)
 		n.StartAfter(launch.Wipe, name)
-		n.awaitServing(name)
+		n.MustBeReady(name, testnet.Patience)
 	}
 
 	n.send(&counter, nil, 100_000) // its receipt is final

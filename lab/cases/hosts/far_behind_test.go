@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
@@ -33,21 +32,15 @@ func (n *network) staysNotReady(period time.Duration, names ...string) {
 
 // lacksWhatWasSaved waits for mostBehind, and reports whether a host has yet to store what was saved before that. It must not be ready then.
 func (n *network) lacksWhatWasSaved(name string, wait func()) bool {
-	saved := n.health("sequencer-0").Position
+	saved := n.Health("sequencer-0").Position
 	for began := time.Now(); time.Since(began) < mostBehind+time.Second; { // a second for storing
 		wait()
 	}
-	said := n.health(name)
+	said := n.Health(name)
 	if said.Position < saved && said.NotReady == "" {
 		n.T.Errorf("%s is ready at position %d, though %d was saved over %v ago", name, said.Position, saved, mostBehind)
 	}
 	return said.Position < saved
-}
-
-func (n *network) health(name string) *protocol.HealthReply {
-	said, err := protocol.Health.Call(n.T.Context(), n.Operator.Member(name).Peer, &protocol.None{})
-	n.Must(err)
-	return said
 }
 
 // It gets the entries in its short moments, but not their results. No replica that it reaches could show it up.
@@ -110,12 +103,12 @@ func TestARelayOrSequencerThatGoesOnAfterAPauseAndIsCutOffIsNotReady(t *testing.
 func TestAHistoryNodeBesideACutOffRelayIsNotReady(t *testing.T) {
 	const name, relay = "history-2", "relay-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Relays: 1, History: 3}, Retention: 4 * time.Second}, testnet.WithLinks)
-	n.Until("the relay has pruned", func() bool { return n.health(relay).OldestBlock > 1 })
+	n.Until("the relay has pruned", func() bool { return n.Health(relay).OldestBlock > 1 })
 	n.AwaitReady(name)
 	n.Do(launch.Pause, name)
 	mend := n.Isolate(name, relay)
 	block := uint64(n.send(nil, testnet.Creation(counterCode), 8_000_000).BlockNumber)
-	n.Until("the transaction is pruned", func() bool { return n.health("sequencer-0").OldestBlock > block })
+	n.Until("the transaction is pruned", func() bool { return n.Health("sequencer-0").OldestBlock > block })
 	time.Sleep(mostBehind)
 	n.Do(launch.Resume, name)
 	n.staysNotReady(3*time.Second, name)

@@ -51,11 +51,3 @@ func (n *network) deployIn(group int, code []byte) common.Address {
 		}
 	}
 }
-
-// awaitServing waits for one node's /readyz. AwaitReady would pass over a node that has stopped.
-func (n *network) awaitServing(name string) {
-	n.T.Helper()
-	if !n.Ready(name, testnet.Patience) {
-		n.T.Fatalf("%s is not ready: %s", name, n.NotReady(name))
-	}
-}

@@ -19,7 +19,7 @@ func TestAGroupThatReachesOnlyARelayIsNotCalledDown(t *testing.T) {
 	const name = "host-0-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 1, Sequencers: 1, Relays: 1}}, testnet.WithLinks)
 	n.Links.Part([]string{name}, n.Role(cluster.Sequencer))
-	n.Until("the host is not ready", func() bool { return n.health(name).NotReady != "" })
+	n.Until("the host is not ready", func() bool { return n.Health(name).NotReady != "" })
 	n.deploy(common.FromHex("00")) // it still serves
 
 	monitor := health.NewMonitor(n.Operator)

@@ -42,9 +42,7 @@ func (n *network) rejoin(names ...string) {
 	n.T.Helper()
 	n.Do(launch.Start, names...)
 	for _, name := range names {
-		if !n.Ready(name, 30*time.Second) {
-			n.T.Fatalf("%s did not rejoin", name)
-		}
+		n.MustBeReady(name, 30*time.Second)
 	}
 }
 

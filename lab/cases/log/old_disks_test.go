@@ -224,9 +224,7 @@ func TestAMajorityThatForgetsWaitsForThePausedOther(t *testing.T) {
 				t.Error("they went on without the only sequencer that has the log")
 			}
 			n.Do(launch.Resume, leader)
-			if !n.Ready(followers[0], 30*time.Second) {
-				t.Fatal("they did not recover")
-			}
+			n.MustBeReady(followers[0], 30*time.Second)
 			saved.check(n, 0)
 		})
 	}

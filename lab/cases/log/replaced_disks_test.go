@@ -3,7 +3,6 @@
 package log_test
 
 import (
-	"context"
 	"crypto/rand"
 	"sync"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
@@ -38,16 +36,6 @@ func (n *network) fill(count int) {
 	}
 }
 
-// relayed returns the end of a sequencer's relay.
-func (n *network) relayed(name string) uint64 {
-	operator := n.Dial()
-	ctx, cancel := context.WithTimeout(n.T.Context(), 5*time.Second)
-	defer cancel()
-	health, err := protocol.Health.Call(ctx, operator.Member(name).Peer, &protocol.None{})
-	n.Must(err)
-	return uint64(health.Position)
-}
-
 // The sequencers' disks are replaced as docs/nodes.md says: "nothing but start the node", "one node at a time,
 // each time waiting for /readyz". So at no time is more than one of them not ready.
 func TestReplacingEachSequencersDiskInTurnLosesNothing(t *testing.T) {
@@ -57,14 +45,12 @@ func TestReplacingEachSequencersDiskInTurnLosesNothing(t *testing.T) {
 	saved.bump(n, 2)
 
 	leader, followers := n.roles()
-	end := n.relayed(leader)
+	end := n.Health(leader).Position
 	for _, name := range append(followers, leader) {
 		n.StartAfter(launch.Wipe, name)
 		began := time.Now()
-		if !n.Ready(name, 2*time.Minute) {
-			t.Fatalf("%s never became ready", name)
-		}
-		t.Logf("%s is ready after %v; its relay has %d of %d positions", name, time.Since(began).Round(time.Millisecond), n.relayed(name), end)
+		n.MustBeReady(name, 2*time.Minute)
+		t.Logf("%s is ready after %v; its relay has %d of %d positions", name, time.Since(began).Round(time.Millisecond), n.Health(name).Position, end)
 	}
 
 	sender := testnet.Address(cluster.DevKeys()[0])
@@ -82,7 +68,7 @@ func TestReplacingEachSequencersDiskInTurnLosesNothing(t *testing.T) {
 		t.Errorf("the counter reads %d (%v), after the receipt %v", count, err, receipt)
 	}
 	for _, name := range append(followers, leader) {
-		t.Logf("at the end, the relay of %s has %d positions", name, n.relayed(name))
+		t.Logf("at the end, the relay of %s has %d positions", name, n.Health(name).Position)
 	}
 }
 
@@ -115,7 +101,7 @@ func TestACrashJustAfterReplacingTheSequencerLosesNothing(t *testing.T) {
 			if count, err := n.counted(0); err != nil || count != 6 {
 				t.Errorf("the counter reads %d (%v)", count, err)
 			}
-			t.Logf("the relay has %d positions", n.relayed("sequencer-1"))
+			t.Logf("the relay has %d positions", n.Health("sequencer-1").Position)
 		})
 	}
 }

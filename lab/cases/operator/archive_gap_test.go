@@ -46,10 +46,7 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 				receipts = append(receipts, n.count(counter))
 				time.Sleep(300 * time.Millisecond)
 			}
-			n.awaitPruned(n.count(counter))
-			time.Sleep(6 * time.Second)
-			n.Restart("role:sequencer") // its relay also has the log in memory
-			n.awaitPruned(receipts[4])
+			n.awaitForgotten(n.count(counter))
 
 			if name == "GapInTheMiddle" || name == "ControlGapAtTheStart" { // a segment is lost, and given up as the node advises
 				n.dropThrough(lost, name == "ControlGapAtTheStart")

@@ -17,10 +17,7 @@ func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
 	counter := n.deployCounter()
 	first := n.count(counter)
-	n.awaitPruned(first)
-	time.Sleep(6 * time.Second)
-	n.Restart("role:sequencer") // its relay also has the log in memory
-	n.awaitPruned(first)
+	n.awaitForgotten(first)
 	n.Until("the host has pruned", func() bool { n.count(counter); return n.Metric("host-0-0", "weft_host_oldest") > 0 })
 	backup := n.newBackup()
 	n.Weft("node", "add", "archive-0", "archive-1", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
@@ -38,9 +35,7 @@ func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
 	n.Do(launch.Start, "role:history")
 
 	n.Do(launch.Start, "archive-1")
-	if !n.Ready("archive-1", testnet.Patience) {
-		t.Fatalf("on an empty disk, it says: %s", n.NotReady("archive-1"))
-	}
+	n.MustBeReady("archive-1", testnet.Patience)
 	if got := n.Metric("archive-1", "weft_host_oldest"); got != oldest {
 		t.Log(n.Log("archive-1"))
 		t.Errorf("its past begins at position %v, and the other's at %v", got, oldest)

@@ -50,9 +50,7 @@ func TestAFlippedVersionGivesNoNodeAWrongList(t *testing.T) {
 			}
 
 			n.Do(launch.Start, name) // with a whole file
-			if !n.Ready(name, 20*time.Second) {
-				t.Errorf("%s says: %s", name, n.NotReady(name))
-			}
+			n.MustBeReady(name, 20*time.Second)
 			for _, m := range n.Dial().Members() {
 				if r, err := protocol.WatchRoster.Call(t.Context(), m.Peer, &protocol.Roster{}); err != nil {
 					t.Errorf("%s: %v", m.Name, err)

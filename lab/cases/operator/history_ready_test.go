@@ -29,11 +29,7 @@ func TestReplacingEachHistoryDiskInTurnLosesNothing(t *testing.T) {
 				receipts = append(receipts, n.count(counter))
 				time.Sleep(300 * time.Millisecond)
 			}
-			n.awaitPruned(receipts[len(receipts)-1])
-			// A relay also keeps its last 2,048 batches in memory, which on this idle network is minutes.
-			time.Sleep(6 * time.Second)
-			n.Restart("role:sequencer")
-			n.awaitPruned(receipts[len(receipts)-1])
+			n.awaitForgotten(receipts[len(receipts)-1])
 
 			n.Do(launch.Wipe, "history-1")
 			switch fault {

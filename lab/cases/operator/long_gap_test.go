@@ -29,8 +29,7 @@ func TestTenuresOutlastARecoveryAndTheLossOfAllHistory(t *testing.T) {
 	early := n.count(counter)
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
 	n.Must(exec.Command("cp", "-a", filepath.Join(backup, "history"), older).Run())
-	sealed := refsIn(older, segment.Segments)
-	end := sealed[len(sealed)-1].LastBlock
+	end := lastBlockIn(older)
 	n.StartAfter(launch.Kill, "sequencer-0") // for another tenure
 	n.awaitSealed(n.count(counter))
 	n.Stop()

@@ -53,9 +53,7 @@ func TestAnInterruptedNodeAddCanBeRunAgain(t *testing.T) {
 	n.Must(os.Remove(obstacle))
 
 	n.Weft(add...)
-	if !testnet.Within(10*time.Second, func() bool { return n.NotReady("relay-0") == "" }) {
-		t.Errorf("the second run reported success, but the node can't start: %s", n.Process("relay-0").LogTail(1))
-	}
+	n.MustBeReady("relay-0", 10*time.Second)
 }
 
 // docs/nodes.md lets other copies of the cluster file "stay as they are". The tools that check a network go by such a copy alone.

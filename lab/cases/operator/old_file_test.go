@@ -9,7 +9,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/testnet"
 )
 
 // docs/nodes.md: "the other machines' files may stay as they are". Here both relays of the first file are left.
@@ -27,15 +26,11 @@ func TestAnEmptyDiskNeedsOnlyARelayOfItsOldFile(t *testing.T) {
 			t.Parallel()
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Relays: 2, Groups: 1, Replicas: 2}})
 			counter, etc := n.deployCounter(), n.copySettings(n.File)
-			for _, old := range c.replaced {
-				n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
-			}
+			n.replace(c.replaced...)
 			n.Do(launch.Wipe, c.wiped)
 			n.runApart(etc, c.wiped, launch.NodeFolder(n.Dir, c.wiped))
 			n.count(counter)
-			if !testnet.Within(40*time.Second, func() bool { return n.NotReady(c.wiped) == "" }) {
-				t.Errorf("after 40 s %s says: %s", c.wiped, n.NotReady(c.wiped))
-			}
+			n.MustBeReady(c.wiped, 40*time.Second)
 		})
 	}
 }
@@ -48,14 +43,10 @@ func TestANodeThatWasDownFindsTheNewSequencers(t *testing.T) {
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 2}})
 			counter, etc := n.deployCounter(), n.copySettings(n.File)
 			n.Do(launch.Kill, "host-0-1")
-			for _, old := range replaced {
-				n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
-			}
+			n.replace(replaced...)
 			n.runApart(etc, "host-0-1", launch.NodeFolder(n.Dir, "host-0-1"))
 			n.count(counter)
-			if !testnet.Within(30*time.Second, func() bool { return n.NotReady("host-0-1") == "" }) {
-				t.Errorf("after 30 s it says: %s", n.NotReady("host-0-1"))
-			}
+			n.MustBeReady("host-0-1", 30*time.Second)
 		})
 	}
 }
@@ -67,14 +58,17 @@ func TestASequencerThatWasPausedFindsTheNewOnes(t *testing.T) {
 	n.Do(launch.Pause, "sequencer-2")
 	n.count(counter)
 	time.Sleep(6 * time.Second) // its open question for the list is answered with no news
-	for _, old := range []string{"sequencer-0", "sequencer-1"} {
-		n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
-	}
+	n.replace("sequencer-0", "sequencer-1")
 	n.Do(launch.Kill, "sequencer-0b")
 	n.Do(launch.Resume, "sequencer-2")
 	time.Sleep(time.Second) // until it has noticed that its leader is gone
-	if !testnet.Within(30*time.Second, func() bool { return n.NotReady("sequencer-2") == "" }) {
-		t.Fatalf("after 30 s it says: %s", n.NotReady("sequencer-2"))
-	}
+	n.MustBeReady("sequencer-2", 30*time.Second)
 	n.count(counter)
+}
+
+// replace gives each node an heir whose name ends in b.
+func (n *network) replace(names ...string) {
+	for _, old := range names {
+		n.Weft("node", "replace", old, old+"b", "--dir", n.Dir)
+	}
 }

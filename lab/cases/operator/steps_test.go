@@ -301,3 +301,16 @@ func serveBucket(t *testing.T, serve func(bucket http.Handler, w http.ResponseWr
 	t.Cleanup(server.Close)
 	return "s3://weft/main?endpoint=" + server.URL
 }
+
+// awaitForgotten is awaitPruned for a relay's memory too, whose last 2,048 batches are minutes on an idle network.
+func (n *network) awaitForgotten(receipt gjson.Result) {
+	n.awaitPruned(receipt)
+	time.Sleep(6 * time.Second)
+	n.Restart("role:sequencer")
+	n.awaitPruned(receipt)
+}
+
+func lastBlockIn(store string) uint64 {
+	refs := refsIn(store, segment.Segments)
+	return refs[len(refs)-1].LastBlock
+}

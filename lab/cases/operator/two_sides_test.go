@@ -49,20 +49,15 @@ func goneBack(t *testing.T) (n *network, backup string, first, second *side) {
 func goneBackAfter(t *testing.T, runFirst func(n *network, backup string, first *side)) (n *network, backup string, first, second *side) {
 	const others = "sequencer-0,host-0-0,gateway-0,history-1"
 	n = start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
-	backup, older := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	first, second = &side{counter: n.deployCounter()}, &side{counter: n.deployCounter()}
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+	backup = n.newBackup()
 	n.Do(launch.Kill, "history-0")
-	for _, p := range n.Do(launch.Kill, others) {
-		n.Must(exec.Command("cp", "-a", p.Dir, filepath.Join(older, p.Name)).Run())
-	}
+	older := n.CopyDisks(launch.Kill, others)
 	n.Do(launch.Start, launch.All)
 	n.AwaitReady(launch.All)
 	runFirst(n, backup, first)
 	n.Do(launch.Kill, "history-0")
-	for _, p := range n.Do(launch.Wipe, others) {
-		n.Must(exec.Command("cp", "-a", filepath.Join(older, p.Name), p.Dir).Run())
-	}
+	n.RollBack(older)
 	n.Must(node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), "sequencer-0"))) // its machine has restarted, or that would stop the log
 	n.Do(launch.Start, others)
 	n.AwaitReady(others)
@@ -168,10 +163,7 @@ func TestARecoveryDoesNotJoinTwoSidesAcrossAGap(t *testing.T) {
 	last, out := second.run(n, 8), t.TempDir()
 	n.Until("the second side is sealed", func() bool { return n.sealed("history-1") >= blockOf(last) })
 	n.Stop()
-	var end uint64
-	for _, ref := range refsIn(n.ownStore("history-1"), segment.Segments) {
-		end = max(end, ref.LastBlock)
-	}
+	end := lastBlockIn(n.ownStore("history-1"))
 	n.removeSegments(filepath.Join(backup, "history"), func(ref segment.Ref) bool { return ref.FirstBlock <= end+1 })
 	if _, err := n.TryWeft("recover", "--from", backup, "--out", out, "--history", n.ownStore("history-1")); err != nil {
 		return // a refusal is right
@@ -323,8 +315,7 @@ func recoverAcrossAGap(t *testing.T, vouches bool) {
 	n.Do(launch.Kill, "history-0")
 	n.Must(exec.Command("cp", "-a", n.ownStore("history-0"), older).Run())
 	n.Do(launch.Start, "history-0")
-	sealed := refsIn(older, segment.Segments)
-	end := sealed[len(sealed)-1].LastBlock
+	end := lastBlockIn(older)
 	n.Until("more is sealed", func() bool { return n.sealed("history-1") > end+3*entry.BlocksPerSecond })
 	n.awaitSealed(n.count(counter))
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)

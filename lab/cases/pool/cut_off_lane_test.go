@@ -3,6 +3,7 @@
 package pool_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -26,7 +27,18 @@ func mintsOutlastCut(t *testing.T, cut func(n *testnet.Net) (mend func())) {
 	t.Logf("before the cut, a mint waits for up to %v", mints.Worst())
 
 	mend := cut(n)
-	time.Sleep(20 * time.Second)
+	time.Sleep(3 * time.Second)
+	client := n.Client(0).Within(10 * time.Second)
+	var burst sync.WaitGroup // 300 more come at once
+	for range 300 {
+		burst.Go(func() {
+			if _, err := client.Try("eth_sendRawTransactionSync", smallCall(nft)); err != nil {
+				t.Errorf("a mint of the burst: %v", err)
+			}
+		})
+	}
+	time.Sleep(17 * time.Second)
+	burst.Wait()
 	worst, state := mints.Worst(), mints.String()
 	t.Log(n.Metrics("gateway-0", "weft_gateway_waiting"), "|", n.Metrics("lane-0", "weft_lane_named", "weft_lane_returned", "weft_lane_unfinished"))
 	mend()

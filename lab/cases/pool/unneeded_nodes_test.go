@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,49 +79,6 @@ func TestReceiptsOutliveTheirGroupWhileTheyArePruned(t *testing.T) {
 	for what, times := range hung {
 		t.Errorf("%d times in %d calls, no answer within 10 s while group 0 was paused: %s", times, asked, what)
 	}
-}
-
-// "The lane affects only speed" (docs/architecture.md), and without the lane "the network carries on" (README.md).
-//
-// The lane can reach the sequencers and the gateway, but no host. The gateway can reach everybody.
-func TestMintsGoOnWhileTheLaneCannotReachTheHosts(t *testing.T) {
-	const groups, mints = 2, 300
-	mint := testnet.AddressIn(0, groups, "mint")
-	n := testnet.Start(t, devnet.Config{
-		Shape:   cluster.Shape{Sequencers: 1, Gateways: 1, Lanes: 1, Groups: groups, Replicas: 1},
-		Genesis: map[common.Address]cluster.Account{mint: {Nonce: 1, Code: mintCode().Bytes()}},
-	}, testnet.WithLinks)
-	clients := n.Clients(0)
-	burst := func() (done int64, took time.Duration) {
-		var raws []hexutil.Bytes
-		for range mints {
-			raws = append(raws, smallCall(mint))
-		}
-		var sending sync.WaitGroup
-		var receipts atomic.Int64
-		began := time.Now()
-		for _, raw := range raws {
-			sending.Go(func() {
-				if clients[0].Within(10*time.Second).Get(nil, "eth_sendRawTransactionSync", raw) == nil {
-					receipts.Add(1)
-				}
-			})
-		}
-		sending.Wait()
-		return receipts.Load(), time.Since(began)
-	}
-	done, took := burst()
-	if t.Logf("with no fault, %d mints took %v", done, took); done != mints {
-		t.Fatal("the test's premise fails: the machine is too slow")
-	}
-	n.Links.Part([]string{"lane-0"}, n.Role(cluster.Host))
-	time.Sleep(3 * time.Second)
-	if done, took = burst(); done != mints {
-		t.Errorf("with the lane cut off from the hosts, %d of %d mints had a receipt after %v", done, mints, took)
-	}
-	n.Do(launch.Kill, "lane-0")
-	done, took = burst()
-	t.Logf("with that lane killed, %d more mints took %v", done, took)
 }
 
 // "No transaction waits for history", and while every history node is down "sends and recent reads work" (docs/history.md).

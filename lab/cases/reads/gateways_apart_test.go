@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
@@ -18,14 +16,8 @@ import (
 // A filter gives each matching event once, in the order of the log, through any gateway. No failure of a node makes it skip an event.
 
 func startFilter(t *testing.T) (n *testnet.Net, clients []*testnet.Client, filter string, emit func(gateway int)) {
-	emitter := testnet.AddressIn(0, 2, "emitter")
-	log0 := common.FromHex("5f5fa0") // PUSH0 PUSH0 LOG0
-	n = testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: 2}, Genesis: map[common.Address]cluster.Account{emitter: {Code: log0}}}, testnet.WithLinks)
-	clients = n.Clients(90 * time.Second)
-	filter = clients[0].Call("eth_newFilter", map[string]any{"address": emitter}).Str
-	return n, clients, filter, func(gateway int) {
-		clients[gateway].Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, &emitter, nil))
-	}
+	network := start(t, devnet.Config{Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: 2}}, testnet.WithLinks)
+	return network.Net, network.Clients(90 * time.Second), network.client(0).newFilters(1)[0], func(gateway int) { network.client(gateway).emit(newAccount(), 1) }
 }
 
 // Both gateways run, and both reach every other node. Only the link between them is down.
