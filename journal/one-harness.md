@@ -67,7 +67,7 @@ The tables list all that the old harnesses had. **New** marks what `lab/promises
 | R: a team's gas is at most 1.25 × quota × (seconds + 2) | Quota × (seconds + 10), which is less from 30 s on. `all-at-once` measures 80 s |
 
 One difference is of kind. On a busy machine `chaos` stretched an outage by those 20 transactions, and `review` did nothing.
-`lab/promises` leaves out the time in which its own process waited for a core, and prints how much that was.
+`lab/promises` leaves out the time in which its own process waited for a core, and prints how much that was. Since the review it has the old check too: see below.
 
 ## Faults
 
@@ -76,7 +76,7 @@ All of `chaos`'s faults keep their names, in `-faults` of the scenario `random`.
 | Old | Now |
 |---|---|
 | Rounds by seed: a script, or up to one mishap for each role with troubles; then a lasting fault, a procedure, and a fault on a void | `drawRounds`, `disturb`, `victims`, `drawScenario` |
-| Shapes by seed: 3 or 5 sequencers, a relay, 0 to 2 lanes, 1 to 3 history nodes with one store or their own | `drawScenario`. It always has four groups, where `chaos` had three or four |
+| Shapes by seed: 3 or 5 sequencers, a relay, 0 to 2 lanes, 1 to 3 history nodes with one store or their own | `drawScenario`. Three or four groups, as in `chaos` |
 | `kill` (also as it starts), `pause`, `slow`, `isolate` (each way), `power-loss` (keeping 0 or 50%), `full-disk` (also starting on it), `wipe`, `old-disk`, `bit-flip` | `briefMishaps` |
 | `partition` with nodes that reach both sides; `clock` by ±1 s, 30 s or 2 h | `troubles` |
 | `everything`, `blackout`, `outage`, `move` (also with neighbours), `replace`, `restore`, `kill-writer`, `store-away` | `random.go` |
@@ -85,7 +85,7 @@ All of `chaos`'s faults keep their names, in `-faults` of the scenario `random`.
 | `hanging-disk` (writes, reads or both), `partial-cut`, `long-outage` | `lastingFaults` |
 | `each-disk`, `flip-replace`, `before-change` | `procedures` |
 | `scripts/review.sh`: a fixed row of faults and an upgrade, beside a hostile team and a noisy one | The scenario `all-at-once`. `-workload market` gives it the real bytecode. A next release in which a rule differs is in `lab/upgrade`, under this judge |
-| `chaos record` and `check`, `review load` and `check`; several loads on one network | `-load`, `-judge`, `-shared`: `outside.go`. The faults come from outside, so no script plays them on each machine any more |
+| `chaos record` and `check`, `review load` and `check`; several loads on one network | `-load`, `-judge`, `-shared`: `outside.go`. `scripts/promises.sh` plays the faults on each machine |
 
 ## Clients
 
@@ -95,7 +95,7 @@ All of `chaos`'s faults keep their names, in `-faults` of the scenario `random`.
 | C, R: duplicates at every gateway, rivals, gaps, overdrafts, chains of nonces, storms of mints, clients that walk away | `senders.go` |
 | C: an account's last transaction again. R: again as soon as it is called saved | **New:** `startProbes` |
 | C, R: reads of state, receipts, blocks and logs of any age, and at another gateway right after a receipt | `readers.go` |
-| C: 35 abuses. R: heavy transactions and malformed requests, four a second, with a team's key | **New:** `abuses.go`, with five more rows. They come one after another and without a key; `hostile` has floods |
+| C: 35 abuses. R: heavy transactions and malformed requests, four a second, with a team's key | **New:** `abuses.go`, with five more rows. They come one after another and without a key. `-hostile` has four a second with a key |
 | R: `--flood`, `--noisy`, `--at` | `-flood`, `-tenant`, `-at`; `overload`, `quotas` |
 
 ## Tests, and who else used the old code
@@ -137,3 +137,42 @@ No earlier client reached these documented limits, so no earlier run is judged m
   Sharing the repeated steps of `lab/cases` and `lab/upgrade` gave back about 340. Two duplicates are left: `lab/testnet` and `lab/fault` each wrap a disk, and `lab/testnet` and `lab/promises` each have a WebSocket client.
 - `all-at-once` ran twice with seed 1. Sharing four cores with two other networks, it broke L10 with waits of up to 8.8 s, and gave no wrong answer. With the cores nearly to itself it kept L10, but the judge called E2 broken.
   That was the judge's mistake: the poll had 18,432 events, which is a full reply by the gateway's count of 512 bytes each, though only 7 MB of JSON.
+
+## Review
+
+I read the old judges (`checker` but for its replay and record; `review`'s checks, teams and script; `chaos`'s lasting faults, attacker and tests) against the new judge. For the other faults and the old replays I relied on the tables above.
+
+### What was looser, and is restored
+
+| Looser | Now |
+|---|---|
+| A busy machine excused every wait, so P5 could go unjudged. `chaos` and `review` had no such excuse | `judgeOwed`: a call that begins early in an outage and does not need the group ends before the outage does. `stage.hold` stretches the outage by twenty transactions, as `chaos` did |
+| Random networks always had four groups | Half of the seeds have three |
+| No hostile team with a key and requests side by side | `-hostile KEY` |
+| No script for separate machines | `scripts/promises.sh` |
+| The two planted limits counted as caught if their promise broke for any reason, such as a slow machine | Each must give its own words (`mustSay`) |
+
+Left as they are: the upgrade's rehearsal waits one minute in place of two, which is stricter. The unsynced log is caught under O3, because no wrong answer comes any more; lies still show that P1 can fail.
+The exemptions in E2 and R4 are limits that the manual states, and the old harnesses did not judge filters or traces at all.
+L10's 5 s still leave out the machine's stalls, where `chaos` did not. Without that the check would assert a speed.
+
+### What failed
+
+- **"A client may take all" was caught by the second seed, not the first.** At one in two, six seeds would fail CI once in 64 runs. The test now stalls requests four more times in each run. A set-up that is too slow now costs a seed, and no longer the test.
+- **`TestWrongPredictionsAreHarmless` asserted a speed.** On shared cores it broke L5 with waits of 9 s, though wrong predictions may cost time. It demands again what it did at `470fde3b`: right answers, and that every call ends.
+- **Two slow tests of a removed gateway failed on main.** `weft node remove` now waits out a lease, and meanwhile the lane got the new list from a host. The lane is now cut off from every node.
+- **The judge called S3 broken** when the hostile team's resend was turned away unread, since its own stalled requests had taken its share. That answer is now allowed to that client alone. `checker` allowed "try again later" to every duplicate.
+
+### Runs
+
+All ran on four cores, beside other work, with `-strict`, seed 42 and `-scale 0.3`.
+`upgrade`, `restore`, `gone-back`, `clocks`, `flip-replace`, `lone-history`, `hostile` and `random` with three groups passed.
+`move` broke bounds on waits while five networks shared the cores, and `standstill` (seed 41, scale 0.5) while three did. Neither gave a wrong answer, or broke H2 or `judgeBlame`.
+
+`scripts/promises.sh loopback` ran once, with `market` at 50 a second, both teams and both `-down` windows. It replayed 21,957 transactions, and the upgrade and the quota held.
+It found the mistake about S3 above. In its first window, with a group paused, calls waited for up to 5 s, which breaks P5, R6, E6 and L2. Its 24 nodes had four cores, so that run cannot tell a fault from a busy machine.
+
+### Size
+
+The two disk wrappers are now one, and so are the two WebSocket clients. The last private proxy is gone, the tests of memory and of many waits that existed twice share their code, and the slow cases share more steps.
+That took out about 800 lines, and the restored checks added about 130. `deadcode` finds nothing, and what `duplicates` still lists is almost all imports.
