@@ -173,4 +173,13 @@ The reads follow one another, so a bucket's first answer after a start takes tha
 **A merge by hand could go unreported.** `TestTwoSidesThatAreMergedByHandChangeNoReceipt` failed twice on real processes, as the node never said that it had two sides. It compared only segments that another hides wholly.
 A wrong segment that overlaps its neighbours in part, under a merged index, gave its readers errors, and told the operator nothing. Now the newest 32 segments that share any block are compared (`TestAnotherSideIsFoundAmongSegmentsThatAnIndexCovers`), and that test has passed.
 
-A node now reads each index's footer before it is first ready, so damage there keeps it from being ready at once. The release was ready until a reader met the damage.
+## Second review
+**A damaged index of dropped blocks.** A node now reads each index's footer at its start, so a flipped bit there kept it from ever being ready. The guess was that the release had gone on as ready.
+On real processes it was unready too within 3 s, with no client reading that index, and both went on sealing, pruning and giving newer receipts. So the release was ready only until it came upon the damage.
+The node has all that the operator wants kept, so it now stays ready, and logs the index's name. The alert on damaged objects still fires, and a hash that is not found is an error.
+A node stays unready while another node's store may have a copy, or the operator might empty that disk next. Test: `TestADamagedIndexOfDroppedBlocksLeavesTheOnlyStoreReady`.
+
+**Snapshots of a release's fork** were only read, and more is left than a gap. A snapshot's proof is compared by hash only if it is of a block's last batch, and a segment has that block. Otherwise only tenures, times and the group's positions count.
+To refuse a snapshot in a gap would so close just a part, and would refuse the old snapshot of an honest idle group. It was not done, and the limits of the promises say what is left. The mend is a snapshot that keeps the hash of its last whole block.
+
+The two tests that replace `TestADamagedSegmentCutsNoEarlierBlockOff` were read. They check every segment's blocks where it checked one block, and demand an error only where the rule has changed: at a damaged footer with no index, relay or word.

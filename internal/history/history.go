@@ -92,6 +92,8 @@ type historian struct {
 	failedEnd   uint64
 	relapses    int  // failures that have each come soon after another
 	cutOff      bool // a writer has failed, and no relay has given this node the log since
+
+	warnedOf []segment.Ref // the damaged indexes of dropped blocks that the node's log has named
 }
 
 // running is a writer in the background.
@@ -420,7 +422,7 @@ func (h *historian) report(err error) {
 	if err == nil {
 		err = h.standing.failure() // the step may have been long
 	}
-	switch gaps, damaged := h.catalog.Gaps(), h.catalog.Damaged(); {
+	switch gaps, damaged := h.catalog.Gaps(), h.damageToMend(); {
 	case err != nil:
 		h.env.SetBroken(strings.ReplaceAll(err.Error(), "\n", "; "))
 	case len(gaps) > 0 && h.mayGiveBlock(gaps[0].First) != "":
@@ -438,6 +440,23 @@ func (h *historian) report(err error) {
 	default:
 		h.env.SetReady()
 	}
+}
+
+// damageToMend returns the damaged objects that keep the node from being ready. An index of dropped blocks is not among them,
+// since the node still has all that it must keep. But while another node may have a good copy, nobody must empty that node's disk.
+func (h *historian) damageToMend() []segment.Ref {
+	damaged := h.catalog.Damaged()
+	if h.mayGive(func(*protocol.SealedReply) bool { return true }) != "" {
+		return damaged
+	}
+	return slices.DeleteFunc(damaged, func(ref segment.Ref) bool {
+		isOfDropped := ref.Level > 0 && ref.FirstBlock < h.env.Cluster.History.DroppedBeforeBlock
+		if isOfDropped && !slices.Contains(h.warnedOf, ref) {
+			h.warnedOf = append(h.warnedOf, ref)
+			h.env.Log.Warn("an index of dropped blocks is damaged, so unknown hashes get errors: put a good copy in its place", "index", ref.Name())
+		}
+		return isOfDropped
+	})
 }
 
 func (h *historian) mergeIndexes(ctx context.Context, levels catalog.Levels) {
