@@ -59,4 +59,5 @@ One sender's chain of nonces, and half as many other senders, wrote a key that l
 ## Tests
 
 `TestManyWrongPredictionsOfLogsLeaveABlocksIndicesSmall`, the transcript `log_indices`, and `TestASnapshotWithinABlockKeepsItsIndicesAndItsAllowance`. The simulation holds each block to the allowance.
+Its calls with 8,000 logs are among the rare slow calls. As a flood's favourite they failed one seed in 1,000: its one core was still working through the flood 20 s later, also without the allowance.
 The judge of the promises now bounds a block's gaps by that sum, where it allowed 1,024 for each attempt.

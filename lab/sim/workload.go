@@ -112,7 +112,7 @@ func newMix(w *world) *mix {
 		call("spawn", none),
 		call("water", none),
 		call("sprout", none),
-		call("chatter", func() []any { return []any{big.NewInt(pick(w, []int64{1, 1, limits.InexactLogs / 8}))} }),
+		call("chatter", func() []any { return []any{big.NewInt(pick(w, []int64{1, 1, 1, 682}))} }),
 		func(tx *types.LegacyTx) { tx.To, tx.Value = new(pick(w, c.senders[:regulars])), number(startingWei) },
 		func(tx *types.LegacyTx) { tx.To, tx.Data = nil, c.bud.Deploy() },
 	} {
@@ -131,7 +131,15 @@ func (m *mix) toil(lasts time.Duration, drops bool) kind {
 	}
 }
 
+// shout may emit more logs than a payer's inexact attempts may claim in a block. It is too slow to be a flood's favourite.
+func shout(tx *types.LegacyTx) {
+	tx.Data, tx.Gas = theCast().knot.Call("chatter", big.NewInt(limits.InexactLogs/4+limits.OrdinaryLogs)), 3*txGas
+}
+
 func (m *mix) any() kind {
+	if m.w.chance(m.slow) {
+		return shout
+	}
 	if m.w.chance(m.slow) {
 		return m.toil(m.w.between(20*ms, 2*entry.BlockInterval), m.w.chance(0.7))
 	}
