@@ -180,7 +180,7 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 	case protocol.Duplicate:
 		p.follow(j, &admission.Place)
 	case protocol.NonceUsed:
-		s.free = max(s.free, j.tx.Nonce+1)
+		p.raiseFree(s, j.tx.Nonce+1)
 		p.stopSender(s, admission.Next)
 		p.findOriginal(j)
 	case protocol.NonceGap:

@@ -61,7 +61,8 @@ func (p *Pool) askNonces(asked questions, confirmed bool) {
 	p.world.Nonces(addresses, confirmed, func(reply *protocol.NoncesReply, err error) {
 		for i, q := range asked {
 			if s := q.sender; err == nil {
-				p.probes.seq, s.free = max(p.probes.seq, reply.Seq), max(s.free, reply.Nonces[i].Free)
+				p.probes.seq = max(p.probes.seq, reply.Seq)
+				p.raiseFree(s, reply.Nonces[i].Free)
 				p.advanceSender(s, reply.Nonces[i].Next)
 				if s.changes == q.changes { // or else the answer may be older than what has been heard since
 					p.stopSender(s, reply.Nonces[i].Next)

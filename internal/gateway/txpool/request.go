@@ -108,7 +108,7 @@ func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
 		voids = voids[1:]
 		if j := p.adoptVoid(e); j != nil {
 			s := j.sender
-			if s.free = max(s.free, j.tx.Nonce+1); !s.known {
+			if p.raiseFree(s, j.tx.Nonce+1); !s.known {
 				s.next = j.tx.Nonce
 			}
 			p.noteVoid(j, e.Position)

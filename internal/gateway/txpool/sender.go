@@ -227,8 +227,19 @@ func (p *Pool) wakeSuccessors(j *job) {
 // noteAttempt notes that the job's nonce has a live attempt in the log.
 func (p *Pool) noteAttempt(j *job) {
 	s := j.sender
-	s.free = max(s.free, j.tx.Nonce+1)
+	p.raiseFree(s, j.tx.Nonce+1)
 	p.advanceSender(s, j.tx.Nonce+1)
+}
+
+// raiseFree takes the log's word that all of a sender's nonces below free have had an attempt, and wakes the jobs that wait for such a nonce.
+func (p *Pool) raiseFree(s *sender, free uint64) {
+	old := s.free
+	s.free = max(old, free)
+	for _, j := range s.jobs.Between(old, free) {
+		if j.state == awaitingNonce && s.hasPassed(j) {
+			p.wake(j)
+		}
+	}
 }
 
 // advanceSender takes news that the log has attempts at all of a sender's nonces below next.
