@@ -36,3 +36,31 @@ The simulation's `TestSeeds` was suspected wrongly: two sweeps gave the same cou
 `TestSeeds/12` failed in about four runs of ten: "no void was in the log when a fault began". We first blamed keys that stay hot for longer, but it failed as often without that. The script mends its cut as soon as the overtaking mint has its receipt,
 which is before its settlement is in the log. The sequencers then rightly turn the overtaken mint down as dependent, so it is never void. This changes the script's timing: it now waits 50 to 250 ms for that settlement, and demands the same as before.
 Twelve runs of twelve then had their void at the first try. An independent reader found it as strict, and would rather have it wait for the settlement itself than for a time.
+
+## Fake time, and tests side by side
+
+We looked for the tests under `internal/` that wait on the real clock and could run in a `testing/synctest` bubble. Few are left: most of the long tests of
+`gateway/{jsonrpc,subscriptions,quota,txpool}` and `relay/logstore` already have a fake clock, and spend their time computing. Four were converted, in `platform/database`, `platform/loop` and `host/store`.
+Only the two of `platform/database` had waited for long: 2.2 s together, and now 0.02 s. Each of the four still fails when its code is broken, and no longer has a deadline that a busy machine could miss.
+
+| Not converted | Why |
+|---|---|
+| Whatever makes a call through `platform/rpc`: the two 40 s tests of `history/catalog`, and the waits of `gateway/{submit,chain}`, `platform/{peers,snapshot,node}`, `host` and `relay` | We guessed that `net.Pipe` in place of the socket would do. With it the handshake ended, but the first call never did. The flusher is one goroutine for the process, and waits on a channel that was made outside the bubble, so the bubble's clock never advances. It also never returns, and its clock counts from the real start of the process. `rpc` would need a flusher and a clock for each network, and `nodetest` a listener in memory |
+| `jsonrpc`'s pledges (5 and 10 s), `objects`' buckets, `rpc`'s own tests | They use real sockets, and the pledges ask the kernel when a request arrived |
+| `platform/workers` | Its goroutines and its number of cores belong to the process |
+| `TestADamagedArchiveGivesNoWrongAnswer` | Tried: four seeds had not ended after 25 s. It gives a compaction of damaged files 100 ms, and fake time passes only while every goroutine waits |
+| Sleeps that make two goroutines overlap, as in `TestSmallAndLargeMergesRunBesideTheWriterAndReaders` | In a bubble the sleeper would wake only once the other had finished |
+
+Then 37 test functions that only compute got `t.Parallel`, and four of them a subtest for each seed or case. One run of each package, on four cores of a busy machine, so the gains are bounded by the cores:
+
+| Seconds | Before | After | CPU, after |
+|---|---|---|---|
+| `sequencer/consensus` | 68 | 60 | 219 |
+| `relay/logstore` | 35 | 15 | 37 |
+| `gateway/jsonrpc` | 30 | 27 | 26 |
+| `history/catalog` | 27 | 20 | 54 |
+| `evm` | 26 | 23 | 71 |
+| `host/store` | 15 | 4 | 13 |
+| `sequencer/raftlog`, `gateway/quota` | 3 each | 1 each | 3 each |
+
+`gateway/txpool` was parallel already, but for the tests that measure their process. `TestTracesOnRandomContracts` keeps its four parts: the seeds of a part share a cache of traces, so smaller parts would test less.

@@ -133,6 +133,7 @@ func (tw twins) compareWithGoEthereum(env Env, msg *Message, before *memory, got
 }
 
 func TestTracesOnRandomContracts(t *testing.T) {
+	t.Parallel()
 	const parts, seeds = 4, 400
 	for part := range uint64(parts) {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {

@@ -50,6 +50,7 @@ func TestPathsThatNeverRepeatShareTheirTraces(t *testing.T) {
 
 // Each step leaves a mark in transient storage, which shows how far the run got.
 func TestARunStopsSoonAfterItsGas(t *testing.T) {
+	t.Parallel()
 	for name, step := range map[string][]vm.OpCode{
 		"a fixed price": {vm.DUP1, vm.DUP1, vm.DUP1, vm.MULMOD},
 		"EXP":           {vm.DUP2, vm.SWAP1, vm.EXP},

@@ -139,6 +139,7 @@ func TestLargeReadsMakeWayThoughSmallOnesHaveWaitedLonger(t *testing.T) {
 }
 
 func TestBatchesThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
+	t.Parallel()
 	echo := request(1, "test_echo", `"`+strings.Repeat("a", 1000)+`"`)
 	most := "[" + strings.Repeat(echo+",", 49)
 	if refusal := refusalAmid(t, 0, most+request(1, "stalled_wait", "")+"]", most+echo+"]"); refusal != "" {
@@ -149,6 +150,7 @@ func TestBatchesThatWaitShutOutNoneOfTheirClientsOthers(t *testing.T) {
 func batchOf(calls ...string) string { return "[" + strings.Join(calls, ",") + "]" }
 
 func TestBatchesOfEveryShapeMakeWay(t *testing.T) {
+	t.Parallel()
 	echo, waits := request(1, "test_echo", `"`+strings.Repeat("a", 1000)+`"`), request(1, "stalled_wait", "")
 	short, padded := request(1, "test_echo", `"a"`), request(1, "test_pad", "60000")
 	times := func(n int, call string) string { return strings.Repeat(call+",", n-1) + call }
@@ -158,9 +160,12 @@ func TestBatchesOfEveryShapeMakeWay(t *testing.T) {
 		"for a lone read":            {batchOf(waits, times(50, echo)), request(1, "test_echo", `"`+strings.Repeat("a", 100_000)+`"`)},
 		"large answers":              {batchOf(padded, padded, waits), batchOf(padded, padded)},
 	} {
-		if refusal := refusalAmid(t, 0, c.waits, c.needNotWait); refusal != "" {
-			t.Errorf("%s: another gets %.200s", name, refusal[strings.Index(refusal, `"error"`):])
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if refusal := refusalAmid(t, 0, c.waits, c.needNotWait); refusal != "" {
+				t.Errorf("%s: another gets %.200s", name, refusal[strings.Index(refusal, `"error"`):])
+			}
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 )
 
 func TestALoweredQuotaHoldsAtOnceAndStopsNobodyForLong(t *testing.T) {
+	t.Parallel()
 	const lower, seconds = 20_000_000, 20
 	for _, before := range []int64{2_000_000_000, cluster.Unlimited} {
 		for _, client := range []string{"a", stranger} {

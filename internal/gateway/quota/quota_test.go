@@ -156,6 +156,7 @@ func storing(bytes int64) use {
 }
 
 func TestGasIsHeldToTheQuotaOverAllGateways(t *testing.T) {
+	t.Parallel()
 	const quota, seconds = 10_000_000, 120
 	for _, c := range []struct {
 		gateways    int

@@ -28,6 +28,7 @@ func sharedQuotas(t *testing.T, gateways int, quota cluster.Quota, test func(*te
 }
 
 func TestGreedyAddressesShareTheGasThatOthersLeave(t *testing.T) {
+	t.Parallel()
 	const quota, seconds, transfer = 10_000_000, 200, 50_000
 	for _, c := range []struct {
 		gateways int
@@ -69,6 +70,7 @@ func TestGreedyAddressesShareTheGasThatOthersLeave(t *testing.T) {
 }
 
 func TestManyAddressesAreHeldToTheQuotaOfGas(t *testing.T) {
+	t.Parallel()
 	const quota, seconds, gas = 10_000_000, 60, 100_000
 	sharedQuotas(t, 2, cluster.Quota{GasPerSecond: quota, StateBytes: cluster.Unlimited}, func(t *testing.T, n *network) {
 		taken := 0
@@ -84,6 +86,7 @@ func TestManyAddressesAreHeldToTheQuotaOfGas(t *testing.T) {
 }
 
 func TestOneAddressCannotUseUpTheState(t *testing.T) {
+	t.Parallel()
 	const quota, seconds = 64 << 20, 30
 	newWallet := use{gas: 1, growth: entry.Growth{Permanent: 100}}
 	for name, c := range map[string]struct {

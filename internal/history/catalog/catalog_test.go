@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -134,28 +135,32 @@ func (l log) checkSent(t *testing.T, c *catalog.Catalog, sender common.Address, 
 }
 
 func TestWritersThatOverlapMakeOneHistory(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
-		r, store := rand.New(rand.NewPCG(seed, 0)), newStore(t)
-		writers, reader := []*catalog.Catalog{open(t, store), open(t, store)}, open(t, store)
-		for round := 0; reader.End().LastBlock < 250; round++ {
-			// A writer hears of the other's segments only now and then.
-			w := writers[r.IntN(2)]
-			if r.IntN(3) == 0 {
-				must(t, w.Refresh(t.Context(), false))
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, store := rand.New(rand.NewPCG(seed, 0)), newStore(t)
+			writers, reader := []*catalog.Catalog{open(t, store), open(t, store)}, open(t, store)
+			for round := 0; reader.End().LastBlock < 250; round++ {
+				// A writer hears of the other's segments only now and then.
+				w := writers[r.IntN(2)]
+				if r.IntN(3) == 0 {
+					must(t, w.Refresh(t.Context(), false))
+				}
+				first := w.End().LastBlock + 1
+				small.seal(t, w, first, first+r.Uint64N(8))
+				must(t, reader.Refresh(t.Context(), false))
+				if mergeAll(t, w); round%20 == 19 { // the reader still goes by indexes that have just been deleted
+					small.check(t, reader, r, reader.End().LastBlock)
+				}
 			}
-			first := w.End().LastBlock + 1
-			small.seal(t, w, first, first+r.Uint64N(8))
-			must(t, reader.Refresh(t.Context(), false))
-			if mergeAll(t, w); round%20 == 19 { // the reader still goes by indexes that have just been deleted
-				small.check(t, reader, r, reader.End().LastBlock)
+			fresh := open(t, store)
+			mergeAll(t, fresh)
+			small.check(t, fresh, r, fresh.End().LastBlock)
+			if segments := len(fresh.Segments(0)); fresh.Indexes() > segments/3 || fresh.Gaps() != nil {
+				t.Errorf("seed %d: %d segments have %d indexes, and gaps %v", seed, segments, fresh.Indexes(), fresh.Gaps())
 			}
-		}
-		fresh := open(t, store)
-		mergeAll(t, fresh)
-		small.check(t, fresh, r, fresh.End().LastBlock)
-		if segments := len(fresh.Segments(0)); fresh.Indexes() > segments/3 || fresh.Gaps() != nil {
-			t.Errorf("seed %d: %d segments have %d indexes, and gaps %v", seed, segments, fresh.Indexes(), fresh.Gaps())
-		}
+		})
 	}
 }
 

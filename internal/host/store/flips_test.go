@@ -45,6 +45,7 @@ func answers(s *store.Store, m *model) map[string]any {
 
 // Only damage in a table may keep a store from opening, since one of those has its head.
 func TestNoFlippedBitBecomesAnAnswer(t *testing.T) {
+	t.Parallel()
 	const stride = 23 // with 1 it takes minutes
 	disk, m := vfs.NewMem(), &model{Rand: rand.New(rand.NewPCG(1, 0))}
 	s := open(t, disk)

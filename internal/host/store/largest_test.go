@@ -12,6 +12,7 @@ import (
 )
 
 func TestLargestFindsTheLargeAmongTheSmall(t *testing.T) {
+	t.Parallel()
 	s, genesis := open(t, vfs.NewMem()), &entry.Outcome{Verdict: entry.Committed}
 	fill := func(address common.Address, slots int) {
 		for i := range slots {

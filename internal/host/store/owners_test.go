@@ -133,6 +133,7 @@ func credits(stores ...*store.Store) map[string]int64 {
 }
 
 func TestEachClearedKeyIsCreditedOnceToItsOwner(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		m := &ownersModel{
 			t: t, random: rand.New(rand.NewPCG(seed, 0)), rules: compat.Version1, disks: [2]vfs.FS{vfs.NewMem(), vfs.NewMem()},

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -244,6 +245,7 @@ func TestASearchThatIsOutOfTimeEndsItsPage(t *testing.T) {
 }
 
 func TestAgreesWithAModelThroughCrashes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -318,23 +320,25 @@ func TestReadsAreRightWhileWritingAndPruning(t *testing.T) {
 }
 
 func TestPruningFreesTheDisk(t *testing.T) {
-	m, fs := &model{Rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewMem()
-	s := open(t, fs)
-	for range 60 {
-		results := m.grow(100)
-		for _, r := range results {
-			for _, log := range r.Outcome.Logs {
-				rand.NewChaCha8(word(m.Uint64())).Read(log.Data)
+	synctest.Test(t, func(t *testing.T) {
+		m, fs := &model{Rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewMem()
+		s := open(t, fs)
+		for range 60 {
+			results := m.grow(100)
+			for _, r := range results {
+				for _, log := range r.Outcome.Logs {
+					rand.NewChaCha8(word(m.Uint64())).Read(log.Data)
+				}
+			}
+			must(t, errors.Join(s.Apply(results, m.through), s.Prune(m.through-min(m.through, 400)), s.Sync()))
+		}
+		written := uint64(len(encode(m.results)))
+		for deadline := time.Now().Add(time.Minute); s.DiskBytes() > written/3; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%d of %d bytes remain", s.DiskBytes(), written)
 			}
 		}
-		must(t, errors.Join(s.Apply(results, m.through), s.Prune(m.through-min(m.through, 400)), s.Sync()))
-	}
-	written := uint64(len(encode(m.results)))
-	for deadline := time.Now().Add(time.Minute); s.DiskBytes() > written/3; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%d of %d bytes remain", s.DiskBytes(), written)
-		}
-	}
+	})
 }
 
 func TestContradictionsAreReported(t *testing.T) {
@@ -351,6 +355,7 @@ func TestContradictionsAreReported(t *testing.T) {
 }
 
 func TestAFlippedBitIsNeverAnAnswer(t *testing.T) {
+	t.Parallel()
 	m, pristine := &model{Rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewCrashableMem()
 	s := open(t, pristine)
 	must(t, s.Apply(m.grow(300), m.through))
@@ -445,6 +450,7 @@ func TestAHotKeysPastIsRightBeforeAndAfterASpill(t *testing.T) {
 
 // The store is reopened with more keys than it surveys at once, and gains others during the survey.
 func TestNoKeyIsTakenForAbsent(t *testing.T) {
+	t.Parallel()
 	fs, through, keys := vfs.NewMem(), entry.Position(0), uint64(0)
 	key := func(i uint64) entry.Key { return entry.Key{Kind: entry.Storage, Slot: word(i * 0x9e3779b97f4a7c15)} }
 	write := func(s *store.Store, n uint64) {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -167,7 +168,7 @@ func TestAMissingBlobFileIsReportedAndTheRestCanBeRead(t *testing.T) {
 }
 
 func TestAScrubFindsDamageAndRemembersItUntilItIsGone(t *testing.T) {
-	await := func(s *Scrubber, damaged bool) {
+	await := func(t *testing.T, s *Scrubber, damaged bool) {
 		t.Helper()
 		for deadline := time.Now().Add(time.Minute); (s.Damage() != nil) != damaged; time.Sleep(time.Millisecond) {
 			if s.Hurry(); time.Now().After(deadline) {
@@ -177,29 +178,31 @@ func TestAScrubFindsDamageAndRemembersItUntilItIsGone(t *testing.T) {
 	}
 	for _, part := range []string{".sst", ".blob", "MANIFEST"} {
 		t.Run(part, func(t *testing.T) {
-			disk := newSample(t)
-			db := openSample(t, disk, func(error) {})
-			s, ended := NewScrubber(disk, sampleDir, quiet), make(chan struct{})
-			go func() {
-				defer close(ended)
-				s.Run(t.Context(), db)
-			}()
-			t.Cleanup(func() {
-				<-ended
-				db.Close()
-			})
-			flipAll := func() {
-				for _, path := range sampleFiles(t, disk, part) {
-					flip(t, disk, path, 20)
+			synctest.Test(t, func(t *testing.T) {
+				disk := newSample(t)
+				db := openSample(t, disk, func(error) {})
+				s, ended := NewScrubber(disk, sampleDir, quiet), make(chan struct{})
+				go func() {
+					defer close(ended)
+					s.Run(t.Context(), db)
+				}()
+				t.Cleanup(func() {
+					<-ended
+					db.Close()
+				})
+				flipAll := func() {
+					for _, path := range sampleFiles(t, disk, part) {
+						flip(t, disk, path, 20)
+					}
 				}
-			}
-			flipAll()
-			await(s, true)
-			for NewScrubber(disk, sampleDir, quiet).Damage() == nil { // as after a restart
-				time.Sleep(time.Millisecond)
-			}
-			flipAll()
-			await(s, false)
+				flipAll()
+				await(t, s, true)
+				for NewScrubber(disk, sampleDir, quiet).Damage() == nil { // as after a restart
+					time.Sleep(time.Millisecond)
+				}
+				flipAll()
+				await(t, s, false)
+			})
 		})
 	}
 }

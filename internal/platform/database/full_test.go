@@ -84,24 +84,26 @@ func TestAFailedOpeningLeavesNoCompactionRunning(t *testing.T) {
 }
 
 func TestAFlushThatWaitsForRoomIsKnown(t *testing.T) {
-	fullAt.Store(nil)
-	var full atomic.Bool
-	db, err := Open("db", compat.Store, quietOptions(fullFor(vfs.NewMem(), func(path string) bool { return full.Load() && strings.HasSuffix(path, ".sst") })))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer db.Close()
-	defer full.Store(false)
-	full.Store(true)
-	err = db.Set([]byte("a"), nil, pebble.NoSync)
-	if _, unflushed := db.AsyncFlush(); err != nil || unflushed != nil {
-		t.Fatal(err, unflushed)
-	}
-	for deadline := time.Now().Add(time.Minute); !LacksRoom(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the full disk went unnoticed")
+	synctest.Test(t, func(t *testing.T) {
+		fullAt.Store(nil)
+		var full atomic.Bool
+		db, err := Open("db", compat.Store, quietOptions(fullFor(vfs.NewMem(), func(path string) bool { return full.Load() && strings.HasSuffix(path, ".sst") })))
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
+		defer db.Close()
+		defer full.Store(false)
+		full.Store(true)
+		err = db.Set([]byte("a"), nil, pebble.NoSync)
+		if _, unflushed := db.AsyncFlush(); err != nil || unflushed != nil {
+			t.Fatal(err, unflushed)
+		}
+		for deadline := time.Now().Add(time.Minute); !LacksRoom(); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("the full disk went unnoticed")
+			}
+		}
+	})
 }
 
 // A tightDisk has room for only so many bytes in a blob file.

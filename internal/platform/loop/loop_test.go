@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"weft.dev/weft/internal/platform/step"
@@ -122,11 +123,13 @@ func TestAnIdleLoopFlushesWhenThatIsDue(t *testing.T) {
 }
 
 func TestTimeInEventsCountsAsBusy(t *testing.T) {
-	l := New()
-	stop := start(t, l, nothingDue)
-	l.Await(func() { time.Sleep(5 * time.Millisecond) })
-	stop()
-	if l.Busy() < 5*time.Millisecond {
-		t.Errorf("it was busy for %v", l.Busy())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		l := New()
+		stop := start(t, l, nothingDue)
+		l.Await(func() { time.Sleep(5 * time.Millisecond) })
+		stop()
+		if l.Busy() < 5*time.Millisecond {
+			t.Errorf("it was busy for %v", l.Busy())
+		}
+	})
 }

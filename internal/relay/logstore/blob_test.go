@@ -49,8 +49,10 @@ func blobFiles(t *testing.T, disk vfs.FS) (blobs map[string][]byte, size int) {
 
 // Code outlives its era. Whatever befalls its file, the archive goes on, and frees the room of what it prunes (bug 316).
 func TestDamagedCodeNeitherEndsTheProcessNorFillsTheDisk(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"none", "a flipped bit", "a damaged footer", "a missing file", "a bad sector"} {
 		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { outliveCode(t, fault) })
 		})
 	}

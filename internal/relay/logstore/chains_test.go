@@ -16,6 +16,7 @@ import (
 
 // No settlement states its inputs, and every key is busy. So chains are long, unless a later witness ends them.
 func TestWithoutHistoryEveryEntryThatStaysCanBeRun(t *testing.T) {
+	t.Parallel()
 	const dead, stopsAt = entry.Group(1), 500
 	runs := 0
 	for seed, retention := range []time.Duration{8 * time.Second, 16 * time.Second, 40 * time.Second} {

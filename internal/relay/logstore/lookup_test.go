@@ -14,6 +14,7 @@ import (
 
 // The log has voids and retries, and several eras, of which the first are pruned.
 func TestAnOldNonceIsFoundWithoutWalkingOverTheLaterOnes(t *testing.T) {
+	t.Parallel()
 	log, a := logtest.New(file, 1), open(t, vfs.NewMem(), "a", 160*time.Second)
 	log.Senders = 1
 	grow(t, log, a, 5500)

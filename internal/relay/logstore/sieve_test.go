@@ -11,6 +11,7 @@ import (
 )
 
 func TestSievesHoldEveryHashFromTheirStartAndFewOthers(t *testing.T) {
+	t.Parallel()
 	const last, kept = 3*sieveCapacity + 10, sieveCapacity
 	hashOf := func(p entry.Position) common.Hash {
 		return crypto.Keccak256Hash(binary.BigEndian.AppendUint64(nil, uint64(p)))

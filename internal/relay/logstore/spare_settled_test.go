@@ -17,6 +17,7 @@ import (
 
 // Most settlements state their entry's inputs, but one in five does not, as if it were a host's answer from its disk.
 func TestSparedEntriesKeepTheirSettlements(t *testing.T) {
+	t.Parallel()
 	const dead, durable = entry.Group(1), entry.Position(500)
 	log, a := logtest.New(&cluster.File{Groups: groups}, 5), open(t, vfs.NewMem(), "a", 16*time.Second)
 	log.Senders, log.Contracts, log.StepMs = 1000, 10, 100

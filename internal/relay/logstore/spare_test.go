@@ -53,6 +53,7 @@ func restart(t *testing.T, log *logtest.Log, v *logstore.View, g entry.Group, du
 }
 
 func TestAGroupRestartsLongAfterItsErasWerePruned(t *testing.T) {
+	t.Parallel()
 	t.Run("many senders", func(t *testing.T) { stopAndRestart(t, 1000, 10) })
 	t.Run("chained attempts", func(t *testing.T) { stopAndRestart(t, 8, 25) }) // many are void, and those chains are kept
 }

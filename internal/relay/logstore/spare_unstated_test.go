@@ -25,6 +25,7 @@ func cannotRun(*entry.Work, func(common.Hash) ([]byte, bool)) (*entry.Outcome, e
 // Its code is no input that a settlement can state. The last contract is in a group that then stops.
 // Without history, that group has only the relay to get its input from.
 func TestAChainOfCreationsIsSparedForAGroupThatStops(t *testing.T) {
+	t.Parallel()
 	const stopsAt, dead = 600, entry.Group(1)
 	a, machine := open(t, vfs.NewMem(), "a", 16*time.Second), order.New(&cluster.File{Groups: 2})
 	addressIn := func(g entry.Group, n int) common.Address {

@@ -32,6 +32,7 @@ const (
 
 // A group is down for 13 minutes. By then the other hosts have pruned their outcomes, so it has only the relay's archive.
 func TestAGroupRestartsAfterTheRetention(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name string
 		pool busyPool
@@ -41,14 +42,19 @@ func TestAGroupRestartsAfterTheRetention(t *testing.T) {
 		{"control: a new sender, and witnesses of one position", busyPool{dead: 2}},
 		{"the group only has a new sender who swaps", busyPool{dead: 2, skew: 1}},
 	} {
-		t.Run(c.name, func(t *testing.T) { c.pool.run(t, 13*batchesAMinute, c.pool.restart) })
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			c.pool.run(t, 13*batchesAMinute, c.pool.restart)
+		})
 	}
 }
 
 // A group is down for 40 minutes, and takes part in one swap a minute. The relays may keep those for it, but not all swaps.
 func TestADeadGroupDoesNotKeepAPoolsWholeLog(t *testing.T) {
+	t.Parallel()
 	for name, pool := range map[string]busyPool{"control": {dead: 2}, "one witness is 100 ms older": {dead: 2, skew: 1}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			pool.run(t, 40*batchesAMinute, func(t *testing.T, v *logstore.View, durable entry.Position) {
 				old, kept := v.Head.Position-15*batchesAMinute-durable, entry.Position(0)
 				for p := durable + 1; p <= durable+old; p++ {

@@ -119,6 +119,7 @@ func TestCommittedRecordLostEverywhereStopsTheNetwork(t *testing.T) {
 }
 
 func TestElectionTimes(t *testing.T) {
+	t.Parallel()
 	var starts, failovers []int
 	for seed := range uint64(200) {
 		w := newWorld(t, seed, 3)
@@ -231,6 +232,7 @@ func torment(t *testing.T, seed uint64) *world {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -241,6 +243,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	if a, b := torment(t, 7), torment(t, 7); a.trace != b.trace || a.counts["forgettings"] == 0 || a.counts["reads"] == 0 {
 		t.Errorf("traces %x and %x, counts %v", a.trace, b.trace, a.counts)
 	}

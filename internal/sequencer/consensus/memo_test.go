@@ -32,6 +32,7 @@ func (w *world) stall(waiting *machine) {
 
 // Those that keep running make a quorum with each one that restarts. In turn, all of them restart.
 func TestRestartedProcessesGoOnWhileAMinorityIsDead(t *testing.T) {
+	t.Parallel()
 	for size := 2; size <= 7; size++ {
 		for dead := 0; dead <= (size-1)/2; dead++ {
 			for restarted := 1; restarted <= size-dead-size/2; restarted++ {
@@ -355,6 +356,7 @@ func tormentWithMemos(t *testing.T, seed uint64, allMove bool) *world {
 }
 
 func TestRandomFaultsWithMemos(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -364,6 +366,7 @@ func TestRandomFaultsWithMemos(t *testing.T) {
 }
 
 func TestRandomFaultsWhileAllMove(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds / 3 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

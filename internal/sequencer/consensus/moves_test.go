@@ -9,6 +9,7 @@ import (
 // Every node has three machines, and moves among them with its disk. A minority at a time also returns to the disk that it left.
 // Surveys and reports come again long after they were sent, stopped nodes are given up, and in every other run voters come and go.
 func TestRandomMovesOfAllNodes(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds / 5 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

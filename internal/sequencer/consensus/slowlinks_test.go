@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -39,6 +40,7 @@ func (w *world) slowLeader() (leader *machine, deposed int) {
 }
 
 func TestASlowLeaderIsBorneOnlyOnceNoMinorityIsToBlame(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(50) {
 		size := 3 + 2*int(seed%2)
 		w := newWorld(t, seed, size)
@@ -125,25 +127,29 @@ func TestASignOfLifeConfirmsNothingAndAsksForNothing(t *testing.T) {
 
 // The world checks each record and each read.
 func TestFalseReportsOfArrivalsBreakNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
-		w := newWorld(t, seed, 3+2*int(seed%2))
-		w.roles()
-		w.loss, w.delay = 0.05, 0.3
-		for range 20 {
-			w.heal()
-			w.isolate(w.machines[w.rand.IntN(len(w.machines))])
-			chance := w.rand.Float64() / 5
-			for range 100 {
-				for _, m := range w.machines {
-					if w.rand.Float64() < chance {
-						m.Arriving(cmp.Or(m.election.leader, 1))
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed, 3+2*int(seed%2))
+			w.roles()
+			w.loss, w.delay = 0.05, 0.3
+			for range 20 {
+				w.heal()
+				w.isolate(w.machines[w.rand.IntN(len(w.machines))])
+				chance := w.rand.Float64() / 5
+				for range 100 {
+					for _, m := range w.machines {
+						if w.rand.Float64() < chance {
+							m.Arriving(cmp.Or(m.election.leader, 1))
+						}
 					}
+					w.run(1)
 				}
-				w.run(1)
 			}
-		}
-		w.heal()
-		w.progress(w.machines...)
+			w.heal()
+			w.progress(w.machines...)
+		})
 	}
 }
 

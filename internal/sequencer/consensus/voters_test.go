@@ -132,6 +132,7 @@ func TestRandomMovesWhileTheListOfNodesChanges(t *testing.T) {
 }
 
 func moveAtRandom(t *testing.T, change func(*world, *machine), mixes bool) {
+	t.Parallel()
 	for seed := uint64(20); seed < 20+*seeds/15; seed++ { // 23 showed bug 139
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -132,6 +132,7 @@ func TestAKillAmidReplacingRecordsLeavesAWholeDisk(t *testing.T) {
 
 // Leaders are cut off, and nodes are killed amid their writes. The first node also gets other copies of its disk.
 func TestRandomKillsAmidWrites(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds / 5 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -90,30 +90,34 @@ func (m *model) step() error {
 
 // The disk fills at a random operation, and then the power fails.
 func TestWhatWasWrittenSurvives(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
-		m, fs := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0))}, vfs.NewCrashableMem()
-		for range 30 {
-			left, before := -1, m.history
-			m.open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if left == 0 {
-					return syscall.ENOSPC
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m, fs := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0))}, vfs.NewCrashableMem()
+			for range 30 {
+				left, before := -1, m.history
+				m.open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+					if left == 0 {
+						return syscall.ENOSPC
+					}
+					left--
+					return nil
+				})))
+				if before != nil && !slices.Contains(before[len(before)-2:], m.describe()) {
+					t.Fatalf("seed %d: got %s, want one of %q", seed, m.describe(), before[len(before)-2:])
 				}
-				left--
-				return nil
-			})))
-			if before != nil && !slices.Contains(before[len(before)-2:], m.describe()) {
-				t.Fatalf("seed %d: got %s, want one of %q", seed, m.describe(), before[len(before)-2:])
+				left, m.history = m.rand.IntN(500), []string{m.describe()}
+				var err error
+				for err == nil {
+					err = m.step()
+				}
+				if !errors.Is(err, syscall.ENOSPC) {
+					t.Fatal(err)
+				}
+				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: m.rand.IntN(100), RNG: m.rand})
 			}
-			left, m.history = m.rand.IntN(500), []string{m.describe()}
-			var err error
-			for err == nil {
-				err = m.step()
-			}
-			if !errors.Is(err, syscall.ENOSPC) {
-				t.Fatal(err)
-			}
-			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: m.rand.IntN(100), RNG: m.rand})
-		}
+		})
 	}
 }
 
