@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -143,10 +144,10 @@ func catch(t *testing.T, bug plantedBug) {
 			t.Logf("seed %d: %v", seed, err)
 			continue
 		}
-		v := judgeRecord(r, 10)
-		t.Logf("seed %d (%v):", seed, err)
-		v.print(t.Output(), false)
-		if slices.ContainsFunc(v.of[bug.breaks].examples, func(example string) bool { return strings.Contains(example, mustSay[bug.breaks]) }) {
+		v := judgeRecord(r, math.MaxInt)
+		i := slices.IndexFunc(v.of[bug.breaks].examples, func(example string) bool { return strings.Contains(example, mustSay[bug.breaks]) })
+		if t.Logf("seed %d (%v) broke %v", seed, err, v.broken(false)); i >= 0 {
+			t.Log(v.of[bug.breaks].examples[i])
 			return
 		}
 	}
