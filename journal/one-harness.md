@@ -165,9 +165,13 @@ L10's 5 s still leave out the machine's stalls, where `chaos` did not. Without t
 
 ### Runs
 
-All ran on four cores, beside other work, with `-strict`, seed 42 and `-scale 0.3`.
+All ran on four cores, beside other work, with `-strict`, and unless it says otherwise with seed 42 and `-scale 0.3`.
 `upgrade`, `restore`, `gone-back`, `clocks`, `flip-replace`, `lone-history`, `hostile` and `random` with three groups passed.
 `move` broke bounds on waits while five networks shared the cores, and `standstill` (seed 41, scale 0.5) while three did. Neither gave a wrong answer, or broke H2 or `judgeBlame`.
+With the cores to itself `move` passed; `standstill` was not run again. `TestALoneEntry` likewise broke bounds beside another network, and passed alone. `abuse` passed with seed 3.
+
+**Unexplained:** two runs with the planted "a client may take all" each broke R4 once, in a block's trace, and their records were not kept. A block's trace gives a transaction an error in place of a result for any exceeded limit,
+so I suppose that the bug left no room for that trace. No run without the planted bug has shown it.
 
 `scripts/promises.sh loopback` ran once, with `market` at 50 a second, both teams and both `-down` windows. It replayed 21,957 transactions, and the upgrade and the quota held.
 It found the mistake about S3 above. In its first window, with a group paused, calls waited for up to 5 s, which breaks P5, R6, E6 and L2. Its 24 nodes had four cores, so that run cannot tell a fault from a busy machine.
@@ -175,4 +179,4 @@ It found the mistake about S3 above. In its first window, with a group paused, c
 ### Size
 
 The two disk wrappers are now one, and so are the two WebSocket clients. The last private proxy is gone, the tests of memory and of many waits that existed twice share their code, and the slow cases share more steps.
-That took out about 800 lines, and the restored checks added about 130. `deadcode` finds nothing, and what `duplicates` still lists is almost all imports.
+`lab/` ended about 5,050 lines smaller than at `470fde3b`, with the restored checks. `deadcode` finds nothing, and what `duplicates` still lists is almost all imports.
