@@ -1,6 +1,7 @@
 # Bug 266: a recovery spliced the two sides of a log that had gone back
 
 **Fixed** by [the fifth fix](#the-fifth-fix-readers-follow-the-hashes), which replaces the seams of the third and most of [what was not compared](#what-is-not-compared).
+For a release's fork, [three cases are still open](#what-is-open).
 
 ## How it showed
 A tester of the fix of [bug 251](bug-251-a-store-in-a-machines-folder.md) let a log [go back unheard](bug-96-a-log-goes-on-unheard.md), on separate processes. One history node kept the first side, and all others had the second.
@@ -183,3 +184,27 @@ A node stays unready while another node's store may have a copy, or the operator
 To refuse a snapshot in a gap would so close just a part, and would refuse the old snapshot of an honest idle group. It was not done, and the limits of the promises say what is left. The mend is a snapshot that keeps the hash of its last whole block.
 
 The two tests that replace `TestADamagedSegmentCutsNoEarlierBlockOff` were read. They check every segment's blocks where it checked one block, and demand an error only where the rule has changed: at a damaged footer with no index, relay or word.
+
+## The sixth fix: history has every batch's hash
+A snapshot ends with any batch, and history had only the hash of each block's last. `TestASnapshotOrLedgerOfAForksOtherSideIsRefused` showed that the other side's snapshot passed within a block, and wherever only an index was left.
+It also showed what the reviews had missed: **a ledger of the other side passed even where a segment had its block.** The ledger was compared by its block's hash, which both sides of a fork share.
+
+**Each block now lists its batches' hashes, and the index has a posting for each.** A snapshot's proof and a ledger's head are looked up there (`Catalog.SideOfHash`), in a segment or in the index of dropped blocks.
+One more posting marks each block that has them all. So a missing hash shows the other side, also in an index that was merged from both versions. Hosts, relays and the backup's files are unchanged.
+
+| Option | |
+|---|---|
+| The hashes only in the index | The first try. But a segment's damaged index is built again from its blocks, and must come out the same |
+| The snapshot keeps the hash of its last whole block | The second review's mend. It says nothing of the results after that block, and the fork may begin among those |
+| The backup asks a relay for a link from the proof to a block's end | It would also reach beyond history's end. It needs a new call and a new file, and gives nothing while no relay answers. Not built |
+| Refuse every snapshot that no hash links, until the operator vouches | That is the rule for history's blocks. It would refuse honest backups: one that stopped just after a snapshot, and an idle group's after a gap. Not built |
+
+**Cost.** About 9 bytes for each batch in its segment's blocks, and about 8 in each index for a batch that is not its block's last. At 1,000 batches a second that is 0.7 GB a day in the indexes, which are kept for good. An idle log has one batch in a block. These figures are reckoned, not measured.
+
+The first release's blocks are compared as before (`TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan`, `TestAnIndexWithoutItsParentsHashIsLinkedByTenures`). No test has a fork between two real binaries.
+
+### What is open
+Each takes a release's fork, and can give wrong state. Each has a marked test.
+- **A snapshot whose proof is beyond history's end.** An honest snapshot is so for a few seconds. The mend is for the backup to keep the older snapshot until history has passed the newer one's *proof*, and not only its position, and for a restore to begin from that older one.
+- **A snapshot or a ledger in a gap without an index.** The hashes are gone, so only the operator's word could close this.
+- **A host whose proof the relays have pruned.** `Relay.Counterpart` then goes by the tenure. That concerns a host that was down for longer than the retention, or was restored from a snapshot beyond the backup's history. The mend is for the relay to ask history for `SideOfHash`, which takes a new call.

@@ -58,6 +58,7 @@ func (a *assembler) add(b *entry.Batch) {
 	last.Last, last.Seq, last.Hash, last.unsettled = b.Last, b.Seq, b.Hash, last.unsettled+len(b.Entries)
 	a.tenures = a.tenures.With(b)
 	last.Rules, last.Tenures, last.Teams = b.Rules, a.tenures, entry.MergeTeams(last.Teams, b.Teams...)
+	last.Batches = append(last.Batches, b.Hash)
 	last.entries, last.code = append(last.entries, b.Entries...), append(last.code, b.Code...)
 	last.notes = append(last.notes, make([]*entry.Settlement, len(b.Entries))...)
 	size := b.Msgsize()

@@ -7,6 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -125,5 +129,23 @@ func TestALogWhoseSettlementsAllComeLateIsFetchedOnlyAFewTimes(t *testing.T) {
 	err := follow(t.Context(), c.Dial(certs.Operator), new(segment.Block), blocks)
 	if len(blocks) != int(end-forkBlocks) {
 		t.Errorf("of %d blocks it gives %d, for %d batches fetched: %v", end, len(blocks), fetched.Load(), err)
+	}
+}
+
+func TestASegmentKnowsEveryBatchOfItsBlocks(t *testing.T) {
+	var a assembler
+	for hash := range uint64(3) {
+		a.add(&entry.Batch{Seq: hash + 1, Block: 1, Hash: (hash + 1) << 32})
+	}
+	ref, data := sealOne(&a.open[0].Block)
+	store := objects.Folder(vfs.NewMem(), "/store")
+	sealed := catalog.New(store, &cluster.File{})
+	if err := errors.Join(store.Create(t.Context()), sealed.Put(t.Context(), ref, data)); err != nil {
+		t.Fatal(err)
+	}
+	for hash, want := range map[uint64]segment.Side{1: segment.SameSide, 2: segment.SameSide, 3: segment.SameSide, 4: segment.OtherSide} {
+		if side, err := sealed.SideOfHash(t.Context(), 1, hash<<32); side != want || err != nil {
+			t.Errorf("hash %d gives side %d: %v", hash, side, err)
+		}
 	}
 }

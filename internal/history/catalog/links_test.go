@@ -163,7 +163,7 @@ func TestBlocksThatDamageHasCutOffNeedTheRunningLogOrTheOperatorsWord(t *testing
 		c := open(t, store)
 		for _, goesOn := range []bool{false, true} {
 			_, _ = c.Block(t.Context(), 25) // which finds the damage
-			c.Anchor(t.Context(), func(end *segment.Block) bool { return goesOn && end.Seq == 20 })
+			c.Anchor(t.Context(), func(end *segment.Block) bool { return goesOn && end.Seq == segmenttest.Side{}.Blocks(20, 20)[0].Seq })
 			if _, err := c.Linked().Block(t.Context(), 15); (err == nil) != goesOn || err != nil && !strings.Contains(err.Error(), "vouchedBeforeBlock to 31") {
 				t.Errorf("if the log goes on from block 20 (%v), block 15 gives %v", goesOn, err)
 			}
@@ -184,6 +184,34 @@ func TestIndexesOfDroppedBlocksAreLinkedByHashes(t *testing.T) {
 		must(t, store.Put(t.Context(), indexes[0].Name, strings.NewReader(string(data)), indexes[0].Bytes))
 		if _, err := open(t, store).Linked().Locate(t.Context(), common.Hash{1}, 50); !errors.Is(err, want) {
 			t.Errorf("with an early index of %+v, an unknown hash gives %v", side, err)
+		}
+	}
+}
+
+// An index of the first release lacks the hash of the batch before its first block. Its tenures still show a log that has gone back.
+func TestAnIndexWithoutItsParentsHashIsLinkedByTenures(t *testing.T) {
+	for side, want := range map[segmenttest.Side]error{{}: nil, goneBackSide: entry.ErrFork} {
+		store := newStore(t)
+		c := open(t, store)
+		for first := uint64(21); first < 41; first += 5 {
+			builder := segment.NewBuilder()
+			for _, b := range (segmenttest.Side{}).Blocks(first, first+4) {
+				if b.Number == 21 {
+					b.Parent = 0
+				}
+				builder.Add(&b, nil, nil)
+			}
+			ref, data := builder.Finish()
+			must(t, c.Put(t.Context(), ref, data))
+		}
+		mergeAll(t, c)
+		for _, ref := range c.Segments(0) {
+			must(t, store.Delete(t.Context(), ref.Name()))
+		}
+		putByHand(t, c, segmenttest.Side{}, [2]uint64{41, 50})
+		putByHand(t, c, side, [2]uint64{1, 20})
+		if _, err := open(t, store).Linked().Block(t.Context(), 15); !errors.Is(err, want) {
+			t.Errorf("block 15 of %+v gives %v", side, err)
 		}
 	}
 }

@@ -92,6 +92,18 @@ func (c *Catalog) ContradictsBatch(ctx context.Context, seq, tenure uint64) (boo
 	})
 }
 
+// SideOfHash compares history with a batch that has this hash, anywhere in the block with this number. It can tell for dropped blocks too, by their index.
+func (c *Catalog) SideOfHash(ctx context.Context, number, hash uint64) (segment.Side, error) {
+	return persist(ctx, c, func(s *contents) (segment.Side, error) {
+		for _, refs := range [][]segment.Ref{s.segments, s.indexes} {
+			if i := slices.IndexFunc(refs, func(r segment.Ref) bool { return r.FirstBlock <= number && number <= r.LastBlock }); i >= 0 {
+				return read(ctx, c, refs[i], func(f *segment.File) (segment.Side, error) { return f.SideOfHash(ctx, number, hash) })
+			}
+		}
+		return segment.Unlinked, nil
+	})
+}
+
 // EndOf returns what File.End does, for one of the store's objects.
 func (c *Catalog) EndOf(ctx context.Context, ref segment.Ref) (*segment.Block, error) {
 	return read(ctx, c, ref, func(f *segment.File) (*segment.Block, error) { return f.End(), nil })

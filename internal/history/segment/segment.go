@@ -41,6 +41,8 @@ type Block struct {
 	Seq, Hash   uint64         // of its last batch
 	Rules       compat.Version // likewise
 	Parent      uint64         // the Hash of the block before
+	// Batches has the Hash of each of its batches, since a snapshot may end with any. It is empty if version 1 sealed the block.
+	Batches []uint64
 	// Tenures has the log's up to its last batch. A segment stores them once, for all its blocks.
 	Tenures entry.Tenures `msg:"-"`
 	// Teams has the settings that its batches hold. A segment stores those once too, and only File.Teams gives them back.
@@ -174,7 +176,8 @@ func term(kind int, hash uint64) Term { return Term(uint64(kind)<<48 | hash>>16)
 
 // leadsToBlocks reports whether the term's values are numbers of blocks. The others' are positions.
 func (t Term) leadsToBlocks() bool {
-	return t>>48 == InBlock(common.Hash{})>>48 || t>>48 == Code(common.Hash{})>>48 || t>>48 == lastBatch(0)>>48
+	return t>>48 == InBlock(common.Hash{})>>48 || t>>48 == Code(common.Hash{})>>48 || t>>48 == lastBatch(0)>>48 ||
+		t>>48 == earlierBatch(0)>>48 || t == allBatches
 }
 
 // Transaction leads to the positions of a transaction's attempts.
@@ -185,6 +188,12 @@ func InBlock(hash common.Hash) Term { return term(1, binary.BigEndian.Uint64(has
 
 // lastBatch leads to the number of the block whose last batch has this hash.
 func lastBatch(hash uint64) Term { return term(254, hash) }
+
+// earlierBatch leads to the number of the block that has a batch with this hash before its last.
+func earlierBatch(hash uint64) Term { return term(253, hash) }
+
+// allBatches leads to the numbers of the blocks that have a posting for each batch. Version 1 made one only for the last.
+const allBatches = Term(252 << 48)
 
 // Code leads to the numbers of blocks that hold the code with this hash.
 func Code(hash common.Hash) Term { return term(2, binary.BigEndian.Uint64(hash[:])) }

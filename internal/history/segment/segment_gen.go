@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.Time)
 	o = msgp.AppendString(o, string(z.Ancestry))
@@ -23,6 +23,10 @@ func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Hash)
 	o = msgp.AppendUint8(o, uint8(z.Rules))
 	o = msgp.AppendUint64(o, z.Parent)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Batches)))
+	for za0002 := range z.Batches {
+		o = msgp.AppendUint64(o, z.Batches[za0002])
+	}
 	return
 }
 
@@ -34,8 +38,8 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
@@ -99,13 +103,31 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Parent")
 		return
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Batches")
+		return
+	}
+	if cap(z.Batches) >= int(zb0006) {
+		z.Batches = (z.Batches)[:zb0006]
+	} else {
+		z.Batches = make([]uint64, zb0006)
+	}
+	for za0002 := range z.Batches {
+		z.Batches[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Batches", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Block) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Batches) * (msgp.Uint64Size))
 	return
 }
 

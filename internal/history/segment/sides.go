@@ -80,6 +80,19 @@ func (o Object) SideOfEnd(ctx context.Context, number, hash uint64) (side Side, 
 	return side, nil
 }
 
+// SideOfHash compares the file with a batch that has this hash, anywhere in the block with this number.
+// It is Unlinked if the file lacks that block, or if version 1 sealed the block and the hash is not that of its last batch.
+func (f *File) SideOfHash(ctx context.Context, number, hash uint64) (Side, error) {
+	for _, t := range []Term{lastBatch(hash), earlierBatch(hash), allBatches} {
+		if found, err := f.Last(ctx, t, number); err != nil {
+			return Unlinked, err
+		} else if found == number {
+			return sideIf(t != allBatches), nil
+		}
+	}
+	return Unlinked, nil
+}
+
 // parent returns the hash of the batch before the file's first, or zero if it is an index that lacks that hash.
 func (f *File) parent(ctx context.Context) (uint64, error) {
 	if f.footer.Parent != 0 || len(f.footer.Blocks) == 0 {

@@ -144,6 +144,12 @@ func (b *Builder) Add(block *Block, records []*Record, code [][]byte) {
 	b.file.footer.Teams = entry.MergeTeams(b.file.footer.Teams, block.Teams...)
 	b.append(&b.blocks, block.Number, block)
 	b.post(lastBatch(block.Hash), block.Number)
+	if n := len(block.Batches); n > 0 {
+		b.post(allBatches, block.Number)
+		for _, hash := range block.Batches[:n-1] {
+			b.post(earlierBatch(hash), block.Number)
+		}
+	}
 	b.post(InBlock(block.Ancestry.Hash()), block.Number)
 	b.post(InBlock(entry.Opening(block.Number, block.Ancestry).Hash), block.Number)
 

@@ -104,21 +104,35 @@ type past struct {
 
 func (p *plan) past() past { return past{p.Backup, p.sealed, p.base.lineage(), p.certain} }
 
-// contradicts reports whether history can't be of the same side as a batch that a node has seen. Sides that ran one after the other differ in their blocks' times.
+// contradicts reports whether history can't be of the same side as a batch that a node has seen.
 func (p past) contradicts(ctx context.Context, seen protocol.Proof) (bool, error) {
 	switch {
 	case seen.Block == 0 || !p.lineage.Has(segment.Ref{Log: seen.Log, LastBlock: seen.Block}):
 		return false, nil
 	case seen.Block > p.end.LastBlock:
 		return seen.Position < p.end.Last, nil
-	case !p.sealed.Has(seen.Block):
-		return p.sealed.ContradictsBatch(ctx, seen.Seq, seen.Tenure)
 	}
-	b, err := p.sealed.Block(ctx, seen.Block)
+	return contradictsBatch(ctx, p.sealed, seen)
+}
+
+// contradictsBatch goes by the batch's hash wherever history has those of its block, and otherwise by its tenure or its block's time and end.
+func contradictsBatch(ctx context.Context, sealed *catalog.Catalog, seen protocol.Proof) (bool, error) {
+	if seen.Block == 0 {
+		return false, nil
+	}
+	side, failure := sealed.SideOfHash(ctx, seen.Block, seen.Hash)
+	if side != segment.Unlinked {
+		return side == segment.OtherSide, nil
+	}
+	if !sealed.Has(seen.Block) {
+		differs, err := sealed.ContradictsBatch(ctx, seen.Seq, seen.Tenure)
+		return differs, cmp.Or(err, failure)
+	}
+	b, err := sealed.Block(ctx, seen.Block)
 	if err != nil {
 		return false, err
 	}
-	return b.Time != seen.Time || seen.Seq > b.Seq || seen.Seq == b.Seq && seen.Hash != b.Hash, nil
+	return b.Time != seen.Time || seen.Seq > b.Seq || seen.Seq == b.Seq && seen.Hash != b.Hash, failure
 }
 
 // contradictsState reports whether a group's state is not one that history leads through. Its proof may lie beyond history or in a gap,
@@ -155,17 +169,18 @@ func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied
 // checkLedgerSide refuses a ledger that was read from another side than history has now.
 func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
 	differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash())
-	if err == nil && !differs && !sealed.Has(l.Head.Block) {
-		differs, err = sealed.ContradictsBatch(ctx, l.Head.Seq, cmp.Or(l.Head.Tenure, l.Tenures.At(l.Head.Seq)))
+	if err == nil && !differs {
+		last := l.Head.Proof()
+		last.Tenure = cmp.Or(last.Tenure, l.Tenures.At(last.Seq))
+		differs, err = contradictsBatch(ctx, sealed, last)
 	}
-	if isDamage(err) {
-		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
-	} else if err != nil {
-		return err
-	} else if differs {
+	if differs {
 		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
+	} else if isDamage(err) {
+		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
+		return nil
 	}
-	return nil
+	return err
 }
 
 // checkStartsSide compares history with the ledger, and with the snapshots that a restore will begin from.

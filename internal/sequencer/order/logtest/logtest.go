@@ -20,7 +20,8 @@ import (
 type Log struct {
 	Senders   int // how many there are
 	Contracts int
-	StepMs    int64 // between batches
+	StepMs    int64  // between batches
+	Tenure    uint64 // of the next batches
 	// Avoid, if set, names the contracts that get no new entries.
 	Avoid func(common.Address) bool
 
@@ -69,7 +70,7 @@ func (l *Log) Grow(n int) *entry.Batch {
 		request.Submissions = append(request.Submissions, protocol.Submission{Attempt: l.attempt()})
 	}
 	l.wallMs += l.StepMs
-	b, replies := l.machine.Apply(&protocol.Proposal{WallMs: l.wallMs, Requests: []*protocol.SubmitRequest{request}})
+	b, replies := l.machine.Apply(&protocol.Proposal{WallMs: l.wallMs, Tenure: l.Tenure, Requests: []*protocol.SubmitRequest{request}})
 	for i, admission := range replies[0].Admissions {
 		if admission.Status == protocol.NonceGap {
 			l.next[request.Submissions[i].Attempt.Sender] = admission.Next

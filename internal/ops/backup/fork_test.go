@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/segment/segmenttest"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
+)
+
+// The sides of a release's fork have the same tenures, times and blocks' hashes.
+var forkedSide = segmenttest.Side{Name: 1}
+
+// These are the batches of each of a segmenttest.Side's blocks.
+const firstBatch, lastBatch = 0, 1
+
+func headAt(side segmenttest.Side, block uint64, batch int) protocol.Head {
+	b := side.Blocks(block, block)[0]
+	return protocol.Head{Seq: b.Seq - uint64(lastBatch-batch), Hash: b.Batches[batch], Tenure: b.Tenures.At(b.Seq), Block: block, Time: b.Time, Ancestry: b.Ancestry}
+}
+
+func (h holding) past(t *testing.T) past {
+	b := &Backup{Cluster: &cluster.File{}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	sealed := catalog.New(h.store(t), b.Cluster)
+	if err := sealed.Refresh(t.Context(), true); err != nil {
+		t.Fatal(err)
+	}
+	return past{b, sealed, catalog.Lineage{}, sealed.End()}
+}
+
+// checkSnapshotAt is checkSnapshot for the store of a host that has followed a log up to a head.
+func (p past) checkSnapshotAt(t *testing.T, head protocol.Head) error {
+	snapshot := folder{vfs.NewMem(), "/snapshot"}
+	s, err := store.Open(snapshot.fs, snapshot.path, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Reach(head.Proof())
+	if err := errors.Join(s.Apply([]protocol.Result{{Outcome: &entry.Outcome{}}}, 0), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return p.checkSnapshot(t.Context(), 0, snapshot, snapshot)
+}
+
+// tellsSidesApart demands that a snapshot and a ledger which end with a batch pass if they are of history's side, and only then.
+func (p past) tellsSidesApart(t *testing.T, block uint64, batch int) {
+	t.Helper()
+	for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: entry.ErrFork} {
+		head := headAt(side, block, batch)
+		if err := p.checkSnapshotAt(t, head); !errors.Is(err, want) {
+			t.Errorf("a snapshot of side %d gives %v", side.Name, err)
+		}
+		if err := p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head}); !errors.Is(err, want) {
+			t.Errorf("a ledger of side %d gives %v", side.Name, err)
+		}
+	}
+}
+
+var droppedBlocks = [][2]uint64{{1, 10}, {11, 20}, {21, 30}, {31, 40}}
+
+func TestASnapshotOrLedgerOfAForksOtherSideIsRefused(t *testing.T) {
+	for name, h := range map[string]holding{
+		"in a segment": {segments: [][2]uint64{{1, 30}}},
+		"in an index":  {dropped: droppedBlocks, segments: [][2]uint64{{41, 50}}},
+	} {
+		for _, batch := range []int{firstBatch, lastBatch} {
+			t.Run(fmt.Sprint(name, ", batch ", batch), func(t *testing.T) {
+				p := h.past(t)
+				p.tellsSidesApart(t, 20, batch)
+				if err := p.checkSnapshotAt(t, headAt(forkedSide, segmenttest.LastShared, batch)); err != nil {
+					t.Errorf("a snapshot from before the fork gives %v", err)
+				}
+			})
+		}
+	}
+}
+
+// The first release stored only the hash of each block's last batch, so a snapshot that ends within a block is compared by its tenure.
+func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
+	old := segmenttest.Side{OnlyLastBatches: true}
+	inSegment := holding{old, nil, [][2]uint64{{1, 30}}}.past(t)
+	inSegment.tellsSidesApart(t, 20, lastBatch)
+	for _, p := range []past{inSegment, holding{old, droppedBlocks, [][2]uint64{{41, 50}}}.past(t)} {
+		for _, batch := range []int{firstBatch, lastBatch} {
+			if err := p.checkSnapshotAt(t, headAt(old, 20, batch)); err != nil {
+				t.Errorf("batch %d of history's side gives %v", batch, err)
+			}
+			goneBack := headAt(segmenttest.Side{Name: 1, LateSeconds: 5}, 20, batch)
+			if err := p.checkSnapshotAt(t, goneBack); !errors.Is(err, entry.ErrFork) {
+				t.Errorf("batch %d of a log that has gone back gives %v", batch, err)
+			}
+		}
+	}
+}
+
+func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing.T) {
+	known.Bug(t, 266)
+	for name, h := range map[string]holding{
+		"beyond history's end":      {segments: [][2]uint64{{1, 19}}},
+		"in a gap without an index": {segments: [][2]uint64{{401, 410}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if h.past(t).checkSnapshotAt(t, headAt(forkedSide, 20, firstBatch)) == nil {
+				t.Error("the snapshot passes")
+			}
+		})
+	}
+}
