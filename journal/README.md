@@ -84,6 +84,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - The second core's [first results](second-core-results.md) and [its last](second-core-last-results.md). †
 - [The first results of gateways and lanes](lanes-first-results.md)
 - [The first release's results](results-of-the-first-release.md), with every run and target.
+- [What the fixes of version 2 cost](the-cost-of-version-2.md)
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
 - [Cold hosts, wake-ups and the tail of `eth_call`](cold-hosts.md)

@@ -11,6 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 )
@@ -23,6 +26,15 @@ func TestEveryMetricExists(t *testing.T) {
 	}
 	if response, err := http.Post(c.File.URLs()[0], "application/json", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}`)); err == nil {
 		response.Body.Close()
+	}
+	// So does a subscription.
+	socket, err := ethclient.Dial(strings.Replace(c.File.URLs()[0], "http", "ws", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	if _, err := socket.SubscribeNewHead(t.Context(), make(chan *types.Header, 100)); err != nil {
+		t.Fatal(err)
 	}
 	var served strings.Builder
 	for _, n := range c.File.Nodes {

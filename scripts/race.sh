@@ -14,6 +14,7 @@ packages=$(go list -f '{{.ImportPath}} {{join .Imports " "}} | {{join .TestImpor
 	grep -E ' sync(/atomic)? .*\|' | grep -vE "^[^ ]*$slow|\|.*/ops/devnet" | cut -d' ' -f1)
 
 # The detector makes nodes ten times slower, and their time-outs stay the same. So fewer run at once.
-at_once=$(($(nproc) / 6 + 1))
+# So many packages, with so many tests each, make about one test for each core.
+at_once=$(nproc | awk '{ print int(sqrt($1) + 0.5) }')
 # shellcheck disable=SC2086
 go test -race -short -p "$at_once" -parallel "$at_once" "$@" $packages

@@ -11,6 +11,7 @@ func TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack(t *testing.
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
+	r.Rest() // what the host answers while it is alone may be wrong: that is the limit
 	r.Stop(second)
 	r.Stop(third)
 	r.StartHost(first)

@@ -27,12 +27,12 @@ type cost struct{ seconds, cpuSeconds float64 }
 // unknownCost gives a test that was never recorded a set to itself, and an early start.
 var unknownCost = cost{seconds: 60, cpuSeconds: 60 * coresInSet}
 
-// shares is how much of its set a test takes. Tests that share a set keep under half of its cores busy, on average.
+// shares is how much of its set a test takes. Tests that share a set keep at most 60% of its cores busy, on average.
 func (c cost) shares() int {
 	switch cores := c.cpuSeconds / c.seconds; {
-	case cores < 0.5:
+	case cores < 0.6:
 		return wholeSet / 4
-	case cores < 1:
+	case cores < 1.2:
 		return wholeSet / 2
 	}
 	return wholeSet

@@ -291,6 +291,9 @@ func (r *Rig) Outlast() {
 	r.envs[relay.Name] = r.Start(relay.Name, sequencer.Run)
 }
 
+// Rest ends the load, and the questions to the hosts.
+func (r *Rig) Rest() { r.rest() }
+
 // Check ends the load. Every host must then count every receipt and have its
 // replicas' digest, and every answer that any host gave must have been right.
 func (r *Rig) Check() {

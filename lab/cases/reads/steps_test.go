@@ -73,7 +73,9 @@ func (c *client) emit(from *testnet.Account, number int) gjson.Result {
 // numbersOf returns the numbers of some of the emitter's events.
 func numbersOf(events gjson.Result) (numbers []int) {
 	for _, e := range events.Array() {
-		numbers = append(numbers, int(testnet.Quantity(e.Get("topics.0"))))
+		if e.Get("transactionIndex").Str != "0x0" { // which is a block's opening
+			numbers = append(numbers, int(testnet.Quantity(e.Get("topics.0"))))
+		}
 	}
 	return numbers
 }
