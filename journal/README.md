@@ -75,6 +75,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [A design for EIP-7702](eip-7702.md), which is not built.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)
+- [One table of health](one-table-of-health.md), and replacing a leader or a lane that is slow. A patch, not yet applied.
 - [A hang of `forge script`](a-hang-of-forge-script.md)
 
 ## Cost and scale

@@ -1,0 +1,76 @@
+# One table of health
+
+**This is a patch, and is not yet applied:** `git apply journal/patches/p-health.patch`. Apply it before the pool, the lane, the sequencer or the hosts are rebuilt, since it touches their callers.
+
+## The problem
+Each bug about a sick node added a detector, with timers of its own. They shared nothing: a host that had told one of them that it was stalled was healthy to the next.
+None of them measured speed, so a leader or a lane with a twentieth of a core kept its role, and `weft status` said that all was well ([bug 244](bug-244-a-lane-that-keeps-stopping.md)).
+
+| Detector | Timers | Callers | Bugs | Tests that pin it (`Test…`) | After the patch |
+|---|---|---|---|---|---|
+| `peers`: demotion and silence | 1 s, 75 ms, 60 ms for a handshake | `Ask`, `remote.Slots` | [hot chain](hot-chain.md), [cold hosts](cold-hosts.md) | `Ask`, `AnOpenQuestionReaches…` | **In the table** |
+| `peers/suspicion.go`: pings | 50 ms and four fractions of it; 200 ms | outcomes, code, hosts' inputs, searches for events | 158, 179, 194 | `NoOutcomeWaitsForALeadThatIsSuspected`, `NotEveryOutcomeWaits…` | **Deleted** |
+| `peers/hedges.go`: slack | 2 s, 1 s | the two above | | `OneLateAnswerIsNotTakenForOverload` | **In the table** |
+| `peers/stall.go`, and the method `Stall` | 100 ms | outcomes, inputs | 149 | `NoOutcomeWaitsUntilAStalledLead…`, `NoInputWaitsUntil…` | **Deleted.** `host/stalls.go` feeds the host's report |
+| `host`: groups that are passed over | 25 ms poll, 1 s, 10 s | inputs | 36, 37 | `AChainOfInputsWaitsOnce…`, `ALeadDoesNotWaitForEver…` | **In the table.** The deadline of 1 s stays |
+| `fetch`: hung groups | 500 ms, and a repeat each 25 ms | outcomes, through `Suspect` | 36, 37 | `AKeyIsNotHeldUpByAWriterWhoseGroup…` | **In the table.** The deadline stays |
+| `order/lane.go`: fitful nodes | 150 ms, 1 s; 300 ms of silence | the lane's name | 244 | `fitful_lane_test.go`, `testdata/lane` | **Replaced by the meter.** Silence stays |
+| `peers/outcome.go`: backlogs | 1 s, 250 ms | outcomes | 36 | `AGroupThatWorksThroughABacklog…` | Stays, as a deadline |
+| `fetch`: suspected groups | 250 ms | the pool's parking, room and pace; the lane | 40, 185 | most of `txpool`'s tests of outages | Left |
+| `txpool`: brakes | 500, 100 ms; 1, 3, 10 s; two for the rate | admission | 68, 120 | `brakes_test.go` | Left |
+| `txpool`: roll call | 1 s | gaps in nonces | 150 | `txpool`'s tests of missing nonces | Left |
+| `txpool`: the lane's link | 400, 600 ms; 1, 1.2, 2, 2, 4.6, 8 s | offers | 40, 185 | `links_test.go` | Left |
+| `sequencer/fitness.go` | 3 s, and three of 1 s | hand-over, readiness | 38, 46, 81 | `fitness_test.go` | Left, and now also reads the table |
+| `peers/hail.go` | 250 ms, 1.5 s | hand-over | 82 | `TheLeadGoesWhereMostGatewaysReach` | Left |
+| `sequencer/links.go` | 100, 250, 250 ms; 2, 5, 30 s | hand-over | 186, 215 | `slow_link_test.go` | Left |
+| `consensus/slowlinks.go`, `rpc/arrival.go` | 3 s, 50 ms | elections | 172, 211, 253 | `ASlowLeaderIsBorne…` | Left |
+| `chain/rebuild.go` | 750 ms, 5 s | searches for events | | `rebuilt_test.go` | Left; its pings are the table's |
+| `gateway/hosts.go`; `peers/leader.go` | 1 s; 100, 15 ms | readiness; finding the leader | | `hosts_test.go`, `leader_test.go` | Left |
+
+## The design
+`platform/detector` has two step functions. It has no clock, goroutine or socket, and `lab/lint` holds it to that.
+
+**The report.** Each write of replies begins with a frame of 17 bytes: the node's position, and its oldest wait. The wait counts only what the node's *own machine* holds up, and never a queue. Any other node would have the same queue, so to judge by it would send an overload round the network.
+
+**The table** (`table.go`, driven by `peers/health.go`). `State` is the one function that judges.
+
+| State | Evidence | Callers then |
+|---|---|---|
+| down | A ping is open for 50 ms, or has failed. A request has failed. The node has waited for 100 ms, and its position has not moved. For a group: a request is overdue, or another node says so | do without it |
+| lagging | It has waited for 50 ms, or has lost a hedged request | ask it last, but give its work to no other group |
+
+Evidence expires after a second. Time-outs stretch while live nodes answer pings slowly. A host is pinged only while somebody waits for its group and it has said nothing for 25 ms, so quiet nodes get no message.
+A caller asks `IsDown` before it waits, and `Watch` or `AwaitDown` while it waits. It reports a missed deadline with `Overdue`.
+
+**The meter** (`meter.go`) runs in sequencers, lanes and gateways, and not in hosts. It takes a sample every 10 ms, on a goroutine of its own. For each 100 ms it keeps the longest of three times: the write under way; how late a sample came; and the time for which the main loop had work, less the process's CPU time.
+The node reports the median of the last 15. A role is handed over if that is 50 ms or more, and four times another node's. The leader has the followers' reports from their replies to heartbeats. Each `SubmitRequest` carries the figure too, so that the lane's name stays a function of the log.
+
+## Results
+On real processes, on four busy cores, at 200 calls a second of one counter, in two runs: a leader with a twentieth of a core was replaced after 0.9 s, a leader whose syncs took 400 ms after 0.8 to 0.9 s, and a lane with a twentieth of a core after 0.9 to 1.2 s.
+`weft status` named each. `scripts/slow.sh SlowLeaderOrLane` repeats that.
+
+The tests of `platform/{detector,rpc,peers,health}`, `sequencer/order`, `model/protocol` and `lab/lint` pass. The others have not all been run.
+
+## What failed, and wrong guesses
+- **The lane changed 73 times in 5 s** in the first version, when all nodes kept stopping. The lane's finisher put the figure in its requests, but a gateway's pool has a finisher too, which said 0. It is now set in one place, `submitPiece`. And the first node to say that it is slow would lose the lane to one that has yet to say so, so the comparison must hold for 300 ms.
+- **A late timer does not show all starvation.** Stops of 19 ms make a sample 10 ms late. That is why the meter compares work with CPU time.
+- **But that shows only while the node has work.** By reasoning, such a lane would seem well as soon as it was replaced, and come back every two seconds. So a node that becomes slow twice within 30 s counts as slow for 30 s.
+- **The position can't replace `backlogs`** (reasoned). "Not overdue while the lead's position moves" is simpler. But a group that returns with a backlog of ten seconds moves all that time, and would hold up transactions that don't touch it, against P5.
+- **The position can't end `Overdue` either** (reasoned). A host whose reads hang executes on, and still gives no witness. Only the answer to the overdue request shows that it works.
+- **A report in each reply** was not built. It would cost a clock reading, a lock and 17 bytes for each call. Replies that share a write have the same report anyway.
+- **The age of the loop's queue,** as the lane's wait, was not built: the standby always has a shorter one.
+
+## What the patch gives up
+- A lane whose *link* to the leader keeps stopping for 150 to 300 ms, while its process runs, is no longer replaced. The rule that was deleted saw that; no test did. To get it back, give the meter the gaps between the leader's replies.
+- If all of a group's hosts hang at reading a stored outcome, and go on executing, they lag and are not down. That outcome then waits for its deadline of 1 s, where it waited about 0.2 s (reasoned).
+- A search for events now does without a stalled group at once, as without a silent one, and its client is not charged for that.
+- **It changes version 2's formats:** `SubmitRequest`, which Raft's records hold, two fields of the sequencer's snapshot, and the wire. Delete dev networks of earlier commits. If version 2 has been released by then, the patch needs a version 3.
+
+## What is left, and how to move it
+1. **`fetch`'s suspected groups.** Add `Watch` to `fetch.Hosts`, and call it from `watch` for fetches that are 25 ms old. Call `Overdue` at the deadline. `IsSuspected` becomes `IsDown`, and `OnReturn` fires when that turns false. Jobs would then park after 90 ms and not 250, so do it with the pool's tests at hand.
+2. **The brakes.** Return a group's window by `Member.Report().Position`, which comes with every witness, and delete `Progress` and its polls. Mind that the position is the executed prefix: it does not tell light entries from heavy ones, and a host that stands by is behind on purpose.
+3. **The roll call** is the only detector that asks quiet groups. It goes when a sender's nonces meet in one place.
+4. **The lane's link.** Replies to `Offer` already carry the lane's report. Give `Watch` a form for one node, in place of `silentAfter` and `bypassAfter`. The four timers for shortfalls become one `Overdue`.
+5. **`Fitness.Hangs`** is a report of over 3 s; only the rule for a quorum with room needs care. `Hail` can be a ping whose caller the server counts. Keep `links.go` and `slowlinks.go`: they judge links and not nodes, and no report of a node can.
+6. **The simulation** still has its own map of suspected groups (`lab/sim/inputs.go`), and no meter. Give each node a `Table`, and call `Heard` and `Failed` in `call`. The pool's scripted network runs the real meter already.
+7. **The rebuilt sequencer and lane** must keep calling `Env.MeasureSpeed`, with `HasWork` true if any of their serial loops has work.
