@@ -1,7 +1,7 @@
 # Bug 266: a recovery spliced the two sides of a log that had gone back
 
 **Fixed** by [the fifth fix](#the-fifth-fix-readers-follow-the-hashes), which replaces the seams of the third and most of [what was not compared](#what-is-not-compared).
-For a release's fork, [three cases are still open](#what-is-open).
+For a release's fork, [a host's disk can still pass](#what-is-open).
 
 ## How it showed
 A tester of the fix of [bug 251](bug-251-a-store-in-a-machines-folder.md) let a log [go back unheard](bug-96-a-log-goes-on-unheard.md), on separate processes. One history node kept the first side, and all others had the second.
@@ -203,8 +203,32 @@ One more posting marks each block that has them all. So a missing hash shows the
 
 The first release's blocks are compared as before (`TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan`, `TestAnIndexWithoutItsParentsHashIsLinkedByTenures`). No test has a fork between two real binaries.
 
+## The seventh fix: what no hash links is not used
+The sixth left three cases of a release's fork, each with a marked test. Two are closed, and the third is narrower.
+
+**A snapshot or a ledger in or before a gap without an index is refused** until the operator vouches, like history's blocks before such a gap (`ops/backup/links.go`). The batch just before the gap's end needs no word, since the next block names it.
+A backup mends that by itself: it takes a new snapshot, even at the same position, and asks the sequencers for a new ledger. Until then its round fails.
+
+**A snapshot whose proof is beyond history's end yields to an earlier snapshot, or to the genesis.** A backup keeps the earlier snapshot until history has reached the later one's proof, and one round waits for that.
+A recovery first looks in the blocks that it has sealed from survivors and unsealed batches. It renames a snapshot that it passes over, so the new log never sees it. Only if no earlier state leads to history's end does it take the operator's word.
+There are two exceptions. A restore that replays nothing leaves the host its proof, which the running log compares. And if history ends under the first release's rules, the snapshot passes as it did: those backups kept no earlier snapshot, and their blocks lack most hashes anyway.
+
+| Option | |
+|---|---|
+| Leave every such snapshot to the running log | A replay replaces the proof, since the results then come from history. A store would need two proofs. And a recovery's new log can't compare the old log's batches |
+| Only look in the unsealed batches | A backup saves those only once history stalls, so the usual few seconds would stay open. It is done as well |
+| Refuse at once | Any backup that is lost just after a snapshot would need the operator's word |
+
+**A relay asks history for a pruned proof's hash** (`CompareBatch`), and so does the leader, which then stops that host. If history gives no answer in a second, the tenure decides as before.
+History itself replays nothing onto a store whose proof it contradicts, so a host that needs history is compared however long history was away. A new leader's canvass looks only for losses, so it does not wait for history.
+
+**Cost.** One more snapshot of a group for a few seconds. A group with only one snapshot, whose proof history never reached, is replayed from the genesis. A host with a pruned proof comes back a second or two later while history is away. One new call, and a field in `ReplayRequest`; nothing on the main path.
+
+**Tests.** `TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock` has lost its mark. `unlinked_test.go` has whole restores and recoveries, and `TestHistoryTellsAHostWithAPrunedProofThatItIsOfAForksOtherSide` a relay, the leader and history. Their proofs are altered by hand: no test has a fork between two real binaries.
+`TestALedgerOfAnotherSideIsRefused` now vouches for its gap, since its honest ledger lies in that gap. It still demands that the other side's is refused.
+
 ### What is open
-Each takes a release's fork, and can give wrong state. Each has a marked test.
-- **A snapshot whose proof is beyond history's end.** An honest snapshot is so for a few seconds. The mend is for the backup to keep the older snapshot until history has passed the newer one's *proof*, and not only its position, and for a restore to begin from that older one.
-- **A snapshot or a ledger in a gap without an index.** The hashes are gone, so only the operator's word could close this.
-- **A host whose proof the relays have pruned.** `Relay.Counterpart` then goes by the tenure. That concerns a host that was down for longer than the retention, or was restored from a snapshot beyond the backup's history. The mend is for the relay to ask history for `SideOfHash`, which takes a new call.
+Each takes a release's fork and a host's disk of the wrong side, and can give wrong state.
+- **A host whose proof the relays have pruned, where history can't tell:** the network has none, it has dropped that block with its index, or it is away and the host does not need it. `TestAPrunedBatchOfAForksOtherSideIsNotConfirmed` stays marked.
+  The hash is then nowhere to be had, and an honest host looks the same. To refuse would keep an honest group down until an operator came, or for as long as history is away. Relays could keep every batch's hash for good, at a reckoned 0.7 GB a day for 1,000 batches a second. That was not built.
+- **An archive host's store that is kept through a recovery,** if its proof is beyond the old log's end. An honest store nearly always is, by a few empty blocks. This was only read, and has no test.

@@ -101,7 +101,7 @@ func TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord(t *testing.T) {
 }
 
 func TestALedgerOfAnotherSideIsRefused(t *testing.T) {
-	b := &Backup{Cluster: &cluster.File{}}
+	b := &Backup{Cluster: &cluster.File{History: cluster.HistorySettings{VouchedBeforeBlock: 401}}} // no word makes up for a difference
 	catalogOf := func(h holding) (*catalog.Catalog, objects.Store) {
 		store := h.store(t)
 		c := catalog.New(store, b.Cluster)
