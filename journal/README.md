@@ -42,6 +42,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 
 - [Lanes](lanes.md): one serial loop for the hot keys, fed by credit.
 - [Several cores within one lane](running-ahead.md)
+- [Dividing the lane](dividing-the-lane.md): what is really contended on `peak`, and six ways to run it on many workers. A prototype.
 - [A gateway's attempt never waits for another node's](independent-attempts.md)
 - [Who runs an entry for its receipt](runs-after-ordering.md)
 - [Why a backlog fed itself](overload.md): resends, credit, and two windows that we had not seen.
