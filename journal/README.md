@@ -21,6 +21,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The log's time](time.md), when clocks are wrong.
 - [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.
+- [The record's format, and a pipelined applier](log-format-and-applier.md): a prototype for 100,000 tx/s.
 
 ## Execution and state
 
