@@ -16,7 +16,7 @@ At 100,000 tx/s the applier's serial loop may take 5 µs, and the leader may sen
 Records were captured from networks of 8 groups, two gateways and a lane, with `--rtt 2ms` and real Uniswap: about 120,000 transactions of each workload. They are joined into records of 50 to 75 submissions, as a leader would make at 100,000 tx/s.
 For the applier they are repeated six times, with other senders and other hashed slots each time, on 400 groups and with a clock of 100,000 tx/s. A generation of writers then has about 390,000 keys.
 
-There were two captures. **A** is from four shared cores, overloaded at 1,400 / 2,300 tx/s. **B** is from 32 idle cores at 10,000 tx/s. Times are of B: a thread's CPU time on an idle EPYC, with six programs at once on separate cores, as the median of three runs. The tables of encodings and of relays are of B too. Fields, logs, slices, replies, updates, batches and the profile are of A. Sizes differ by under 10% between the two.
+There were two captures. **A** is from four shared cores, overloaded at 1,400 / 2,300 tx/s. **B** is from 32 idle cores at 10,000 tx/s. Times are of B: a thread's CPU time on an idle EPYC, with six programs at once on separate cores, as the median of three runs. The tables of encodings and of relays are of B too. Fields, logs, slices, replies, updates, batches and the profile are of A. Whole records' sizes, compressed or not, differ by under 10% between the two.
 
 ```sh
 git apply journal/patches/p-log.patch
