@@ -232,3 +232,16 @@ Each takes a release's fork and a host's disk of the wrong side, and can give wr
 - **A host whose proof the relays have pruned, where history can't tell:** the network has none, it has dropped that block with its index, or it is away and the host does not need it. `TestAPrunedBatchOfAForksOtherSideIsNotConfirmed` stays marked.
   The hash is then nowhere to be had, and an honest host looks the same. To refuse would keep an honest group down until an operator came, or for as long as history is away. Relays could keep every batch's hash for good, at a reckoned 0.7 GB a day for 1,000 batches a second. That was not built.
 - **An archive host's store that is kept through a recovery,** if its proof is beyond the old log's end. An honest store nearly always is, by a few empty blocks. This was only read, and has no test.
+
+## Review of the sixth and seventh fixes
+The review looked for an honest network that is refused or stopped, and found none. Each case ran once on real processes, with a retention of 3 s. The tests were not kept.
+- A group was down until the relays had pruned its proof, before and after a whole recovery. It came back with the right count.
+- An idle group did the same while history was paused, with no, one and three separate relays. Its host was ready after 1.5 s each time.
+- A backup that was taken under load, with one group idle, was recovered three times, the last time after a new round.
+- An idle network lost all its segments and indexes. A new backup and an older one each passed their next round, and recovered without `--join-gaps`.
+- The two tests that recover the first release's backup pass.
+
+**Only read:** an index that is merged from both versions, a group that is added later, a bucket, a kept archive, and a proof of an earlier log, which history never compares.
+A wrong "other side" from history would not stop the log: the leader changes only the hash of its own counterpart, and so stops just that host.
+
+`TestALedgerOfAnotherSideIsRefused` had stopped trying a gap that nobody vouches for. It now tries both, and without the word demands that the honest ledger is unlinked, not of another side.
