@@ -106,6 +106,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [A five-minute check, and CI in fifteen](quick-checks.md)
 - [The simulation](simulation.md)
 - [The reviews and checks of the first release](review.md)
+- [The check of the promises on version 2](checks-of-version-2.md), and of the tests that changed.
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
 - [Tests that failed by chance](flaky-tests.md)
