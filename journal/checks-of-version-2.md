@@ -16,10 +16,42 @@ The later commits for bug 266 were not in that build.
 | `sleepers` | L5: 2 sends, up to 5.27 s | Two gateways returned with 26 s of sends each. `weft_position` took up to 250 ms while those drained, and the two sends were new calls of a busy contract |
 
 In the last two, calls of every kind were slow, which points to [bug 302](bug-302-waits-on-too-few-cores.md): a backlog fills the four cores that the whole network shares. That is an inference, and nothing was mended.
+The first release passed both scenarios with this seed, once each, under its own judge. That judge set aside 0.4 s in `restore` and 14 s in `sleepers`. So **version 2 may drain a backlog more slowly;** single runs so near a bound can't tell.
 
 ## Seed 4402
 
-SECOND
+**Its waits say little.** The virtual machine lost much of its processors' time to its host: 36% on average in the last six minutes, and up to 59%, by `vmstat`. Compilers ran on the same cores too.
+In the first seed, a sample showed no such loss, and the judge set aside 1.3 s in all.
+
+14 passed, 12 failed, and 22 did not run or were stopped for lack of time.
+
+- **Passed:** `outage`, `carry-on`, `gateways`, `power`, `clocks`, `storm`, `gone-back`, `hanging-disks`, `narrow`, `slow-disks`, `thin`, `stragglers`, `random`, `abuse`.
+- **Not run:** `calm`, `events`, `overload`, `disks`, `three-sequencers`, `flip-replace`, `each-disk`, `restore`, `hostile`, `quotas`, `upgrade`, `leader-apart`, `follower-apart`, `lone-history`, `churn`, `sleepers`, `shuttle`, `torrents`, `few-clocks`, `unsealed`, `stutter`, `move-apart`.
+
+| Scenario | Broken, with the failed checks and the longest wait | Seconds that the judge set aside for a busy machine |
+|---|---|---|
+| `standstill` | L5: 6957, 7.19 s | 18 |
+| `links` | L1: 1, 5.47 s | 1 |
+| `ranges` | L5: 122, 7.92 s. L6: 1 | 36 |
+| `all-at-once` | R4: 1. L10: 56038, 7.25 s | 5 |
+| `outage-and-more` | L5: 154, 8.45 s | 48 |
+| `lanes` | L3: 3, 3.66 s | 0 |
+| `replace` | L1: 1, 5.16 s | 12 |
+| `pairs` | L1: 18, 6.27 s | 16 |
+| `zones` | L1: 190, 8.50 s | 12 |
+| `history` | L5: 653, 6.36 s | 16 |
+| `move` | P5: 40, 3.84 s. R6: 4, 7.53 s. E6: 216, 5.12 s. L9: 81, 7.53 s | 21 |
+| `growth` | L1: 1000, 11.79 s | 10 |
+
+All but R4 are waits. I put them down to the machine, as in bug 302, but **traced none of them,** so this seed needs a quiet machine. Look first at `links` and `lanes`, where little was set aside, and at `ranges`.
+There, a whole group was wiped, and one of its hosts was still not ready after 45 s. The hosts kept leaving the log because "a peer is seconds ahead".
+
+### Bug 352: the judge called a right trace wrong
+
+R4 in `all-at-once`, and with it O1, O2 and P7, was the judge's mistake. The abuser deployed 24,577 bytes of code, which fails, and a reader happened to trace that block.
+go-ethereum's `callTracer` gives no output for any failure but a revert, and nor did Weft. The judge's replay dropped the output only if the code's storage ran out of gas.
+It now follows `callTracer`, and the same record keeps R4 in all 4,480 checks. The judge still compares the output, so it is as strict; nobody else has checked that line.
+This may also explain the two [unexplained failures of R4](one-harness.md#runs), which were beside the abuser too.
 
 ## The list of promises
 
