@@ -23,10 +23,10 @@ The first release passed both scenarios with this seed, once each, under its own
 **Its waits say little.** The virtual machine lost much of its processors' time to its host: 36% on average in the last six minutes, and up to 59%, by `vmstat`. Compilers ran on the same cores too.
 In the first seed, a sample showed no such loss, and the judge set aside 1.3 s in all.
 
-14 passed, 12 failed, and 22 did not run or were stopped for lack of time.
+15 passed, 13 failed, and 20 did not run or were stopped for lack of time.
 
-- **Passed:** `outage`, `carry-on`, `gateways`, `power`, `clocks`, `storm`, `gone-back`, `hanging-disks`, `narrow`, `slow-disks`, `thin`, `stragglers`, `random`, `abuse`.
-- **Not run:** `calm`, `events`, `overload`, `disks`, `three-sequencers`, `flip-replace`, `each-disk`, `restore`, `hostile`, `quotas`, `upgrade`, `leader-apart`, `follower-apart`, `lone-history`, `churn`, `sleepers`, `shuttle`, `torrents`, `few-clocks`, `unsealed`, `stutter`, `move-apart`.
+- **Passed:** `outage`, `carry-on`, `gateways`, `disks`, `power`, `clocks`, `storm`, `gone-back`, `hanging-disks`, `narrow`, `slow-disks`, `thin`, `stragglers`, `random`, `abuse`.
+- **Not run:** `calm`, `events`, `overload`, `three-sequencers`, `flip-replace`, `each-disk`, `restore`, `hostile`, `quotas`, `upgrade`, `leader-apart`, `follower-apart`, `lone-history`, `churn`, `sleepers`, `shuttle`, `few-clocks`, `unsealed`, `stutter`, `move-apart`.
 
 | Scenario | Broken, with the failed checks and the longest wait | Seconds that the judge set aside for a busy machine |
 |---|---|---|
@@ -42,6 +42,7 @@ In the first seed, a sample showed no such loss, and the judge set aside 1.3 s i
 | `history` | L5: 653, 6.36 s | 16 |
 | `move` | P5: 40, 3.84 s. R6: 4, 7.53 s. E6: 216, 5.12 s. L9: 81, 7.53 s | 21 |
 | `growth` | L1: 1000, 11.79 s | 10 |
+| `torrents` | S5: 22, 12.73 s. L5: two clients still waited after 45 s | 51 |
 
 All but R4 are waits. I put them down to the machine, as in bug 302, but **traced none of them,** so this seed needs a quiet machine. Look first at `links` and `lanes`, where little was set aside, and at `ranges`.
 There, a whole group was wiped, and one of its hosts was still not ready after 45 s. The hosts kept leaving the log because "a peer is seconds ahead".
