@@ -356,6 +356,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [349](bug-349-a-backup-lacked-what-follows-an-unsettled-entry.md) | A backup lacked what follows an unsettled entry | fixed |
 | [350](bug-326-a-recovery-revives-keys.md) | A deposed leader's unsaved change of a team hid a later saved one in a recovery | fixed |
 | [351](bug-351-a-nonce-taken-without-a-wake.md) | The pool missed a wake-up, so a transaction waited | fixed |
+| [352](checks-of-version-2.md#bug-352-the-judge-called-a-right-trace-wrong) | The judge of the promises called a right trace wrong | fixed |
 
 ## Earlier bugs
 
