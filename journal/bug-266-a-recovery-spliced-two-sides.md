@@ -245,3 +245,11 @@ The review looked for an honest network that is refused or stopped, and found no
 A wrong "other side" from history would not stop the log: the leader changes only the hash of its own counterpart, and so stops just that host.
 
 `TestALedgerOfAnotherSideIsRefused` had stopped trying a gap that nobody vouches for. It now tries both, and without the word demands that the honest ledger is unlinked, not of another side.
+
+## The seventh fix is not in the product
+The fix of snapshots, ledgers and pruned proofs, which the two sections above describe, was taken out again, and is kept as [a patch](patches/snapshots-of-a-fork.patch). So the three cases that the sixth fix left are open.
+
+It refused an honest recovery that the first release makes. In `TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery`, a segment of empty blocks after the snapshot is damaged. If no merged index covers that segment yet,
+the snapshot lies "before a gap without an index", and `weft recover` demands `--join-gaps`. That depends on the merges' timing, so the test had passed before, and the review had not found it.
+
+Before the patch goes in, decide whether a gap that holds no position, after a snapshot whose own hash history confirms, needs the operator's word. The patch's other two cases don't depend on that.

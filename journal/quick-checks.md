@@ -28,3 +28,6 @@ That run also failed four tests, none from the sharing of cores:
 - One test of `eth_getLogs` had not been told of the opening logs.
 - The planted bug "a host answers from an old disk" was no longer caught, because the new lease stops a host that is cut off, too. The plant now removes both guards.
 - The test of the limit on a node that computes wrongly questioned that node while it was alone, which is the very case that the limit admits. It now ends the load first, and still checks every host afterwards.
+
+The second run took 13 minutes 20 s, although the machine lost a third of its time during `go test ./...`. It failed two tests. One showed [a fault in a fix](bug-266-a-recovery-spliced-two-sides.md), which was taken out.
+The other took the last name in the alphabet for a database's newest table. That is wrong now that [files' numbers jump](bug-310-an-old-copy-laid-over-a-folder.md) and can gain a digit, so it damaged another file than it meant to.

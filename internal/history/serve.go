@@ -81,10 +81,6 @@ func (h *historian) serve() {
 		sent = max(sent, firstNonces[request.Address]) // no segment has those
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
-	handle(h, protocol.CompareBatch, func(ctx context.Context, p *protocol.Proof) (*protocol.CompareBatchReply, error) {
-		differs, err := h.contradicts(ctx, *p)
-		return &protocol.CompareBatchReply{OtherSide: differs}, err
-	})
 	handle(h, protocol.Entries, h.entries)
 	handle(h, protocol.Replay, inReplayTurn(h.replayGroup))
 	handle(h, protocol.Block, func(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
@@ -192,9 +188,6 @@ func (h *historian) entries(ctx context.Context, request *protocol.EntriesReques
 }
 
 func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
-	if differs, _ := h.contradicts(ctx, request.Reached); differs { // the host may not need an object that can't be read
-		return nil, rpc.Errorf(rpc.Invalid, "%v: this host's store has seen another batch %d than history has. Wipe the host", entry.ErrFork, request.Reached.Seq)
-	}
 	reply := &protocol.OutcomesReply{Through: request.After, Stored: h.catalog.End().Last}
 	if request.After >= reply.Stored {
 		return reply, nil

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"cmp"
 	"crypto/rand"
 	"io/fs"
 	"log/slog"
@@ -254,7 +255,8 @@ func TestTheLastStoreOutlivesDamageThatACompactionMeets(t *testing.T) {
 	noError(t, db.Compact(t.Context(), []byte{1}, []byte{2}, false))
 	files, err := disk.List(stateDir)
 	noError(t, err)
-	rotten := stateDir + "/" + slices.Max(slices.DeleteFunc(files, func(file string) bool { return !strings.HasSuffix(file, ".sst") }))
+	tables := slices.DeleteFunc(files, func(file string) bool { return !strings.HasSuffix(file, ".sst") })
+	rotten := stateDir + "/" + slices.MaxFunc(tables, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }) // the newest
 	for range 2000 {
 		noError(t, db.Delete([]byte("\x01"+rand.Text()), pebble.NoSync))
 	}

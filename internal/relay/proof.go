@@ -19,20 +19,9 @@ func (r *Relay) Reached() protocol.Proof {
 	return head.Proof()
 }
 
-// A Rigor says how a proof is compared once its batch is pruned.
-type Rigor int
-
-const (
-	// ByTenure shows whether the log has gone back. It never waits for history if the tenures are the same.
-	ByTenure Rigor = iota
-	// ByHash also tells the sides of a release's fork apart, if history has the hash and answers within proofPatience.
-	// Otherwise the tenure decides, since a group must come back without history: see journal/bug-266-a-recovery-spliced-two-sides.md.
-	ByHash
-)
-
 // Counterpart returns what this relay's log has in the place of a proof: the same Hash, unless the two logs differ.
 // It fails if the relay has not got so far. Only for a proof without a Tenure can it also fail with rpc.Pruned.
-func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof, rigor Rigor) (protocol.Proof, error) {
+func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
 	r.recent.mu.Lock()
 	own, ok := r.recent.proofAt(p.Seq)
 	r.recent.mu.Unlock()
@@ -49,18 +38,13 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof, rigor Rigor) 
 	if rpc.CodeOf(err) != rpc.Pruned {
 		return own, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, proofPatience)
-	defer cancel()
 	known := tenure != 0 && p.Tenure != 0
 	if known && tenure == p.Tenure {
-		if rigor == ByHash {
-			if reply, err := peers.AskHistory(ctx, r.env.Network, protocol.CompareBatch, new(p)); err == nil && reply.OtherSide {
-				p.Hash = ^p.Hash
-			}
-		}
 		return p, nil
 	}
-	// A log that went back has made each lost block again at a later time.
+	// History keeps no batches. But a log that went back has made each lost block again at a later time.
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
 	block, failure := peers.AskHistory(ctx, r.env.Network, protocol.Block, &protocol.BlockRequest{Number: p.Block})
 	own = p
 	switch {
@@ -98,7 +82,7 @@ func (m *recent) checkShown(p *poll) {
 // followChecked looks for a poll's proof on the disk, and then takes the poll again.
 // One that can't be compared is from before the log's first leader, so there is no branch that it could be of.
 func (r *Relay) followChecked(p *poll) {
-	own, err := r.Counterpart(context.Background(), p.shown, ByHash)
+	own, err := r.Counterpart(context.Background(), p.shown)
 	if err == nil {
 		err = mismatch(own, p.shown)
 	}

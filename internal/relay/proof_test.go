@@ -6,12 +6,10 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/lab/known"
 )
 
 // The sides of a release's fork have the same tenures, and differ only in their batches' hashes.
-// This network has no history, which would have the hash.
 func TestAPrunedBatchOfAForksOtherSideIsNotConfirmed(t *testing.T) {
 	known.Bug(t, 266)
 	r := newRig(t, 10)
@@ -33,7 +31,7 @@ func TestAPrunedBatchOfAForksOtherSideIsNotConfirmed(t *testing.T) {
 	})
 	r.Stop(name) // or its memory would still have the batch
 	r.embed(name)
-	if own, err := r.fed[name].Counterpart(t.Context(), forked, relay.ByHash); err == nil && own.Hash == forked.Hash {
+	if own, err := r.fed[name].Counterpart(t.Context(), forked); err == nil && own.Hash == forked.Hash {
 		t.Error("the relay confirms a batch that its log never had")
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -154,7 +153,7 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	var err error
 	examine := func(witness string, p protocol.Proof) {
 		if err == nil && s.notes.read().Loss == nil {
-			if _, err = s.examine(lookups, witness, p, relay.ByTenure); errors.Is(err, errNotCompared) {
+			if _, err = s.examine(lookups, witness, p); errors.Is(err, errNotCompared) {
 				err = nil // a node gets no answers meanwhile, and so shows its proof again
 			}
 		}

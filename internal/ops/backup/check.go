@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +84,7 @@ func (k *keeper) scrubHistory(ctx context.Context) error {
 		return err
 	}
 	if !k.copiesHistory() {
-		start, _ := k.checkStarts(ctx) // if that fails, check says so
+		start, _ := k.checkStarts() // if that fails, check says so
 		for _, ref := range k.sealed.Segments(0) {
 			if ref.Last <= start {
 				continue
@@ -164,14 +163,14 @@ func (k *keeper) catchUp(ctx context.Context) error {
 
 // check makes sure that the backup could bring the network back now. If history has yet to pass a snapshot for that, it waits.
 func (k *keeper) check(ctx context.Context) error {
-	if _, err := k.checkStarts(ctx); err == nil {
+	if _, err := k.checkStarts(); err == nil {
 		return nil
 	}
 	_, latest, err := k.leastEnd(ctx)
 	if err == nil {
 		err = k.awaitHistory(ctx, latest, patience)
 	}
-	_, failure := k.checkStarts(ctx)
+	_, failure := k.checkStarts()
 	if failure == nil {
 		return nil
 	}
@@ -184,7 +183,7 @@ func (k *keeper) watch(ctx context.Context) error {
 	if err == nil {
 		err = k.awaitHistory(ctx, least, slack)
 	}
-	if _, failure := k.checkStarts(ctx); err == nil {
+	if _, failure := k.checkStarts(); err == nil {
 		err = failure
 	}
 	return errors.Join(err, k.checkLinks(ctx))
@@ -200,26 +199,19 @@ func (k *keeper) checkLinks(ctx context.Context) error {
 
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
 // It returns the first of those positions.
-func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failures error) {
+func (k *keeper) checkStarts() (first entry.Position, failures error) {
 	l := k.loadLedger()
 	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
-	if err := checkNotCutOff(ctx, k.sealed, l.Head.Proof()); failures == nil && err != nil {
-		failures = fmt.Errorf("the backup's ledger: %w", err)
-	}
 	for _, g := range k.knownGroups() {
 		positions, err := k.root().numbers(groupPrefix(g))
 		var start entry.Position
-		var cutOff error
-		for _, position := range positions[firstUpTo(positions, k.sealed.End().Last):] {
-			if snapshot := k.root().numbered(groupPrefix(g), position); k.isReached(snapshot) {
-				start, cutOff = entry.Position(position), k.checkSnapshotNotCutOff(ctx, snapshot)
-				break
-			}
+		if i := firstUpTo(positions, k.sealed.End().Last); i < len(positions) {
+			start = entry.Position(positions[i])
 		}
 		if err == nil {
 			start, err = checkGroupFrom(k.sealed, l, g, start)
 		}
-		first, failures = min(first, start), errors.Join(failures, cmp.Or(err, cutOff))
+		first, failures = min(first, start), errors.Join(failures, err)
 	}
 	return first, failures
 }

@@ -141,17 +141,12 @@ func firstUpTo(positions []uint64, end entry.Position) int {
 // removeNeedless leaves a group's newest snapshot, and those just before and just after the end of history.
 // A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
 // The one just after it will be the next to serve, however often snapshots are taken.
-// Earlier snapshots stay until history has reached the last batch that a later one has seen, since only that batch shows its side of the log.
-func (f folder) removeNeedless(g entry.Group, end entry.Position, isReached func(snapshot folder) bool) error {
+func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
 	prefix := groupPrefix(g)
 	positions, err := f.numbers(prefix)
 	covered := firstUpTo(positions, end)
-	oldest := covered
-	for oldest < len(positions)-1 && !isReached(f.numbered(prefix, positions[oldest])) {
-		oldest++
-	}
 	for i, position := range positions {
-		if i == 0 || covered-1 <= i && i <= oldest {
+		if i == 0 || i == covered-1 || i == covered {
 			continue
 		}
 		// Renamed first, so that nobody takes what is left of it for the whole.

@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
@@ -101,7 +100,6 @@ type keeper struct {
 	work     folder
 	results  map[entry.Group]uint64 // how many each snapshot of this run has
 	rounds   map[entry.Group]round
-	proofs   proofs
 	damaged  sync.Map   // of the groups whose snapshot the scrub has set aside
 	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
 
@@ -230,7 +228,7 @@ func (k *keeper) follow(ctx context.Context) error {
 	}
 	if end := k.sealed.End(); end.LastBlock > 0 { // otherwise the bucket may not have been listed yet
 		for g := range entry.Group(k.net.Groups()) {
-			err = errors.Join(err, k.root().removeNeedless(g, end.Last, k.isReached))
+			err = errors.Join(err, k.root().removeNeedless(g, end.Last))
 		}
 	}
 	return err
@@ -274,7 +272,7 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	every := min(k.Every, ledgerEvery)
 	if k.ledgerRound.failed {
 		every = min(every, patience)
-	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil || checkNotCutOff(ctx, k.sealed, k.ledgerHead.Proof()) != nil {
+	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
 		every = 0
 	}
 	if time.Since(k.ledgerRound.began) < every {
@@ -297,15 +295,11 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 	}
 	l := k.loadLedger()
 	defer func() { k.ledgerHead = l.Head }()
-	err := k.checkLedgerSide(ctx, k.sealed, l)
-	if err == nil {
-		err = k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
+	if err := k.checkLedgerSide(ctx, k.sealed, l); err != nil {
+		return err
 	}
-	if errors.Is(err, errUnlinked) { // only its code is the same on every side
-		code := l.Code
-		l = ledger.New(k.Cluster)
-		l.Code = code
-	} else if _, isGap := errors.AsType[*gapError](err); !isGap {
+	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
+	if _, isGap := errors.AsType[*gapError](err); !isGap {
 		return err
 	}
 	k.Log.Info("asking the sequencers for the nonces", "why", err)
@@ -354,7 +348,7 @@ func (k *keeper) snapshots(ctx context.Context) error {
 	}
 	for _, g := range groups {
 		last, every := k.rounds[g], k.Every
-		if last.failed || k.needsSnapshot(ctx, g) {
+		if last.failed || k.needsSnapshot(g) {
 			every = min(every, patience)
 		}
 		if time.Since(last.began) < every {

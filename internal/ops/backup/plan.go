@@ -37,8 +37,6 @@ type plan struct {
 	certain segment.Ref
 	// snapshots says of each that has been read whether it is whole.
 	snapshots map[folder]bool
-	// starts has the position of the snapshot that each group will be restored from.
-	starts map[entry.Group]entry.Position
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
@@ -265,10 +263,7 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 }
 
 // startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
-// It passes over those that no hash links to history, if history leads on from an earlier state.
 func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
-	var start entry.Position
-	var passedOver []entry.Position
 	positions, err := p.root().numbers(groupPrefix(g))
 	if err != nil {
 		return 0, err
@@ -280,19 +275,11 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, erro
 				return 0, err
 			}
 		}
-		if !p.snapshots[snapshot] {
-			continue
+		if p.snapshots[snapshot] {
+			return entry.Position(position), nil
 		}
-		if !errors.Is(p.past().checkSnapshot(ctx, g, snapshot, snapshot), errUnlinked) { // checkStartsSide reports any other error
-			start = entry.Position(position)
-			break
-		}
-		passedOver = append(passedOver, entry.Position(position))
 	}
-	if _, err := checkGroupFrom(p.sealed, p.saved, g, start); err != nil && passedOver != nil {
-		return passedOver[0], nil
-	}
-	return start, nil
+	return 0, nil
 }
 
 // next returns the new log's lineage.
@@ -384,10 +371,9 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		}
 		for _, position := range positions {
 			furthest = max(furthest, entry.Position(position))
-			whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]
-			if entry.Position(position) > p.certain.Last || whole && entry.Position(position) > p.starts[g] {
+			if entry.Position(position) > p.certain.Last {
 				err = root.setAside(g, position, lostPrefix)
-			} else if read && !whole {
+			} else if whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]; read && !whole {
 				err = root.setAside(g, position, damagedPrefix)
 			}
 			if err != nil {

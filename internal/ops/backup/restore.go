@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,8 +51,10 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	if err := work.make(); err != nil {
 		return 0, err
 	}
-	known := past{b, sealed, id.lineage(), sealed.End(), true}
-	position, err := known.takeOut(ctx, g, state)
+	position, err := b.takeOut(ctx, g, state)
+	if err == nil {
+		err = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, b.root().numbered(groupPrefix(g), uint64(position)), state)
+	}
 	if err == nil {
 		position, err = b.replay(ctx, id, sealed, g, state, position)
 	}
@@ -73,7 +74,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		}
 		if isArchive && mayReachFurtherBack(present, state) {
 			if damage == nil {
-				damage = known.checkSnapshot(ctx, g, present, present)
+				damage = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, present, present)
 			}
 			if damage == nil {
 				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
@@ -177,37 +178,19 @@ func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, st
 }
 
 // takeOut copies the group's newest snapshot that is whole, or else makes its store at the genesis. It returns the position.
-// It passes over snapshots that no hash links to history, and fails if history does not lead on from an earlier state.
-func (p past) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
-	root, l := p.root(), p.loadLedger()
+func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
+	root := b.root()
 	positions, err := root.numbers(groupPrefix(g))
 	if err != nil {
 		return 0, err
 	}
-	var passedOver error // why the newest snapshot won't do
 	for _, number := range positions {
-		p.Log.Info("copying the snapshot", "group", g, "position", number)
-		snapshot := root.numbered(groupPrefix(g), number)
-		if whole, err := p.copyWhole(ctx, snapshot, state); err != nil {
-			return 0, err
-		} else if !whole {
-			continue
-		}
-		err := p.checkSnapshot(ctx, g, snapshot, state)
-		isUnlinked := errors.Is(err, errUnlinked)
-		if _, gap := checkGroupFrom(p.sealed, l, g, entry.Position(number)); gap != nil && (isUnlinked || passedOver != nil) {
-			return 0, cmp.Or(passedOver, gap)
-		}
-		if !isUnlinked {
+		b.Log.Info("copying the snapshot", "group", g, "position", number)
+		if whole, err := b.copyWhole(ctx, root.numbered(groupPrefix(g), number), state); whole || err != nil {
 			return entry.Position(number), err
 		}
-		p.Log.Warn("looking for an earlier state", "why", err)
-		passedOver = cmp.Or(passedOver, err)
 	}
-	if _, gap := checkGroupFrom(p.sealed, l, g, 0); gap != nil && passedOver != nil {
-		return 0, passedOver
-	}
-	p.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
+	b.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
 	if err := state.remove(); err != nil {
 		return 0, err
 	}
@@ -215,7 +198,7 @@ func (p past) takeOut(ctx context.Context, g entry.Group, state folder) (entry.P
 	if err != nil {
 		return 0, err
 	}
-	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: p.Cluster.GenesisOutcome(g)}}, 0), s.Close())
+	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close())
 }
 
 // replay brings a store from its position to the end of history, and returns that.
