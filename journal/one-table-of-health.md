@@ -46,10 +46,55 @@ A caller asks `IsDown` before it waits, and `Watch` or `AwaitDown` while it wait
 The node reports the median of the last 15. A role is handed over if that is 50 ms or more, and four times another node's. The leader has the followers' reports from their replies to heartbeats. Each `SubmitRequest` carries the figure too, so that the lane's name stays a function of the log.
 
 ## Results
-On real processes, on four busy cores, at 200 calls a second of one counter, in two runs: a leader with a twentieth of a core was replaced after 0.9 s, a leader whose syncs took 400 ms after 0.8 to 0.9 s, and a lane with a twentieth of a core after 0.9 to 1.2 s.
-`weft status` named each. `scripts/slow.sh SlowLeaderOrLane` repeats that.
+All of these are measured. "Four cores" are four of a machine whose load average was 100 to 230, so those times are rough.
 
-The tests of `platform/{detector,rpc,peers,health}`, `sequencer/order`, `model/protocol` and `lab/lint` pass. The others have not all been run.
+**Replacement,** on real processes and four cores, under calls of one counter. `scripts/slow.sh SlowLeaderOrLane` repeats the first three rows. The others are single runs of a test that was not kept. `weft status` named the node in every row.
+
+| Fault | Calls a second | Before | Replaced after |
+|---|---|---|---|
+| The leader runs 5 ms in each 100 | 200 | not in 10 s | 0.87 and 0.85 s |
+| The leader's syncs take 400 ms | 200 | not in 10 s | 0.78 and 0.87 s |
+| The lane runs 5 ms in each 100 | 200 | not in 10 s | 0.86 s; 1.17 s with the rule of 300 ms below |
+| The leader, or the lane, runs 1 ms in each 20 | 1,000 | not run | **4.9 s; 2.4 s** |
+| The leader, or the lane, has `nice 19` beside three busy loops | 1,000 | not run | **4.2 s;** 1.9 s. The lane came back once |
+
+So the target of 2 s is met for stops of 70 ms or more and for slow syncs, and missed for finer starvation at this load. There the meter read about 55 ms in three of the four cases, which is just over its limit.
+
+**Cost.** The floor is one report for each write, with one clock reading at the caller, and that is what it takes. Three alternating runs each, on a quiet machine with 32 cores, gave these ranges. Only the bytes differ by more than the noise.
+
+| | Before | After |
+|---|---|---|
+| Bytes of a call that has a write to itself; of one among 256 | 42; 42.0 | 59; 42.1 |
+| CPU time of a call among 256, at both ends | 3.1 to 4.5 µs | 3.6 to 4.8 µs |
+| `hot-pool` at 10,000 tx/s, with the pool's group paused for 3 s: others' worst p99 meanwhile | 19 to 25 ms | 19 to 24 ms |
+| The same, afterwards | 221 to 373 ms | 197 to 230 ms |
+| Hosts' CPU time for each transaction | 640 to 735 µs | 615 to 650 µs |
+| 50,000 tx/s offered for 15 s, twice the ceiling: hand-overs; changes of the lane | 0; 0 | 0; 0 |
+
+One of the patch's three overloaded runs had a second leader, without a hand-over. Its cause was not found.
+```sh
+go test ./internal/platform/peers -run '^$' -bench Ask
+weft dev --groups 8 --gateways 2 --lanes 1 --rtt 2ms --dir D
+weft bench --dir D --workload hot-pool --seed 1 --rate 10000 --duration 12s --split pool --event pause --at 4s --for 3s --verify=false
+weft bench --dir D --workload hot-pool --seed 1 --rate 50000 --duration 15s --verify=false
+```
+On the table's own clock, a group of three is down 39 ms after the first look if it is dead, 63 ms if it is paused, 88 ms if it also has no connection yet, and 165 ms if it has just stalled (`go test -v ./internal/platform/detector`). Nothing was run with 1,200 hosts.
+
+**Lines and timers.** The product *grows* by about 520 lines: `detector` has 371, `rpc` gains 54, `peers` loses 51, and the roles and the status gain the rest. About 300 of them judge speed, which nothing did before.
+In the parts that were moved, eleven named durations became ten, of which three are the meter's. Six places that set a timer became four. The large savings are in the rows marked "Left", with about 35 durations.
+
+**Tests that were run** and passed, before the last small change of `yieldIfSlow`: all of `platform/{detector,rpc,peers,health,node,loop,workers}`, `sequencer`, `sequencer/order`, `gateway/{txpool,submit,chain,dryrun}`, `attempt/...`, `lane`, `model/{protocol,stored}` and `lab/lint`; those of `gateway` about groups and hosts; and three slow tests of `lab/cases/disks`.
+In `host`, all passed but `TestTheLastStoreOutlivesDamageThatACompactionMeets`. Its store was refused for a file of the wrong size, so the test seems to have written its damage past the end of a small file, before any patched code ran.
+The patch was rebased afterwards: if a golden test fails, run `go generate` in `model/protocol` and record the golden files again. **Not run:** the race detector, the simulation's seeds, the other slow tests, and the other scenarios of the promises.
+
+**The scenario `stutter` is not settled.** The machine was losing about half of its CPU time to its host. On four cores it failed twice with the patch, and passed once without it, each time with seconds in which the machine had no core to spare.
+- The first run, beside two other suites on the same cores, collapsed: calls were still open 45 s after the load, which broke L5. S4, E5 and O1 were broken too. That probably follows from the open calls, but their details were not read. The leader handed over 16 times, 12 of them for its speed. Since then an heir must not be slow itself.
+- In the second, sends waited for up to 9.8 s, which broke L1 and O4. The longest began between the two faults, when the machine stalled for 3 s.
+
+A lane stays if the gateways are slow too, where the old rule did not compare times. That may matter on so busy a machine. **Run `go run ./lab/promises -scenario stutter` on a quiet machine first.**
+
+**Tests that were replaced,** for a reviewer to check. `TestAGroupIsStalledOnlyIfNoHostSaysThatItWorks` is now `TestAGroupIsDownOnlyIfNoHostWorks` and `TestAShortWaitIsNoStandstill`, less its cases of a host without `Stall`. `TestOneLateAnswerIsNotTakenForOverload` has moved to `detector`.
+Three tests of stalls now read the report in place of `Stall`. The test of bug 244 has lost its mark, and allows 1.5 s in place of 5. The patch deletes that bug's row among the known issues; if the finer starvation counts, put the row back.
 
 ## What failed, and wrong guesses
 - **The lane changed 73 times in 5 s** in the first version, when all nodes kept stopping. The lane's finisher put the figure in its requests, but a gateway's pool has a finisher too, which said 0. It is now set in one place, `submitPiece`. And the first node to say that it is slow would lose the lane to one that has yet to say so, so the comparison must hold for 300 ms.
