@@ -31,3 +31,8 @@ That run also failed four tests, none from the sharing of cores:
 
 The second run took 13 minutes 20 s, although the machine lost a third of its time during `go test ./...`. It failed two tests. One showed [a fault in a fix](bug-266-a-recovery-spliced-two-sides.md), which was taken out.
 The other took the last name in the alphabet for a database's newest table. That is wrong now that [files' numbers jump](bug-310-an-old-copy-laid-over-a-folder.md) and can gain a digit, so it damaged another file than it meant to.
+
+The third run took 15 minutes 13 s, on a machine that was again losing time to its host. It failed three tests that had passed in both runs before.
+- The planted bug "the last nonce may be used again" went unnoticed in six seeds. Its port had lost the fault that makes a gateway submit an old nonce. With a gateway killed, it was caught by the first seed in three runs of three.
+- `TestCallsThatReadTheBlockDoNotStopARealLane`: the lane had not recovered from its burst after 45 s. **The cause was not traced.**
+- `TestAnOutvotedHostRebuilds`: the host with the planted result answered before it was outvoted. **The cause was not traced.** Its replicas may have been slower than it waits.

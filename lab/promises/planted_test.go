@@ -28,7 +28,7 @@ var planted = []plantedBug{
 		{"host/schedule/versions.go", "writers[i].Entry.Position > p })", "writers[i].Entry.Position > p+1 })"}}},
 	{"a range of logs lacks its first position", "E1", "", []edit{
 		{"gateway/ethapi/logs.go", "c.filter, from.First, to.Last)", "c.filter, from.First+1, to.Last)"}}},
-	{"the last nonce may be used again", "P4", "", []edit{
+	{"the last nonce may be used again", "P4", "gateway-void", []edit{
 		{"sequencer/order/senders.go", "	case a.Nonce < first,", "	case a.Nonce > 0 && a.Nonce+1 == first && len(pending) == 0:\n	case a.Nonce < first,"}}},
 	{"a time-out is a refusal", "P4", "", []edit{
 		{"gateway/ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
