@@ -36,3 +36,5 @@ The third run took 15 minutes 13 s, on a machine that was again losing time to i
 - The planted bug "the last nonce may be used again" went unnoticed in six seeds. Its port had lost the fault that makes a gateway submit an old nonce. With a gateway killed, it was caught by the first seed in three runs of three.
 - `TestCallsThatReadTheBlockDoNotStopARealLane`: the lane had not recovered from its burst after 45 s. **The cause was not traced.**
 - `TestAnOutvotedHostRebuilds`: the host with the planted result answered before it was outvoted. **The cause was not traced.** Its replicas may have been slower than it waits.
+
+`scripts/quick.sh` took 2 minutes 35 s in one run, with the compiler's cache warm and no test's result cached.
