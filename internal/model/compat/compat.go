@@ -21,7 +21,8 @@ type Version uint8
 // The versions so far. Each names the rules, the wire protocol and the formats of one release.
 const (
 	Version1 Version = 1 // of the first release, 470fde3b; frozen in model/version1
-	Version2 Version = 2
+	Version2 Version = 2 // of the second release, d9dab741; where version 3 differs, the code branches
+	Version3 Version = 3
 )
 
 // Written is the version in which this binary writes every format, and the oldest rules under which it makes records.
@@ -55,9 +56,9 @@ type Format struct {
 
 var (
 	// Rules decide which batches the Raft log's records yield, and which outcome each entry has.
-	Rules = Format{"the log's rules", Span{1, 2}}
+	Rules = Format{"the log's rules", Span{1, 3}}
 	// Wire is the encoding of every call between nodes.
-	Wire = Format{"the wire protocol", Span{2, 2}}
+	Wire = Format{"the wire protocol", Span{2, 3}}
 
 	Label             = Format{"a node's label", Span{1, 2}}
 	RaftLog           = Format{"the Raft log's format", Span{1, 2}}

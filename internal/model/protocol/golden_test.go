@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/hex"
 	"flag"
 	"fmt"
 	"maps"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/rpc"
@@ -19,11 +22,7 @@ var rewrite = flag.Bool("rewrite", false, "record the messages anew")
 // TestGoldenMessages makes sure that nobody changes a message without thinking of the release before.
 // Most of what hosts and relays store is one of these types too.
 func TestGoldenMessages(t *testing.T) {
-	structs := map[string]string{}
-	for _, body := range rpc.Bodies {
-		describe(reflect.TypeOf(body()), structs)
-	}
-	got := slices.Sorted(maps.Values(structs))
+	got := slices.Sorted(maps.Values(describeAll()))
 	path := fmt.Sprintf("golden/wire-%d.txt", compat.Wire.Newest)
 	if *rewrite {
 		if err := os.WriteFile(path, []byte(strings.Join(got, "")), 0o644); err != nil {
@@ -40,16 +39,48 @@ func TestGoldenMessages(t *testing.T) {
 	}
 }
 
+// Nodes of the release before take part in a rolling upgrade, and refuse a message with more or fewer fields.
+// So a field that was added since must be left out while it is empty. The file is that release's, and is never recorded again.
+func TestEmptyMessagesAreThoseOfTheReleaseBefore(t *testing.T) {
+	text, err := os.ReadFile(fmt.Sprintf("golden/empty-%d.txt", compat.Wire.Oldest))
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := map[string]string{}
+	for kind := range describeAll() {
+		if message, ok := reflect.New(kind).Interface().(msgp.Marshaler); ok {
+			encoded, err := message.MarshalMsg(nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			now[kind.String()] = hex.EncodeToString(encoded)
+		}
+	}
+	for line := range strings.Lines(string(text)) {
+		if name, then, _ := strings.Cut(strings.TrimSpace(line), " "); now[name] != then {
+			t.Errorf("an empty %s is %q, but the release before sends and expects %q: see docs/upgrades.md", name, now[name], then)
+		}
+	}
+}
+
+func describeAll() map[reflect.Type]string {
+	structs := map[reflect.Type]string{}
+	for _, body := range rpc.Bodies {
+		describe(reflect.TypeOf(body()), structs)
+	}
+	return structs
+}
+
 // describe adds a line for each struct that a type is made of.
-func describe(t reflect.Type, structs map[string]string) {
+func describe(t reflect.Type, structs map[reflect.Type]string) {
 	switch t.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
 		describe(t.Elem(), structs)
 	case reflect.Struct:
-		if _, seen := structs[t.String()]; seen {
+		if _, seen := structs[t]; seen {
 			return
 		}
-		structs[t.String()] = ""
+		structs[t] = ""
 		var fields []string
 		for field := range t.Fields() {
 			if field.IsExported() {
@@ -57,6 +88,6 @@ func describe(t reflect.Type, structs map[string]string) {
 				describe(field.Type, structs)
 			}
 		}
-		structs[t.String()] = fmt.Sprintf("%v {%s}\n", t, strings.Join(fields, "; "))
+		structs[t] = fmt.Sprintf("%v {%s}\n", t, strings.Join(fields, "; "))
 	}
 }
