@@ -200,9 +200,10 @@ func (d *drill) awaitUnsealed() entry.Position {
 	d.must(err)
 	logs, err := history.Labels(ctx, store)
 	d.must(err)
-	d.until("history has saved the batches that it can't seal", func() bool {
+	d.until("history has saved the batches that it can't seal, and has sealed those before them", func() bool {
 		batches, _ := history.ReadUnsealed(ctx, store, logs[0]) // a newer object may just have replaced it
-		return len(batches) > 0 && batches[len(batches)-1].Last >= head.Position
+		sealed, err := protocol.Sealed.Call(ctx, d.operator.History()[0].Peer, &protocol.None{})
+		return err == nil && len(batches) > 0 && batches[0].Block <= sealed.EndBlock+1 && batches[len(batches)-1].Last >= head.Position
 	})
 	return head.Position
 }

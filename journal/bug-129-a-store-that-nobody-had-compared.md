@@ -19,3 +19,16 @@ A host starts up to 2.5 s later if a replica is paused or cut off, and no other 
 ## Review
 
 By reading only: the tries end after six, and at once when the host stops. Only the first comparison of an open store is repeated. One replica that is as far as the host is enough, since a difference from it stops the host's answers. No hole was found.
+
+## It came back: replicas that answer at once, but have stored less
+
+`TestAnOutvotedHostRebuilds` failed once more. A reviewer of the second release found the cause by reading, and a tester of disks showed it on real processes, 8 times of 8: a gateway gave the planted value, with `/readyz` "ok".
+
+The review above missed that a *quick* answer can be of no use either. A replica stores lazily, so it may answer for an earlier position, at which all agree. One that is opening its store answers "not ready". `seekVote` took both for the end of the matter.
+
+The rule no longer counts tries or looks at how long a survey took. A host that has just opened a store compares again for as long as no replica has got to its end, and some replica is alive and yet may: slow, opening its store, or behind and not stranded.
+It also asks those that are behind to store that far, which a quiet host would otherwise put off. The bound stays at 3 s, because a replica that is alive may still be cut off from the log, and the group must then go on with this host.
+
+`TestAHostWaitsUntilAReplicaCanCompareItsWholeStore` fails without the fix, in both its cases. The tester's two cases passed three times each with it.
+
+**Cost:** a host starts up to 3 s later if its only live replicas are behind and can't catch up. A host with an empty store no longer waits at all.

@@ -19,8 +19,10 @@ const (
 	auditEvery = 2 * time.Second
 	// Other groups are asked in fewer rounds, because that may take a new connection.
 	roundsPerSample = 5
-	// firstSurveys is how often a host asks slow replicas about a store that it has just opened, before it answers from that.
-	firstSurveys = 6
+	// firstVotePatience is how long a host waits for live replicas to compare a store that it has just opened.
+	// Then it answers from that store all the same, since it may be the only one of its group that works.
+	firstVotePatience = 3 * time.Second
+	surveyPause       = 50 * time.Millisecond
 )
 
 // audit compares everything with the other replicas, and a sample with other
@@ -34,7 +36,7 @@ func (r *replica) audit(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if count != confirmed {
-			peers := r.compare(ctx, at)
+			peers, _ := r.compare(ctx, at)
 			if len(peers) == len(r.others()) && !slices.ContainsFunc(peers, func(p peer) bool { return p.At != at || p.differs }) {
 				confirmed = count
 			}
@@ -49,22 +51,22 @@ func (r *replica) audit(ctx context.Context) error {
 
 // compare surveys the peers and, if one differs, holds a vote. Outvoted, the
 // replica condemns its store. With no majority, it is disputed until there is one.
-func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
+func (r *replica) compare(ctx context.Context, at entry.Position) (peers []peer, busy bool) {
 	r.voting.Lock()
 	defer r.voting.Unlock()
 	if r.disputed.Load() {
 		at = r.position()
 	}
-	peers := r.survey(ctx, at)
+	peers, busy = r.survey(ctx, at)
 	r.life.compared.Add(float64(len(peers)))
 	voters := peers
 	if i := slices.IndexFunc(peers, func(p peer) bool { return p.differs }); i >= 0 && peers[i].At != at {
 		at = peers[i].At
-		voters = r.survey(ctx, at)
+		voters, _ = r.survey(ctx, at)
 	}
 	own, err := r.store.Tally(at)
 	if err != nil {
-		return peers
+		return peers, busy
 	}
 	var votes []protocol.Tally
 	for _, p := range voters {
@@ -82,17 +84,30 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	case with > 1:
 		r.disputed.Store(false)
 	}
-	return peers
+	return peers, busy
 }
 
-// seekVote compares at the store's end. It tries again if some replica was too slow, and no other has got that far.
-func (r *replica) seekVote(ctx context.Context, tries int) []peer {
-	for at := r.position(); ; tries-- {
-		began := time.Now()
-		peers := r.compare(ctx, at)
-		if tries == 1 || time.Since(began) < surveyTimeout || slices.ContainsFunc(peers, func(p peer) bool { return p.Stored >= at }) {
-			return peers
+// seekVote compares at the store's end. For a while it tries again, if no replica has got that far but one is alive and yet may.
+func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
+	for at, began := r.position(), time.Now(); ; {
+		replicas, busy := r.compare(ctx, at)
+		var behind []*peers.Member
+		for _, p := range replicas {
+			if p.Stored >= at || p.differs {
+				return replicas
+			}
+			if !p.Stranded {
+				behind = append(behind, p.Member)
+			}
 		}
+		worthWaiting := r.store.Count() > 0 && (busy || len(behind) > 0)
+		if !worthWaiting || time.Since(began) >= patience || !wait.For(ctx, surveyPause) {
+			return replicas
+		}
+		// A host stores lazily, unless somebody waits for a position.
+		askAll(ctx, behind, func(ctx context.Context, m *peers.Member) (*protocol.OutcomesReply, error) {
+			return protocol.Outcomes.Call(ctx, m.Peer, &protocol.OutcomesRequest{After: at, Last: at})
+		})
 	}
 }
 

@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const surveyTimeout = 500 * time.Millisecond
@@ -79,15 +81,21 @@ func (r *replica) others() []*peers.Member {
 }
 
 // survey returns the peers that answer soon, in random order, so that a bad one is not tried first for ever.
-func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []peer) {
+// busy says that another peer is slow or is opening its store. One that is down refuses the connection at once.
+func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []peer, busy bool) {
+	var unheard atomic.Bool
 	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
-		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
+		stock, err := protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
+		if err != nil && (ctx.Err() != nil || rpc.CodeOf(err) == rpc.NotReady) {
+			unheard.Store(true)
+		}
+		return stock, err
 	}) {
 		own, err := r.store.Tally(stock.At)
 		replicas = append(replicas, peer{m, stock, err == nil && own != stock.Tally})
 	}
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	return replicas
+	return replicas, unheard.Load()
 }
 
 // askAll returns the answers of those members that give one soon.

@@ -246,16 +246,9 @@ func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
-	s, err := store.Open(r.CopyDisk(first), stateDir, store.Options{})
-	noError(t, err)
-	planted, _ := s.Position()
-	noError(t, s.Close())
+	planted := storedEnd(t, r, first)
 	for _, name := range replicas[1:] {
-		var stock *protocol.StockReply
-		r.Until(name+" is further", func() bool {
-			stock, err = protocol.Stock.Call(t.Context(), r.Operator.Member(name).Peer, &protocol.StockRequest{At: planted})
-			return err == nil && stock.At == planted
-		})
+		stock := stockAt(t, r, name, planted)
 		var slow sync.Once
 		protocol.Stock.Handle(r.Env(name).Server, func(_ context.Context, request *protocol.StockRequest) (*protocol.StockReply, error) {
 			if request.At == planted {
@@ -264,16 +257,7 @@ func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
 			return stock, nil
 		})
 	}
-	r.StartHost(first)
-	r.Until("it is outvoted", func() bool {
-		call, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		defer cancel()
-		read, err := protocol.Read.Call(call, r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: r.Counters[:1]})
-		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
-			t.Fatal("it has answered from its wrong store")
-		}
-		return r.Metric(first, "weft_host_diverged_total") > 0
-	})
+	expectOutvotedBeforeItAnswers(t, r, planted)
 }
 
 func TestTwoWhoDisagreeWaitForTheThird(t *testing.T) {

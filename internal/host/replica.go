@@ -72,8 +72,8 @@ func (r *replica) position() entry.Position {
 }
 
 func (r *replica) advance(ctx context.Context) error {
-	for tries := firstSurveys; ctx.Err() == nil; tries = 1 {
-		peers := r.seekVote(ctx, tries)
+	for patience := firstVotePatience; ctx.Err() == nil; patience = 0 {
+		peers := r.seekVote(ctx, patience)
 		if r.disputed.Load() {
 			r.env.SetNotReady(errDisputed.Error())
 			wait.For(ctx, watchEvery/4)
@@ -167,7 +167,8 @@ func (r *replica) watch(ctx context.Context) error {
 		}
 		// A peer that is no further is slow for the same reason, and of no help.
 		if p := r.position(); p < due {
-			for _, peer := range r.survey(ctx, p) {
+			replicas, _ := r.survey(ctx, p)
+			for _, peer := range replicas {
 				if peer.Stored >= due && peer.usable() && r.position() < due {
 					return errBehind
 				}

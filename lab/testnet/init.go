@@ -38,7 +38,7 @@ func Init(t *testing.T, flags ...string) *Net {
 	for _, machine := range machines {
 		up := exec.Command(n.Binary(), "up", "--cluster", filepath.Join(out, "machines", machine, cluster.FileName), "--machine", machine, "--dir", filepath.Join(n.Dir, machine))
 		up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
-		n.Must(up.Start())
+		n.Must(launch.Spawn(up))
 		t.Cleanup(func() {
 			if control := n.machines[machine]; control != nil {
 				_, _ = control.Do(context.Background(), launch.Kill, launch.All)

@@ -22,6 +22,8 @@ import (
 	"weft.dev/weft/lab/fault"
 )
 
+func init() { node.KeepReleasedPorts() }
+
 // Launch starts a dev network without waiting for it. Unless links is nil, the nodes take their faults from that switchboard.
 func Launch(config devnet.Config, links *Links) (*devnet.Network, error) {
 	if links == nil {

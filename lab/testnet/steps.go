@@ -54,7 +54,7 @@ func (n *Net) Background(args ...string) (stop func()) {
 	n.T.Helper()
 	process := exec.Command(n.Binary(), args...)
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	n.Must(process.Start())
+	n.Must(launch.Spawn(process))
 	stop = func() { _, _ = process.Process.Kill(), process.Wait() }
 	n.T.Cleanup(stop)
 	return stop

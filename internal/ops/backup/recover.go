@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -401,21 +402,16 @@ func (id identity) takeOver(ctx context.Context, store objects.Store) error {
 	return history.RemoveOtherLabels(ctx, store, id.Log)
 }
 
-// checkStopped fails if a node that could extend the old log or its history takes a connection.
-// It needs no certificate, and also finds a process that is paused.
+// checkStopped fails if a node that could extend the old log or its history may still run.
 func (b *Backup) checkStopped(ctx context.Context) error {
 	var probes errgroup.Group
 	for _, n := range slices.Concat(b.Cluster.WithRole(cluster.Sequencer), b.Cluster.WithRole(cluster.History)) {
-		probes.Go(func() error {
-			conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", n.Addr)
-			if err != nil {
-				return nil
-			}
-			conn.Close()
-			return fmt.Errorf("%s still runs, at %s: stop the old network first. Nothing was changed", n.Name, n.Addr)
-		})
+		probes.Go(func() error { return node.CheckStopped(ctx, b.Cluster, n) })
 	}
-	return probes.Wait()
+	if err := probes.Wait(); err != nil {
+		return fmt.Errorf("%w: stop the old network first. Nothing was changed", err)
+	}
+	return nil
 }
 
 // sharedFolder returns the history nodes' shared store, if that is a folder which is here and holds the backup's log or one before it.

@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -88,7 +87,7 @@ func (l *Launcher) spawn(n cluster.Node) error {
 	defer log.Close()
 	cmd := exec.Command(l.config.Binary, "run", "--cluster", l.config.ClusterFile, "--name", n.Name, "--dir", p.Dir)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), l.config.Env...), log, log, childAttributes()
-	if err := l.spawner.start(cmd); err != nil {
+	if err := Spawn(cmd); err != nil {
 		return err
 	}
 	c := &child{node: n, cmd: cmd, ended: make(chan struct{})}
@@ -158,25 +157,4 @@ func (c *child) terminate(drain bool) {
 	c.signal(syscall.SIGCONT)
 	defer time.AfterFunc(patience, c.kill).Stop()
 	c.wait()
-}
-
-// A spawner starts processes from one thread that lives until it is closed:
-// Linux signals a child when the thread that made it ends, not the process.
-type spawner chan func()
-
-func newSpawner() spawner {
-	s := make(spawner)
-	go func() {
-		runtime.LockOSThread()
-		for start := range s {
-			start()
-		}
-	}()
-	return s
-}
-
-func (s spawner) start(cmd *exec.Cmd) error {
-	result := make(chan error)
-	s <- func() { result <- cmd.Start() }
-	return <-result
 }

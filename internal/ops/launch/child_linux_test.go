@@ -2,13 +2,17 @@ package launch
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func TestAPauseHasStoppedEveryThreadWhenItReturns(t *testing.T) {
@@ -38,5 +42,36 @@ func TestAPauseHasStoppedEveryThreadWhenItReturns(t *testing.T) {
 		if _ = spinner.Process.Signal(syscall.SIGCONT); len(threads) < 2 {
 			t.Fatalf("it has %d threads", len(threads))
 		}
+	}
+}
+
+// A thread's end signals each child that was started from it. So a launcher that stops must end no thread.
+func TestALauncherThatStopsEndsNoOtherChildOfItsProcess(t *testing.T) {
+	var bystanders errgroup.Group
+	var started sync.WaitGroup
+	stopped := make(chan struct{})
+	for range 16 { // on several threads
+		started.Add(1)
+		bystanders.Go(func() error {
+			cat := exec.Command("cat")
+			cat.SysProcAttr = childAttributes()
+			input, err := cat.StdinPipe()
+			err = errors.Join(err, cat.Start())
+			started.Done()
+			<-stopped
+			return errors.Join(err, input.Close(), cat.Wait())
+		})
+	}
+	started.Wait()
+	for range 200 {
+		launcher, err := Lock(Config{Dir: t.TempDir()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		launcher.Stop()
+	}
+	close(stopped)
+	if err := bystanders.Wait(); err != nil {
+		t.Errorf("a child that was no launcher's ended with: %v", err)
 	}
 }

@@ -42,7 +42,6 @@ type Launcher struct {
 	config  Config
 	lock    *flock.Flock
 	control *http.Server
-	spawner spawner
 
 	mu       sync.Mutex // held for the whole of an action
 	children map[string]*child
@@ -68,7 +67,7 @@ func Lock(config Config) (*Launcher, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("a network is already running in %s: stop it, or choose another --dir", config.Dir)
 	}
-	return &Launcher{config: config, lock: lock, spawner: newSpawner(), children: map[string]*child{}}, nil
+	return &Launcher{config: config, lock: lock, children: map[string]*child{}}, nil
 }
 
 // Start starts every node, and returns the means to control them.
@@ -101,7 +100,6 @@ func (l *Launcher) Stop() {
 	}
 	stopping.Wait()
 	l.ports.Release()
-	close(l.spawner)
 	l.lock.Close()
 }
 

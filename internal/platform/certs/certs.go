@@ -23,6 +23,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -30,7 +31,8 @@ import (
 )
 
 const (
-	authority = "ca"
+	authority       = "ca"
+	authorityPrefix = "Weft " // of its common name
 	// Operator is the name on the operator's certificate.
 	Operator = string(cluster.Operator)
 	// Certificates are valid this long on both sides of their making, so that a
@@ -46,6 +48,11 @@ func Beside(clusterFile string) string { return filepath.Join(filepath.Dir(clust
 // Files returns the names of the files that the named node needs.
 func Files(name string) []string { return []string{authority + ".crt", name + ".crt", name + ".key"} }
 
+// IsOfAnyNetwork reports whether a certificate names an authority such as Make makes. It checks no signature.
+func IsOfAnyNetwork(c *x509.Certificate) bool {
+	return strings.HasPrefix(c.Issuer.CommonName, authorityPrefix)
+}
+
 // Make fills dir with whatever it lacks of the authority's, the operator's and
 // the nodes' certificates. It replaces none.
 func Make(dir string, nodes []cluster.Node) (err error) {
@@ -59,7 +66,7 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 		if err := os.Remove(filepath.Join(dir, serialFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		ca := template(pkix.Name{CommonName: "Weft " + rand.Text()})
+		ca := template(pkix.Name{CommonName: authorityPrefix + rand.Text()})
 		ca.IsCA, ca.BasicConstraintsValid, ca.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := issue(dir, authority, ca, nil); err != nil {
 			return err

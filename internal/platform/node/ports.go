@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
+	"sync/atomic"
 
 	"weft.dev/weft/internal/model/cluster"
 )
@@ -93,13 +95,26 @@ func (r *Ports) Keep(n cluster.Node) {
 	}
 }
 
-// Release gives up every port.
+// Release gives up every port, but see KeepReleasedPorts.
 func (r *Ports) Release() {
-	for _, conn := range r.held {
-		conn.Close()
+	for block, conn := range r.held {
+		if keepsReleased.Load() {
+			released.Store(block, conn)
+		} else {
+			conn.Close()
+		}
 	}
 	*r = Ports{}
 }
+
+// KeepReleasedPorts has this process hold ports that are released, until a network asks for them by address.
+// It is for tests: a stopped network's backup and cluster file still name its ports, so no other network may come to listen there.
+func KeepReleasedPorts() { keepsReleased.Store(true) }
+
+var (
+	keepsReleased atomic.Bool
+	released      sync.Map // like Ports.held
+)
 
 // keep tries to reserve a given address.
 func (r *Ports) keep(addr string) bool {
@@ -108,17 +123,23 @@ func (r *Ports) keep(addr string) bool {
 		return false
 	}
 	block := (port - firstPort) / blockSize
+	if conn, ok := released.LoadAndDelete(block); ok {
+		r.add(block, conn.(net.PacketConn))
+	}
 	return (port < firstPort || block >= portBlocks || r.held[block] != nil || r.hold(block)) && PortIsFree(addr)
 }
 
 func (r *Ports) hold(block int) bool {
 	conn, err := net.ListenPacket("udp", Loopback(firstPort+block*blockSize))
-	if err != nil {
-		return false
+	if err == nil {
+		r.add(block, conn)
 	}
+	return err == nil
+}
+
+func (r *Ports) add(block int, conn net.PacketConn) {
 	if r.held == nil {
 		r.held = map[int]net.PacketConn{}
 	}
 	r.held[block] = conn
-	return true
 }

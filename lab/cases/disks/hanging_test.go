@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
@@ -117,7 +118,12 @@ func TestARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
 	counter := testnet.AddressIn(1, groups, "counter")
 	n := start(t, devnet.Config{Genesis: map[common.Address]cluster.Account{counter: {Code: counterCode()}}})
 	n.mustSend(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil))
-	time.Sleep(time.Second)
+	for _, host := range n.Operator.Hosts(1) { // from a replica that has stored nothing, no snapshot is taken
+		n.Until(host.Name+" has stored the result", func() bool {
+			stock, err := protocol.Stock.Call(t.Context(), host.Peer, &protocol.StockRequest{})
+			return err == nil && stock.Results > 0
+		})
+	}
 	hung := n.hangTheNextSource()
 	n.StartAfter(launch.Wipe, "host-1-0")
 	n.Until("the source's disk hangs", hung)
