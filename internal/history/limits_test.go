@@ -130,7 +130,7 @@ func TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted(t *testing.T) {
 }
 
 func TestOldStateIsReadWithoutAnArchiveHost(t *testing.T) {
-	known.Bug(t, 109)
+	known.Bug(t, 109).FailsWith("pruned")
 	n := start(t, 1, cluster.HistorySettings{})
 	last := n.trade()
 	n.awaitPruning(n.trade())
@@ -140,7 +140,7 @@ func TestOldStateIsReadWithoutAnArchiveHost(t *testing.T) {
 }
 
 func TestAnUnknownHashIsNullThoughAnIndexIsLost(t *testing.T) {
-	known.Bug(t, 109)
+	known.Bug(t, 109).FailsWith("which may hold this hash")
 	n := start(t, 1, cluster.HistorySettings{})
 	n.awaitPruning(n.trade())
 	n.Stop("history-0")
@@ -155,7 +155,7 @@ func TestAnUnknownHashIsNullThoughAnIndexIsLost(t *testing.T) {
 }
 
 func TestTransactionsAreTakenHoweverLongHistoryIsDown(t *testing.T) {
-	known.Bug(t, 110)
+	known.Bug(t, 110).FailsWith("takes no new transactions")
 	n := start(t, 1, cluster.HistorySettings{BacklogMiB: 1})
 	n.Stop("history-0")
 	data := make([]byte, 20<<10)

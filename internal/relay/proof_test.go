@@ -11,7 +11,7 @@ import (
 
 // The sides of a release's fork have the same tenures, and differ only in their batches' hashes.
 func TestAPrunedBatchOfAForksOtherSideIsNotConfirmed(t *testing.T) {
-	known.Bug(t, 266)
+	known.Bug(t, 266).FailsWith("confirms a batch that its log never had")
 	r := newRig(t, 10)
 	r.log.StepMs, r.log.Tenure = 100, 7
 	name := r.sequencers[0]

@@ -1,6 +1,11 @@
-// Package known marks tests that show a bug which is still open, and so are expected to fail.
+// Package known marks tests that show a bug which is still open, and so are expected to fail:
 //
-// Each such bug has a row in docs/known-issues.md, which lab/lint checks.
+//	known.Bug(t, number).FailsWith("words of the failure")
+//
+// That must be the test's first statement. The test then runs in a process of its own, so that neither a panic nor a hang
+// reaches the others. If it ends as expected, it is reported as skipped. Any other end fails it, so a marked test still guards its set-up.
+//
+// Each such bug has a line in the README and a row in docs/known-issues.md, which lab/lint checks.
 package known
 
 import (
@@ -20,27 +25,52 @@ const Unmarked = "WEFT_KNOWN_BUGS"
 // patience bounds a test whose bug is a hang.
 const patience = 6 * time.Minute
 
-// Bug marks a test as expected to fail because of the bug with this number. It must be the test's first statement.
-//
-// The test runs in a process of its own, so that neither a panic nor a hang reaches the others. Here it is then
-// reported as skipped, with the way that it ended. A pass is no failure, since some bugs do not show in every run.
-func Bug(t *testing.T, number int) {
+// A Mark ties a test to a bug. It takes effect through one of its methods.
+type Mark struct {
+	t      *testing.T
+	number int
+}
+
+// Bug returns the mark of the bug with this number.
+func Bug(t *testing.T, number int) Mark { return Mark{t, number} }
+
+// FailsWith expects the test to fail in every run, with output that matches a regular expression.
+func (m Mark) FailsWith(symptom string) {
+	m.t.Helper()
+	if m.passes(symptom) {
+		m.t.Fatalf("bug %d: expected to fail, but did not. If it is fixed, take the mark off", m.number)
+	}
+}
+
+// MayFailWith is FailsWith for a bug that shows only with some timings or machines.
+func (m Mark) MayFailWith(symptom string) {
+	m.t.Helper()
+	if m.passes(symptom) {
+		m.t.Skipf("bug %d: did not show this time", m.number)
+	}
+}
+
+// passes ends the test, unless that has passed in its own process or is to run in this one.
+func (m Mark) passes(symptom string) bool {
+	t := m.t
 	t.Helper()
 	if os.Getenv(Unmarked) != "" {
-		return
+		return false
 	}
 	if testing.Short() {
-		t.Skipf("bug %d: expected to fail, and not run with -short", number)
+		t.Skipf("bug %d: expected to fail, and not run with -short", m.number)
 	}
 	output, err := runAlone(t)
 	switch {
 	case !bytes.Contains(output, []byte("=== RUN   "+t.Name()+"\n")):
-		t.Fatalf("the test of bug %d did not start: %v\n%s", number, err, output)
+		t.Fatalf("the test of bug %d did not start: %v\n%s", m.number, err, output)
 	case err == nil:
-		t.Skipf("bug %d: expected to fail, but did not this time. If it is fixed, take the mark off", number)
+	case regexp.MustCompile(symptom).Match(output):
+		t.Skipf("bug %d: failed as expected\n%s", m.number, output[max(0, len(output)-2000):])
 	default:
-		t.Skipf("bug %d: failed as expected\n%s", number, output[max(0, len(output)-2000):])
+		t.Fatalf("bug %d: failed in another way than with %q\n%s", m.number, symptom, output)
 	}
+	return true
 }
 
 func runAlone(t *testing.T) (output []byte, err error) {

@@ -14,10 +14,16 @@ func TestMarked(t *testing.T) {
 	if os.Getenv(ending) == "" {
 		return
 	}
-	Bug(t, 999)
+	if mark := Bug(t, 999); os.Getenv(ending) == "may pass" {
+		mark.MayFailWith("the body ran")
+	} else {
+		mark.FailsWith("the body ran")
+	}
 	switch os.Getenv(ending) {
 	case "fails":
 		t.Fatal("the body ran")
+	case "breaks":
+		t.Fatal("setting up")
 	case "panics":
 		panic("the body ran")
 	}
@@ -31,7 +37,9 @@ func TestAMarkedTestRunsAndSaysHowItEnded(t *testing.T) {
 	}{
 		{ending: "fails", says: []string{"bug 999: failed as expected", "the body ran"}},
 		{ending: "panics", says: []string{"bug 999: failed as expected", "the body ran"}},
-		{ending: "passes", says: []string{"bug 999: expected to fail, but did not"}},
+		{ending: "passes", says: []string{"bug 999: expected to fail, but did not"}, fails: true},
+		{ending: "may pass", says: []string{"bug 999: did not show"}},
+		{ending: "breaks", says: []string{"bug 999: failed in another way", "setting up"}, fails: true},
 		{ending: "fails", unmarked: "1", says: []string{"the body ran"}, fails: true},
 	} {
 		command := exec.Command(os.Args[0], "-test.v", "-test.run=^TestMarked$")

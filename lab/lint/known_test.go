@@ -11,18 +11,14 @@ import (
 
 var (
 	knownRow  = regexp.MustCompile(`(?m)^\| \[?(\d+)`)
+	knownLine = regexp.MustCompile(`(?m)^- \*\*(\d+)\*\*`)
+	idleMark  = regexp.MustCompile(`(?m)^\s*known\.Bug\(t, \d+\)[^.]`)
 	knownMark = regexp.MustCompile(`(?m)^\s*known\.Bug\(t, (\d+)\)`)
 )
 
-func TestEachKnownIssueHasARowAndATest(t *testing.T) {
-	page, err := fs.ReadFile(root, "docs/known-issues.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listed, marked := map[string]bool{}, map[string]bool{}
-	addNumbers(listed, knownRow, string(page))
-
-	err = fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+func TestEachKnownIssueHasALineARowAndATest(t *testing.T) {
+	marked := map[string]bool{}
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
@@ -33,13 +29,23 @@ func TestEachKnownIssueHasARowAndATest(t *testing.T) {
 		}
 		text, err := fs.ReadFile(root, name)
 		addNumbers(marked, knownMark, string(text))
+		if idleMark.Match(text) {
+			t.Errorf("a mark in %s does not say how its test fails: add FailsWith or MayFailWith", name)
+		}
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !maps.Equal(listed, marked) {
-		t.Errorf("the known issues are %v, but tests are marked for %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+	for name, pattern := range map[string]*regexp.Regexp{"README.md": knownLine, "docs/known-issues.md": knownRow} {
+		page, err := fs.ReadFile(root, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		listed := map[string]bool{}
+		if addNumbers(listed, pattern, string(page)); !maps.Equal(listed, marked) {
+			t.Errorf("%s lists the bugs %v, but tests are marked for %v", name, slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // For 25 s the whole network and its clients share one core with a busy loop. Then they get their cores back, or the backlog would take minutes.
 func TestTheBoundsOnWaitsHoldOnOneCore(t *testing.T) {
-	known.Bug(t, 302)
+	known.Bug(t, 302).MayFailWith("broken: ")
 	allowed := regexp.MustCompile(`Cpus_allowed_list:\s*((\d+)\S*)`).FindStringSubmatch(string(must(os.ReadFile("/proc/self/status"))))
 	all, one := allowed[1], allowed[2]
 	confine := func(s *stage, cores string) {

@@ -156,7 +156,7 @@ func TestNoPollOvertakesAHolderThatMayHaveWritten(t *testing.T) {
 
 // The other nodes see the same as if it had written the reply. See TestNoPollOvertakesAHolderThatMayHaveWritten.
 func TestAFilterGoesOnWithoutAGatewayThatFrozeBeforeItsLastBytes(t *testing.T) {
-	known.Bug(t, 155)
+	known.Bug(t, 155).FailsWith("is out of reach")
 	c, a, b := apart(t)
 	c.Start("gateway-0", func(ctx context.Context, _ *node.Env) error { // its port is open, and that is all
 		<-ctx.Done()

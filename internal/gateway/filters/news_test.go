@@ -63,7 +63,7 @@ func TestAPollGoesOnOnceTheLogHasHeardASlowHolder(t *testing.T) {
 
 // The holder's reply has been written, and all that it says takes longer than answerTimeout to arrive.
 func TestAPollDoesNotWaitForASlowGatewaysPollOfItsFilter(t *testing.T) {
-	known.Bug(t, 212)
+	known.Bug(t, 212).MayFailWith("is out of reach")
 	c, slow, b := apart(t)
 	serveAfter(c, slow, b, func(ctx context.Context) { wait.For(ctx, 2*answerTimeout) })
 	finishing(t, slow)

@@ -18,7 +18,7 @@ import (
 
 // The gateway sees the same as if the addresses were twenty clients.
 func TestOneClientWithManyAddressesLeavesRoomForAnother(t *testing.T) {
-	known.Bug(t, 157)
+	known.Bug(t, 157).FailsWith("another client gets")
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 100
 		stall := make(stalled)

@@ -32,7 +32,7 @@ func (c laggingConn) Read(b []byte) (int, error) {
 
 // The client keeps a megabyte of calls in flight, and polls among them.
 func TestAPromptPledgeHoldsOnASaturatedSocket(t *testing.T) {
-	known.Bug(t, 298)
+	known.Bug(t, 298).MayFailWith("request timed out")
 	eachWatchedServer(t, func(t *testing.T, s *watchedServer) {
 		go s.Serve(t.Context(), laggingListener{s.listener})
 		conn, _, err := (&websocket.Dialer{TLSClientConfig: s.client}).Dial("ws"+s.scheme+"://"+s.listener.Addr().String(), nil)

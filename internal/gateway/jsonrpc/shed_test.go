@@ -82,7 +82,7 @@ func TestACopyThatIsDroppedHidesNoOutcome(t *testing.T) {
 // The pool is idle, and has shed long chains of nonces that came out of order. So hardly any can run until nearly all are back,
 // and no receipt adds to the allowance. Their client sends each again every two seconds.
 func TestABacklogThatWasShedGetsBackInWithinAMinute(t *testing.T) {
-	known.Bug(t, 72)
+	known.Bug(t, 72).FailsWith("have not reached the pool again")
 	const backlog = 200_000
 	r, left := newResends(2*backlog), map[uint64]bool{}
 	now := time.Now()

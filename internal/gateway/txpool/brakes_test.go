@@ -108,7 +108,7 @@ func TestAFloodIsHeldBackAgainAfterAnOutage(t *testing.T) {
 
 // As above, but the gateway that takes the cheap ones has not seen the hosts stand still for long.
 func TestNoGatewayTakesADearBacklogForAnOverload(t *testing.T) {
-	known.Bug(t, 120)
+	known.Bug(t, 120).FailsWith("that is more than")
 	for name, c := range map[string]struct {
 		stall   time.Duration
 		gateway int

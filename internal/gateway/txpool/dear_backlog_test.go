@@ -76,7 +76,7 @@ func TestADearChainLosesItsFurthestNonces(t *testing.T) { dearChainEnds(t, 1000)
 
 // Some nonces beyond protocol.MaxPending reach the lane ahead of their turn. They can't be refused then, and so neither can those before them.
 func TestAVeryLongDearChainEndsIn45Seconds(t *testing.T) {
-	known.Bug(t, 288)
+	known.Bug(t, 288).FailsWith("are unfinished")
 	dearChainEnds(t, 1500)
 }
 

@@ -45,7 +45,7 @@ func TestALaneThatKeepsStoppingIsReplacedUntilItIsSteady(t *testing.T) {
 
 // Its gaps are hardly longer than those of a lane that is idle.
 func TestALaneThatKeepsStoppingBrieflyIsReplacedToo(t *testing.T) {
-	known.Bug(t, 244)
+	known.Bug(t, 244).FailsWith("it is still named")
 	n := startHot(t, setup{gateways: 2})
 	stop := n.stream(20*ms, hot, nil)
 	n.stutter(130*ms, 5*time.Second, n.lane.node)

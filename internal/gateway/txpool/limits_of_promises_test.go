@@ -33,7 +33,7 @@ func TestATransactionWhoseFirstAttemptIsVoidRunsOnceAtItsReceiptsPosition(t *tes
 // The marked tests read the promises as strictly as their words allow. Each has a page in the journal that says why it fails.
 
 func TestWhatNeedsAGroupThatIsDownIsOnlyDelayed(t *testing.T) {
-	known.Bug(t, 148)
+	known.Bug(t, 148).FailsWith("too many transactions wait for it")
 	n, full, _ := startFull(t)
 	s := full.take(n.newAccount().into(1, 0))
 	n.pass(shedWithin)
@@ -42,7 +42,7 @@ func TestWhatNeedsAGroupThatIsDownIsOnlyDelayed(t *testing.T) {
 }
 
 func TestAPausedGatewayHoldsUpNoLaterNonce(t *testing.T) {
-	known.Bug(t, 150)
+	known.Bug(t, 150).FailsWith("in vain until a transaction is answered")
 	n := start(t, setup{gateways: 2})
 	a := n.newAccount()
 	n.gateways[0].paused = true
@@ -51,7 +51,7 @@ func TestAPausedGatewayHoldsUpNoLaterNonce(t *testing.T) {
 }
 
 func TestAGapIsRefusedAsSoonWhileAGroupIsDown(t *testing.T) {
-	known.Bug(t, 150)
+	known.Bug(t, 150).FailsWith("in vain until a transaction is answered")
 	n := start(t, setup{})
 	g := n.gateways[0]
 	n.down[1] = true

@@ -105,7 +105,7 @@ func TestASearchStopsABusyKeysWritersForARoundTripEachLinkAndNotARun(t *testing.
 
 // The key must stand still for as many round trips as the search has links, and here those take 40 s.
 func TestNoSearchStopsABusyKeysWritersForLong(t *testing.T) {
-	known.Bug(t, 59)
+	known.Bug(t, 59).FailsWith("that is more than")
 	n, _, stop := deep.farAway().start(t)
 	n.pass(4 * time.Minute)
 	_, longest := stop()

@@ -104,7 +104,7 @@ func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
 }
 
 func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing.T) {
-	known.Bug(t, 266)
+	known.Bug(t, 266).FailsWith("the snapshot passes")
 	for name, h := range map[string]holding{
 		"beyond history's end":      {segments: [][2]uint64{{1, 19}}},
 		"in a gap without an index": {segments: [][2]uint64{{401, 410}}},

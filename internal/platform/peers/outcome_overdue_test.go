@@ -100,7 +100,7 @@ func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
 
 // The lead answers pings, and does not know that it has stopped, as when outcomes that its disk does not take have filled its memory.
 func TestNoOutcomeWaitsForALeadThatHasJustHung(t *testing.T) {
-	known.Bug(t, 149)
+	known.Bug(t, 149).FailsWith("another participant has the outcome")
 	n := New(hungLead(t))
 	defer n.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), OutcomeOverdue/2)

@@ -56,7 +56,7 @@ func TestRestartedProcessesGoOnWhileAMinorityIsDead(t *testing.T) {
 
 // They have the same disks and memos as if they had all run elsewhere meanwhile.
 func TestProcessesThatAllRestartTogetherGoOn(t *testing.T) {
-	known.Bug(t, 49)
+	known.Bug(t, 49).FailsWith("never happened: progress")
 	w, _, others := withMemos(t, 1, 5)
 	for _, m := range w.machines {
 		if m.Node = nil; slices.Contains(others, m) {
@@ -510,7 +510,7 @@ func TestADiskThatIsKnownToBeOldGivesUpNoLearner(t *testing.T) {
 
 // A survey among the voters after the change need not have met a quorum of those before it, so nobody vouches.
 func TestRestartedProcessesGoOnAmidAChangeOfVoters(t *testing.T) {
-	known.Bug(t, 49)
+	known.Bug(t, 49).FailsWith("never happened: progress")
 	w, leader, others := withMemos(t, 1, 3)
 	added := w.add()
 	if _, err := leader.ProposeChange(pb.ConfChangeAddLearnerNode, added.id, nil); err != nil {
@@ -532,7 +532,7 @@ func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
 	for _, meanwhile := range []string{"nothing happens", "the list of nodes changes", "a learner is added", "the peer restarts", "the peer fetches a snapshot"} {
 		t.Run(meanwhile, func(t *testing.T) {
 			if meanwhile == "the peer restarts" {
-				known.Bug(t, 49)
+				known.Bug(t, 49).FailsWith("never happened: progress")
 			}
 			w, leader, others := withMemos(t, 1, 5)
 			away, peer, rest := others[0], others[1], []*machine{leader, others[2], others[3]}

@@ -24,7 +24,7 @@ func TestAMajorityWithIntactDisksCarriesOn(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("of %d, %d dead, %d restarted", c.sequencers, c.dead, c.restarted), func(t *testing.T) {
 			if c.dead+c.restarted == c.sequencers { // none kept running, to vouch for the others
-				known.Bug(t, 49)
+				known.Bug(t, 49).FailsWith("no receipt in")
 			}
 			shape := small
 			shape.Sequencers, shape.Replicas = c.sequencers, 1

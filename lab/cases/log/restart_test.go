@@ -117,7 +117,7 @@ func TestGivingUpASequencerAfterALossOfPower(t *testing.T) {
 
 // Until it is removed, which takes a leader, a sequencer that was added may have been given a vote.
 func TestASequencerThatWasAddedAndNeverRanStopsNoRestart(t *testing.T) {
-	known.Bug(t, 49)
+	known.Bug(t, 49).FailsWith("waiting to hear from")
 	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(1)})
 	n.addAbsent("sequencer-1")
 	n.StartAfter(launch.Kill, "sequencer-0")
@@ -150,7 +150,7 @@ func (n *network) addAbsent(name string) {
 
 // No rule could pass this and be safe: see the journal.
 func TestAMajorityCarriesOnByItselfAfterALossOfPower(t *testing.T) {
-	known.Bug(t, 49)
+	known.Bug(t, 49).FailsWith("no receipt, with")
 	n := start(t, devnet.Config{Shape: tiny})
 	new(savedCalls).bump(n, 2)
 	_, left := n.roles()

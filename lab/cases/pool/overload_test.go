@@ -19,7 +19,7 @@ import (
 // On four cores, which it shares with the generator, this network carries well under the first rate and well over the second.
 // Whether the backlog is gone in time depends on the machine: on a fast one this passes.
 func TestResendsDoNotKeepAnOverloadGoing(t *testing.T) {
-	known.Bug(t, 72)
+	known.Bug(t, 72).MayFailWith("the backlog (was still there|outlasted)|every group is well, but")
 	binary, err := devnet.Build(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)

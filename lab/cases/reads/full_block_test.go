@@ -49,7 +49,7 @@ func TestOneBlocksLogsAreNotBoundAsARangesAre(t *testing.T) {
 }
 
 func TestEveryBlockFitsInAReply(t *testing.T) {
-	known.Bug(t, 91)
+	known.Bug(t, 91).MayFailWith("response too large")
 	c := start(t, devnet.Config{Shape: smallest}).client(0)
 	block, logs := c.fillBlock(140_000, 1_000_000)
 	if _, err := c.Try("eth_getBlockReceipts", block); err != nil {

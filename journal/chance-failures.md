@@ -1,0 +1,29 @@
+# Tests that failed by chance
+
+CI failed three times in a row, each time in another of about 270 slow tests. This page has each such failure with its cause. [An older page](flaky-tests.md) has the earlier ones.
+
+## Faults of the product or the laboratory
+
+| Test | Cause |
+|---|---|
+| `TestARecoveredDevNetworkOutlivesTheOldFolder`, `TestARecoveryLeavesAnotherNetworksStoreWhereItIs` | [Bug 460](bug-460-any-listener-stopped-a-recovery.md) |
+| `TestReceiptsOutlastHistorysStore` | [Bug 359](bug-359-a-put-made-the-store-anew.md) |
+| `TestAnOutvotedHostRebuilds` | [Bug 129](bug-129-a-store-that-nobody-had-compared.md) |
+| Any that runs a command in the background | [Bug 461](bug-461-a-stopped-launcher-killed-bystanders.md) |
+
+## Tests that were wrong
+
+No limit, workload or seed has changed. All but the first failed only in runs of [the faster design](the-faster-design.md), whose journal has the details, but the same causes were here.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestARebuildLeavesASourceWhoseDiskHangs` | It slept for a second, and took the replicas to have stored its one result by then. If they had not, the wiped host rightly ran the log, and no disk hung | It waits until each replica says that it has |
+| `TestNothingIsPrunedWhenHistoryDiesWithItsStore` | After a slow start, the relay had rightly pruned its first blocks before history died. They were lost with the store, so pruning never went on | It gives up those blocks, as the node advises. It demands the same of the receipt's block, and of pruning |
+| `TestTheDrill` | It wiped the nodes before history had sealed the blocks before its unsealed batches | It waits for that |
+| `TestAReplacedOperatorIsRefused` | The leader changed while it added a team, and the resend got "exists already". The log knows a resend by its new key, and the test sent none | It sends a key, as the command does |
+| `TestRandomFaultsBesideTheAbuser` | A poll may end before a transaction whose events don't fit. If that is its block's first, the block's opening log is left to the next poll too, and the judge called that a skip | Opening logs may wait with the transaction that follows them. The next poll must still give them |
+
+## Marked tests guard something again
+
+`known.Bug` took any failure for the expected one, and a pass for no failure. So a marked test could break in its set-up, or its bug could be gone, and nobody would know.
+Each mark now names the words of its failure. Another failure fails CI, and so does a pass. Only a bug that shows with some timings or machines may pass, and its mark says so: `MayFailWith`.
