@@ -109,6 +109,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The check of the promises on version 2](checks-of-version-2.md), and of the tests that changed.
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
-- [Tests that failed by chance](flaky-tests.md)
+- [Tests that failed by chance](flaky-tests.md), and [the later ones](chance-failures.md)
+- [The faster design](the-faster-design.md), which is kept as patches.
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.

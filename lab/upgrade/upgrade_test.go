@@ -1,4 +1,4 @@
-// Package upgrade has only tests, on real processes. They open a stored network of the first release, and rehearse the upgrade to a next release under load.
+// Package upgrade has only tests. They open a stored network of each release, and take real networks under load from one release to the next.
 package upgrade
 
 import (
@@ -26,10 +26,12 @@ import (
 var present, next = compat.Rules.Newest, compat.Rules.Newest + 1
 
 // What the old release says when it meets the new rules itself, and what it is told by a node that follows them.
-var (
-	unknownRules = fmt.Sprintf("unknown version %d of the log's rules", next)
-	tooOld       = fmt.Sprintf("the log follows version %d of its rules", next)
-)
+func (r *rehearsal) unknownRules() string {
+	return fmt.Sprintf("unknown version %d of the log's rules", r.to)
+}
+func (r *rehearsal) tooOld() string {
+	return fmt.Sprintf("the log follows version %d of its rules", r.to)
+}
 
 // nextRelease is the edits that make the next release from this one. Under its rules the participant with
 // the lowest number leads an entry. That changes most batches, so sequencers that disagreed on it would fork at once.
@@ -49,7 +51,13 @@ var nextRelease = []plant.Edit{
 
 func TestAnUpgradeUnderLoad(t *testing.T) {
 	r := start(t)
-	testnet.UnderLoad(t, r.ClusterFile, func() {
+	r.upgradeUnderLoad("next")
+	r.expectNewRulesFromOnePosition()
+}
+
+// upgradeUnderLoad takes the name by which the status calls one of the two releases.
+func (r *rehearsal) upgradeUnderLoad(release string) {
+	testnet.UnderLoad(r.T, r.ClusterFile, func() {
 		// Half of the nodes get the new release, a sequencer of each leads, and they go back.
 		var half []string
 		for i := 0; i < len(r.File.Nodes); i += 2 {
@@ -57,7 +65,7 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 		}
 		r.restart(r.new, half...)
 		r.expectRefusal("not every node knows")
-		r.expectStatus("next", "follows rules "+fmt.Sprint(present))
+		r.expectStatus(release, "follows rules "+fmt.Sprint(r.to-1))
 		r.letLead(r.new)
 		r.letLead(r.old)
 		r.restart(r.old, half...)
@@ -74,12 +82,12 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 		r.restart(r.new, "host-0-0")
 
 		r.weft(r.new, "upgrade")
-		r.expectStatus("follows rules " + fmt.Sprint(next))
+		r.expectStatus("follows rules " + fmt.Sprint(r.to))
 
 		// From now on the old release does no work, and leaves its folder as the new one needs it.
 		for _, command := range [][]string{{"status"}, {"node", "list"}, {"verify"}} {
-			if output, err := r.try(r.old, command...); err == nil || !strings.Contains(output, tooOld) {
-				t.Errorf("the old weft %s said %q", command, output)
+			if output, err := r.try(r.old, command...); err == nil || !strings.Contains(output, r.tooOld()) {
+				r.T.Errorf("the old weft %s said %q", command, output)
 			}
 		}
 		latecomers := []string{"sequencer-1", "relay-0", "gateway-1", "host-1-0"}
@@ -87,20 +95,20 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 			r.run(r.old, name)
 		}
 		for _, name := range latecomers {
-			r.expectInLog(name, unknownRules, tooOld)
+			r.expectInLog(name, r.unknownRules(), r.tooOld())
 			r.run(r.new, name)
 		}
 		r.AwaitReady(launch.All)
 		r.advance()
 	}, "-scale", "0.3", "-probes", "-workload", "hot-pool", "-rate", "100")
 	r.weft(r.new, "verify")
-	r.expectNewRulesFromOnePosition()
 }
 
 // A rehearsal is a network whose nodes start from a link, which points at either release.
 type rehearsal struct {
 	*testnet.Net
 	old, new, link string
+	to             compat.Version    // the new release's rules
 	runs           map[string]string // by node; old if absent
 }
 
@@ -108,15 +116,19 @@ func start(t *testing.T) *rehearsal {
 	// The test process is this release. Its own calls as an operator must go through after the switch too.
 	compat.Rules.Newest = next
 	t.Cleanup(func() { compat.Rules.Newest = present })
-	r := &rehearsal{link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
-	var err, errNew error
-	r.old, err = devnet.Build(t.Context(), t.TempDir())
-	r.new, errNew = devnet.Build(t.Context(), t.TempDir(), "-overlay", plant.Overlay(t, nextRelease), "-ldflags", "-X weft.dev/weft/internal/platform/release.version=next")
-	if err = errors.Join(err, errNew, os.Symlink(r.old, r.link)); err != nil {
-		t.Fatal(err)
-	}
+	old, err := devnet.Build(t.Context(), t.TempDir())
+	built, errNew := devnet.Build(t.Context(), t.TempDir(), "-overlay", plant.Overlay(t, nextRelease), "-ldflags", nameFlag+"next")
+	must(t, errors.Join(err, errNew))
+	return startOn(t, old, built, next)
+}
+
+const nameFlag = "-X weft.dev/weft/internal/platform/release.version="
+
+func startOn(t *testing.T, oldBinary, newBinary string, to compat.Version) *rehearsal {
+	r := &rehearsal{old: oldBinary, new: newBinary, to: to, link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
+	must(t, os.Symlink(r.old, r.link))
 	shape := cluster.Shape{Sequencers: 3, Relays: 1, Gateways: 2, Groups: 3, Replicas: 2}
-	r.Net = testnet.Start(t, devnet.Config{Binary: r.link, Shape: shape, Env: []string{"GOMAXPROCS=2"}}, testnet.NodesMayExitWith(unknownRules))
+	r.Net = testnet.Start(t, devnet.Config{Binary: r.link, Shape: shape, Env: []string{"GOMAXPROCS=2"}}, testnet.NodesMayExitWith(r.unknownRules()))
 	return r
 }
 
@@ -179,7 +191,7 @@ func (r *rehearsal) weft(binary, command string) {
 
 func (r *rehearsal) expectRefusal(why string) {
 	r.T.Helper()
-	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != present {
+	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != r.to-1 {
 		r.T.Fatalf("want a refusal with %q, got %q", why, output)
 	}
 }

@@ -22,91 +22,97 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/testnet"
-	"weft.dev/weft/lab/upgrade/release1"
+	"weft.dev/weft/lab/upgrade/sample"
 )
 
-// These tests open the stored network of the first release. What they expect is what that release answered.
+// These tests open the stored network of each release. What they expect is what that release answered.
 
-func TestTheFirstReleasesNetworkOpensUnchanged(t *testing.T) {
-	stored := release1.Unpack(t)
-	n := resume(t, stored, stored.Dir)
-	n.expectBlockHashesAcrossTheSwitch()
-	n.expectSavedToRun()
-	n.expectTeams()
-	n.expectAnswers(stored.LastBlock)
-	n.Operate("verify")
+func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
+		n := resume(t, stored, stored.Dir)
+		n.expectBlockHashesAcrossTheSwitch()
+		n.expectSavedToRun()
+		n.expectTeams()
+		n.expectAnswers(stored.LastBlock)
+		n.Operate("verify")
 
-	// Now every folder holds both versions, and the Raft log has records of both after a snapshot of version 1.
-	n.Restart(launch.All)
-	n.expectAnswers(stored.LastBlock)
-	n.expectTeams()
-	n.probe(stored.LastBlock)
-	n.Operate("verify")
+		// After this, the Raft log has records of every version since the release's snapshot.
+		n.Operate("upgrade")
+		n.Restart(launch.All)
+		n.expectAnswers(stored.LastBlock)
+		n.expectTeams()
+		n.probe(stored.LastBlock)
+		n.Operate("verify")
+	})
 }
 
-func TestWipedNodesOfTheFirstReleasesNetworkCatchUp(t *testing.T) {
-	stored := release1.Unpack(t)
-	n := resume(t, stored, stored.Dir)
-	n.expectSavedToRun()
-	// The sequencer gets a snapshot of version 1, unless the others are slow enough to have made another.
-	for _, name := range []string{"sequencer-0", "relay-0", "host-0-0", "host-1-1"} {
-		n.Do(launch.Wipe, name)
-	}
-	n.Do(launch.Start, launch.All)
-	n.AwaitReady(launch.All)
-	n.Do(launch.Kill, "sequencer-1", "host-0-1", "host-1-0") // so that the wiped nodes have to answer
-	n.expectTeams()
-	n.probe(stored.LastBlock)
-	n.expectAnswers(stored.LastBlock)
+func TestWipedNodesOfEachReleasesNetworkCatchUp(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
+		n := resume(t, stored, stored.Dir)
+		n.expectSavedToRun()
+		// The sequencer gets the release's snapshot, unless the others are slow enough to have made another.
+		for _, name := range []string{"sequencer-0", "relay-0", "host-0-0", "host-1-1"} {
+			n.Do(launch.Wipe, name)
+		}
+		n.Do(launch.Start, launch.All)
+		n.AwaitReady(launch.All)
+		n.Do(launch.Kill, "sequencer-1", "host-0-1", "host-1-0") // so that the wiped nodes have to answer
+		n.expectTeams()
+		n.probe(stored.LastBlock)
+		n.expectAnswers(stored.LastBlock)
+	})
 }
 
-func TestAGroupOfTheFirstReleasesNetworkIsRebuiltFromHistory(t *testing.T) {
-	stored := release1.Unpack(t)
-	n := resume(t, stored, stored.Dir)
-	n.expectSavedToRun()
-	n.probe(stored.LastBlock)
-	n.Weft("backup", "--cluster", n.ClusterFile, "--to", stored.Backup) // it adds segments of version 2
-	snapshots, err := filepath.Glob(filepath.Join(stored.Backup, "group-*"))
-	n.Must(err)
-	for _, snapshot := range snapshots {
-		n.Must(os.RemoveAll(snapshot))
-	}
-	n.Do(launch.Wipe, "role:host")
-	for _, host := range []string{"host-0-0", "host-1-0"} {
-		n.Weft("restore", "--cluster", n.ClusterFile, "--from", stored.Backup, "--name", host, "--dir", launch.NodeFolder(n.Dir, host))
-	}
-	n.Do(launch.Start, launch.All)
-	n.AwaitReady(launch.All)
-	n.expectAnswers(stored.LastBlock)
-	n.probe(stored.LastBlock)
-	n.Operate("verify")
+func TestAGroupOfEachReleasesNetworkIsRebuiltFromHistory(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
+		n := resume(t, stored, stored.Dir)
+		n.expectSavedToRun()
+		n.probe(stored.LastBlock)
+		n.Weft("backup", "--cluster", n.ClusterFile, "--to", stored.Backup) // it adds segments of version 2
+		snapshots, err := filepath.Glob(filepath.Join(stored.Backup, "group-*"))
+		n.Must(err)
+		for _, snapshot := range snapshots {
+			n.Must(os.RemoveAll(snapshot))
+		}
+		n.Do(launch.Wipe, "role:host")
+		for _, host := range []string{"host-0-0", "host-1-0"} {
+			n.Weft("restore", "--cluster", n.ClusterFile, "--from", stored.Backup, "--name", host, "--dir", launch.NodeFolder(n.Dir, host))
+		}
+		n.Do(launch.Start, launch.All)
+		n.AwaitReady(launch.All)
+		n.expectAnswers(stored.LastBlock)
+		n.probe(stored.LastBlock)
+		n.Operate("verify")
+	})
 }
 
 // Only history is left then to answer for the old blocks.
-func TestTheFirstReleasesBackupRecoversAlone(t *testing.T) {
-	stored := release1.Unpack(t)
-	if err := os.RemoveAll(stored.Dir); err != nil {
-		t.Fatal(err)
-	}
-	n := resume(t, stored, recoverFrom(t, stored))
-	n.expectBlockHashesAcrossTheSwitch()
-	n.expectAnswers(stored.BackupBlock)
-	n.expectKeys()
-	n.Operate("verify")
+func TestEachReleasesBackupRecoversAlone(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
+		if err := os.RemoveAll(stored.Dir); err != nil {
+			t.Fatal(err)
+		}
+		n := resume(t, stored, recoverFrom(t, stored))
+		n.expectBlockHashesAcrossTheSwitch()
+		n.expectAnswers(stored.BackupBlock)
+		n.expectKeys()
+		n.Operate("verify")
+	})
 }
 
-func TestTheFirstReleasesBackupRecoversWithSurvivors(t *testing.T) {
-	stored := release1.Unpack(t)
-	n := resume(t, stored, recoverFrom(t, stored, "--log", stored.Dir))
-	n.expectBlockHashesAcrossTheSwitch()
-	n.expectSavedToRun()
-	n.expectTeams()
-	n.expectAnswers(stored.LastBlock)
-	n.Operate("verify")
+func TestEachReleasesBackupRecoversWithSurvivors(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
+		n := resume(t, stored, recoverFrom(t, stored, "--log", stored.Dir))
+		n.expectBlockHashesAcrossTheSwitch()
+		n.expectSavedToRun()
+		n.expectTeams()
+		n.expectAnswers(stored.LastBlock)
+		n.Operate("verify")
+	})
 }
 
 // recoverFrom returns the folder of a network that was recovered from the stored backup.
-func recoverFrom(t *testing.T, stored *release1.Network, flags ...string) (dir string) {
+func recoverFrom(t *testing.T, stored *sample.Network, flags ...string) (dir string) {
 	binary, err := devnet.Build(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -127,12 +133,12 @@ func recoverFrom(t *testing.T, stored *release1.Network, flags ...string) (dir s
 // A resumed is a running network that stems from the stored one.
 type resumed struct {
 	*testnet.Net
-	stored *release1.Network
+	stored *sample.Network
 	client *testnet.Client
 	probes int64 // how many this test has sent
 }
 
-func resume(t *testing.T, stored *release1.Network, dir string) *resumed {
+func resume(t *testing.T, stored *sample.Network, dir string) *resumed {
 	n := &resumed{Net: testnet.Start(t, devnet.Config{Dir: dir}), stored: stored}
 	n.client = n.Client(0)
 	n.Until("the log has switched by itself", func() bool {
@@ -207,8 +213,8 @@ func (n *resumed) header(block uint64) gjson.Result {
 // expectBlockHashesAcrossTheSwitch should come soon after it: a transaction's BLOCKHASH reaches back 25.6 s.
 func (n *resumed) expectBlockHashesAcrossTheSwitch() {
 	n.T.Helper()
-	last := n.stored.BackupBlock // of version 1
-	for common.HexToHash(n.header(last+1).Get("mixHash").Str) == (common.Hash{}) {
+	last := n.stored.BackupBlock
+	for common.HexToHash(n.header(last+1).Get("mixHash").Str) == (common.Hash{}) { // as under rules 1
 		last++
 	}
 	n.header(last + 3)

@@ -1,10 +1,10 @@
 //go:build ignore
 
-// This program shows how network.zip was made. It speaks the release's wire protocol, so copy the folder release1
-// into a checkout of 470fde3b, and run it there. It takes a minute and a half:
+// This program makes a release's network.zip. It speaks that release's wire protocol, so copy the folder sample
+// into a checkout of the release, and run it there. It takes a minute and a half:
 //
 //	go build -o /tmp/weft ./cmd/weft
-//	go run lab/upgrade/release1/make/main.go -weft /tmp/weft -out network.zip
+//	go run lab/upgrade/sample/make/main.go -weft /tmp/weft -out network.zip
 //
 // Where the kill falls is chance. TestTheStoredNetworkHasWhatItIsFor says whether the result will do.
 package main
@@ -37,7 +37,7 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/lab/mispredict"
 	"weft.dev/weft/lab/testnet"
-	"weft.dev/weft/lab/upgrade/release1"
+	"weft.dev/weft/lab/upgrade/sample"
 )
 
 var (
@@ -46,7 +46,7 @@ var (
 	port   = flag.Int("port", 20545, "the first gateway's port")
 )
 
-const dir, groups = release1.NetworkFolder, 2
+const dir, groups = sample.NetworkFolder, 2
 
 var (
 	probeCode = testnet.Assemble(
@@ -61,14 +61,14 @@ var (
 )
 
 type maker struct {
-	release1.Facts
+	sample.Facts
 	work string
 	mu   sync.Mutex // guards Saved
 }
 
 func main() {
 	flag.Parse()
-	m := &maker{work: must(os.MkdirTemp("", "release1"))}
+	m := &maker{work: must(os.MkdirTemp("", "sample"))}
 	defer os.RemoveAll(m.work)
 	m.runAndKill()
 	killedAt := time.Now()
@@ -113,7 +113,7 @@ func (m *maker) runAndKill() {
 			m.weft("dev", "kill", "host-0-1", "host-1-1", "--dir", dir) // they will run again what the others have stored
 		case 21:
 			m.BackupBlock = head
-			m.weft("backup", "--cluster", dir+"/cluster.json", "--to", release1.BackupFolder)
+			m.weft("backup", "--cluster", dir+"/cluster.json", "--to", sample.BackupFolder)
 		case 24:
 			m.weft("team", "add", "late", "--state", "1MiB", "--dir", dir)
 		}
@@ -183,7 +183,7 @@ func (m *maker) ask(killedAt time.Time) {
 	for number := range m.LastBlock + 1 {
 		record := func(method string, params ...any) gjson.Result {
 			result := call(gateway, method, params...)
-			m.Answers = append(m.Answers, release1.Answer{Block: number, Method: method, Params: params, Result: json.RawMessage(result.Raw)})
+			m.Answers = append(m.Answers, sample.Answer{Block: number, Method: method, Params: params, Result: json.RawMessage(result.Raw)})
 			return result
 		}
 		n := hexutil.Uint64(number)
@@ -213,9 +213,9 @@ func (m *maker) pack() {
 	for _, name := range []string{"copy", "scratch", dir + "/certs", dir + "/logs", dir + "/control.json"} {
 		check(os.RemoveAll(m.path(name)))
 	}
-	saved := m.path(release1.BackupFolder + "/cluster.json")
+	saved := m.path(sample.BackupFolder + "/cluster.json")
 	check(os.WriteFile(saved, bytes.ReplaceAll(must(os.ReadFile(saved)), []byte(m.work), nil), 0o644))
-	check(os.WriteFile(m.path(release1.FactsFile), must(json.Marshal(m.Facts)), 0o644))
+	check(os.WriteFile(m.path(sample.FactsFile), must(json.Marshal(m.Facts)), 0o644))
 	var packed bytes.Buffer
 	w := zip.NewWriter(&packed)
 	check(w.AddFS(os.DirFS(m.work)))

@@ -1,0 +1,80 @@
+package upgrade
+
+import (
+	"log/slog"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/lab/upgrade/sample"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Hosts compare digests, so a host that runs an old entry again must get the digest that the release stored.
+func TestTheReleasesEntriesRunWithTheirOldDigests(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, n *sample.Network) {
+		file, err := cluster.Load(filepath.Join(n.Dir, cluster.FileName))
+		must(t, err)
+		sealed := catalog.New(objects.Folder(vfs.Default, file.HistoryStore()), file)
+		must(t, sealed.Refresh(t.Context(), true))
+		runner := history.NewRunner(file.ChainID, history.NewLibrary(sealed, nil))
+		for _, name := range []string{"host-0-0", "host-1-0"} {
+			s, err := store.Open(vfs.Default, filepath.Join(launch.NodeFolder(n.Dir, name), host.StateFolder), store.Options{})
+			must(t, err)
+			defer s.Close()
+			results, _, err := s.Results(0, sealed.End().Last, 1<<30)
+			if must(t, err); len(results) < 100 {
+				t.Fatalf("%s has only %d results", name, len(results))
+			}
+			for _, old := range results {
+				record, err := sealed.Record(t.Context(), old.Record.Position)
+				must(t, err)
+				outcome, err := runner.Run(t.Context(), record.Work())
+				if must(t, err); outcome.Digest != old.Outcome.Digest {
+					t.Fatalf("position %d gives %+v, and %s has %+v", old.Record.Position, outcome, name, old.Outcome)
+				}
+			}
+		}
+	})
+}
+
+func TestHistorysUnsealedBatchesAreThoseOfTheRaftLog(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, n *sample.Network) {
+		file, err := cluster.Load(filepath.Join(n.Dir, cluster.FileName))
+		must(t, err)
+		folder := node.Config{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, "sequencer-0"), Log: slog.New(slog.DiscardHandler)}
+		log, err := node.LogOfFolder(folder)
+		must(t, err)
+		remains, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: folder.FS, Dir: folder.Dir, Log: folder.Log})
+		must(t, err)
+		unsealed, err := history.ReadUnsealed(t.Context(), objects.Folder(vfs.Default, file.HistoryStore()), log)
+		must(t, err)
+		entries := 0
+		for _, b := range unsealed {
+			if derived := remains.Batches[b.Seq-remains.Batches[0].Seq]; !reflect.DeepEqual(b, derived) {
+				t.Fatalf("history has %+v, and the Raft log yields %+v", b, derived)
+			}
+			entries += len(b.Entries)
+		}
+		if entries == 0 {
+			t.Error("no entry is unsealed")
+		}
+	})
+}
