@@ -23,6 +23,11 @@ No limit, workload or seed has changed. All but the first failed only in runs of
 | `TestAReplacedOperatorIsRefused` | The leader changed while it added a team, and the resend got "exists already". The log knows a resend by its new key, and the test sent none | It sends a key, as the command does |
 | `TestRandomFaultsBesideTheAbuser` | A poll may end before a transaction whose events don't fit. If that is its block's first, the block's opening log is left to the next poll too, and the judge called that a skip | Opening logs may wait with the transaction that follows them. The next poll must still give them |
 
+## Cores
+
+To fit CI into fifteen minutes, up to four networks had shared a set of four cores, and the race detector had a quarter of the machine. A network is busiest as it starts, so four that started together could hold each other up for seconds.
+Now the race detector and the slow tests each have the whole machine, in turn. At most two tests share a set, and only if both mostly wait. Tests whose nodes time each other share with nobody.
+
 ## Marked tests guard something again
 
 `known.Bug` took any failure for the expected one, and a pass for no failure. So a marked test could break in its set-up, or its bug could be gone, and nobody would know.

@@ -4,7 +4,7 @@
 // scripts/slow.sh says how to call it.
 //
 // Many of these tests give a node only seconds to do something, so they must not starve each other. Each runs on a set of four cores.
-// Most of them mostly wait, and share their set with others that do. costs.txt says which those are, and which tests to begin with.
+// Most of them mostly wait, and share their set with another that does. costs.txt says which those are, and which tests to begin with.
 package main
 
 import (
