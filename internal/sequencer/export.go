@@ -5,6 +5,7 @@ import (
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/table"
 )
 
 // exportedAtOnce keys make a page of the table. The log waits while one is read.
@@ -24,16 +25,21 @@ func (s *sequencer) serveExports() {
 }
 
 func (s *sequencer) exportTable(m *order.Machine, request *protocol.TableRequest) (*protocol.TablePage, error) {
-	keys, values, err := s.table.Scan(s.ctx, request.From, exportedAtOnce+1)
+	page := &protocol.TablePage{Block: m.Head().Block, Next: request.From}
+	return page, extendPage(s.ctx, s.table, page)
+}
+
+// extendPage adds some of a table's keys to a page, from its Next on.
+func extendPage(ctx context.Context, from *table.Table, page *protocol.TablePage) error {
+	keys, values, err := from.Scan(ctx, page.Next, exportedAtOnce+1)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	page := &protocol.TablePage{Block: m.Head().Block}
-	if len(keys) > exportedAtOnce {
-		page.More, page.Next, keys = true, keys[exportedAtOnce], keys[:exportedAtOnce]
+	if page.More = len(keys) > exportedAtOnce; page.More {
+		page.Next, keys = keys[exportedAtOnce], keys[:exportedAtOnce]
 	}
 	for _, key := range keys {
 		order.AddToPage(page, key, values[key])
 	}
-	return page, nil
+	return nil
 }

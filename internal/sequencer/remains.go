@@ -1,8 +1,10 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -33,7 +35,31 @@ type Remains struct {
 }
 
 // ReadRemains derives the batches from a copy of a sequencer's RaftFolders, which it may change.
-func ReadRemains(ctx context.Context, env *node.Env) (r *Remains, err error) {
+func ReadRemains(ctx context.Context, env *node.Env) (*Remains, error) {
+	return readRemains(ctx, env, func(*deriver) {})
+}
+
+// LedgerRemains are what a stopped sequencer would have exported for a ledger, after the last batch that it knew to be committed.
+type LedgerRemains struct {
+	*protocol.LedgerExport
+	Table protocol.TablePage // all of it
+}
+
+// ReadLedger is ReadRemains for those. It needs memory for the whole table.
+func ReadLedger(ctx context.Context, env *node.Env) (*LedgerRemains, error) {
+	left := new(LedgerRemains)
+	var unread error
+	_, err := readRemains(ctx, env, func(d *deriver) {
+		left.LedgerExport = d.live().ExportLedger(nil)
+		for more := true; more && unread == nil; more = left.Table.More {
+			unread = extendPage(ctx, d.table, &left.Table)
+		}
+	})
+	return left, cmp.Or(err, unread)
+}
+
+// readRemains calls atCommit once, when it has derived the last batch that is known to be committed.
+func readRemains(ctx context.Context, env *node.Env, atCommit func(*deriver)) (r *Remains, err error) {
 	log, nonces, stored, err := openDisk(ctx, env)
 	if err != nil {
 		return nil, err
@@ -54,12 +80,16 @@ func ReadRemains(ctx context.Context, env *node.Env) (r *Remains, err error) {
 			r.Teams, r.TeamsTime = d.live().ExportTeams()(), time.Unix(int64(d.head().Time), 0)
 		}
 	}
+	passCommit := sync.OnceFunc(func() { atCommit(d) })
 	for _, e := range stored.Entries {
 		r.End = protocol.LogEnd{Term: e.GetTerm(), Index: e.GetIndex()}
 		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
 			continue
 		}
 		isCommitted := e.GetIndex() <= stored.State.GetCommit()
+		if !isCommitted {
+			passCommit()
+		}
 		if !isCommitted && d.head().Rules > compat.Version1 {
 			exportTeams()
 		}
@@ -71,6 +101,7 @@ func ReadRemains(ctx context.Context, env *node.Env) (r *Remains, err error) {
 			r.Committed = batch.Seq
 		}
 	}
+	passCommit()
 	exportTeams()
 	r.Head = d.head()
 	return r, nil

@@ -27,9 +27,9 @@ const (
 func (k *keeper) scrubSnapshots(ctx context.Context) error {
 	root := k.root()
 	for g := range entry.Group(k.net.Groups()) {
-		positions, err := root.numbers(groupPrefix(g))
+		positions, err := root.snapshots(g)
 		for i := 0; i < len(positions) && err == nil; i++ {
-			snapshot := root.numbered(groupPrefix(g), positions[i])
+			snapshot := root.snapshot(g, positions[i])
 			whole, failure := k.isWhole(ctx, snapshot, k.work.in("scrubbed"))
 			k.changing.Lock()
 			if snapshot.exists() { // otherwise it has become needless meanwhile
@@ -200,10 +200,10 @@ func (k *keeper) checkLinks(ctx context.Context) error {
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
 // It returns the first of those positions.
 func (k *keeper) checkStarts() (first entry.Position, failures error) {
-	l := k.loadLedger()
+	l := k.loadLedger(k.id)
 	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
 	for _, g := range k.knownGroups() {
-		positions, err := k.root().numbers(groupPrefix(g))
+		positions, err := k.root().snapshots(g)
 		var start entry.Position
 		if i := firstUpTo(positions, k.sealed.End().Last); i < len(positions) {
 			start = entry.Position(positions[i])

@@ -6,6 +6,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -40,21 +42,26 @@ func (k *keeper) skipGap(ctx context.Context, l *ledger.Ledger) error {
 	if err := k.awaitHistory(ctx, page.Block, patience); err != nil {
 		return err
 	}
+	count := k.Cluster.Groups
+	for _, n := range groups.Nodes {
+		count = max(count, int(n.Group)+1)
+	}
+	return k.skipTo(ctx, l, export, count, k.sealed, k.store)
+}
+
+// skipTo takes a ledger that has been given a sequencer's table to that sequencer's export, and on to history's end.
+func (b *Backup) skipTo(ctx context.Context, l *ledger.Ledger, export *protocol.LedgerExport, groups int, sealed *catalog.Catalog, store objects.Store) error {
 	for i := range export.Pending {
 		if a := &export.Pending[i]; a.Verdict == 0 {
-			record, err := k.sealed.Record(ctx, a.Entry.Position)
+			record, err := sealed.Record(ctx, a.Entry.Position)
 			if err != nil {
 				return fmt.Errorf("position %d is not settled yet: %w", a.Entry.Position, err)
 			}
 			a.Verdict = record.Verdict
 		}
 	}
-	count := k.Cluster.Groups
-	for _, n := range groups.Nodes {
-		count = max(count, int(n.Group)+1)
-	}
-	l.Skip(export, count)
-	return k.advanceLedger(ctx, l, k.sealed, k.store, nil)
+	l.Skip(export, groups)
+	return b.advanceLedger(ctx, l, sealed, store, nil)
 }
 
 func (k *keeper) fetchCode(ctx context.Context, l *ledger.Ledger, hash common.Hash) error {

@@ -5,13 +5,14 @@
 //	log-5577        that log's mark, which gives away a mixture of copies from before and after a recovery
 //	group-7-81234   group 7's store as of position 81234
 //	ledger          nonces, code and placements as of the end of some segment: see package ledger
+//	ledger-5577     a ledger that the recovery which made that log has taken from a surviving sequencer
 //	cluster.json    the cluster file, with the nodes that the network had lately
 //	groups          each host's group again, with a checksum
 //	store-inside    history's store lies inside the network's own folder
 //	teams           the teams, with their quotas, their accounts and the digests of their keys
 //	history         a copy of the segments, unless the network keeps them in S3
 //	seeded          which sequencers have been restored since a recovery
-//	work            whatever is still changing
+//	work            whatever is still changing, and the snapshots that history and the ledger have yet to pass
 //
 // Keep fills the folder. For one group, Restore fills a host's folder from it. For a whole network, Recover
 // comes first, and then RestoreNode for each node. Every file appears whole, so Restore can run beside Keep.
@@ -22,27 +23,14 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sort"
 	"strconv"
 	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/snapshot"
 )
-
-// These go before the name of a snapshot that no restore may use.
-const (
-	lostPrefix    = "lost-" // it is further than a recovered log
-	damagedPrefix = "damaged-"
-)
-
-// workFolder has the snapshots that Keep has yet to finish. They are of the backup's log, so a recovery must delete them.
-const workFolder = "work"
-
-func groupPrefix(g entry.Group) string { return fmt.Sprintf("group-%d-", g) }
 
 // A folder is a path on a disk.
 type folder struct {
@@ -110,59 +98,6 @@ func (f folder) numbers(prefix string) (numbers []uint64, err error) {
 	slices.Sort(numbers)
 	slices.Reverse(numbers)
 	return numbers, err
-}
-
-// groups returns those that have a snapshot.
-func (f folder) groups() (groups []entry.Group, _ error) {
-	names, err := f.list()
-	for _, name := range names {
-		var g entry.Group
-		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
-			groups = append(groups, g)
-		}
-	}
-	return groups, err
-}
-
-// newest returns the highest number with a prefix, if there is any.
-func (f folder) newest(prefix string) (n uint64, ok bool, err error) {
-	numbers, err := f.numbers(prefix)
-	if len(numbers) == 0 {
-		return 0, false, err
-	}
-	return numbers[0], true, err
-}
-
-// firstUpTo returns the index of the first of some positions, highest first, that is not after end. It is their count if all are.
-func firstUpTo(positions []uint64, end entry.Position) int {
-	return sort.Search(len(positions), func(i int) bool { return entry.Position(positions[i]) <= end })
-}
-
-// removeNeedless leaves a group's newest snapshot, and those just before and just after the end of history.
-// A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
-// The one just after it will be the next to serve, however often snapshots are taken.
-func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
-	prefix := groupPrefix(g)
-	positions, err := f.numbers(prefix)
-	covered := firstUpTo(positions, end)
-	for i, position := range positions {
-		if i == 0 || i == covered-1 || i == covered {
-			continue
-		}
-		// Renamed first, so that nobody takes what is left of it for the whole.
-		doomed := f.in(prefix + "removed")
-		err = errors.Join(err, doomed.remove(), f.numbered(prefix, position).moveTo(doomed), doomed.remove())
-	}
-	return err
-}
-
-// setAside renames one of a group's snapshots.
-func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
-	aside := f.numbered(prefix+groupPrefix(g), position)
-	if err := aside.remove(); err != nil {
-		return err
-	}
-	return f.numbered(groupPrefix(g), position).moveTo(aside)
 }
 
 // copyTo copies the files of a database that nobody has open. Only its large files, which Pebble never changes, may be shared.

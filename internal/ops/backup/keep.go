@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -109,6 +111,8 @@ type keeper struct {
 	rest        history.Rest
 	lastSealed  segment.Ref // at the last round of keepRestIfStalled
 	sealedSince time.Time   // when that first was the last
+
+	takingSnapshots atomic.Bool
 
 	ledgerRound round
 	ledgerHead  protocol.Head // after that round, unless it failed
@@ -259,20 +263,28 @@ func (k *keeper) keepRestIfStalled(ctx context.Context) error {
 	return k.keepRest(ctx)
 }
 
-// listBucket learns of the segments that history's writer has added.
+// listBucket learns of the segments that history's writer has added, and of a drop.
 func (k *keeper) listBucket(ctx context.Context) error {
 	if err := k.id.checkLabel(ctx, k.store); err != nil {
 		return err
 	}
-	return k.sealed.Refresh(ctx, false)
+	isDropped := false
+	if known := k.sealed.Segments(0); len(known) > 0 {
+		_, err := k.store.Read(ctx, known[0].Name(), 0, 1) // the listing reports a store that is away
+		isDropped = errors.Is(err, fs.ErrNotExist)
+	}
+	return k.sealed.Refresh(ctx, isDropped)
 }
 
 // keepLedgerIfDue does not wait for the ledger's next round if there is none yet, or if a gap follows it: nothing could be recovered meanwhile.
+// Nor does it keep a finished round of snapshots waiting.
 func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	every := min(k.Every, ledgerEvery)
 	if k.ledgerRound.failed {
 		every = min(every, patience)
 	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
+		every = 0
+	} else if !k.takingSnapshots.Load() && k.awaitsLedger() {
 		every = 0
 	}
 	if time.Since(k.ledgerRound.began) < every {
@@ -284,7 +296,15 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	return err
 }
 
+// keepLedger brings the ledger to history's end, and publishes the snapshots that it has passed.
 func (k *keeper) keepLedger(ctx context.Context) error {
+	if err := k.renewLedger(ctx); err != nil {
+		return err
+	}
+	return k.publishSnapshots(k.ledgerHead.Position)
+}
+
+func (k *keeper) renewLedger(ctx context.Context) error {
 	if !k.copiesHistory() {
 		if err := k.listBucket(ctx); err != nil {
 			return err
@@ -293,7 +313,7 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 	if err := k.sealed.Refresh(ctx, true); err != nil { // to notice what has been dropped
 		return err
 	}
-	l := k.loadLedger()
+	l := k.loadLedger(k.id)
 	defer func() { k.ledgerHead = l.Head }()
 	if err := k.checkLedgerSide(ctx, k.sealed, l); err != nil {
 		return err
@@ -341,6 +361,8 @@ func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error
 
 // snapshots takes one of each group that is due. A group that fails does not keep it from the others.
 func (k *keeper) snapshots(ctx context.Context) error {
+	k.takingSnapshots.Store(true)
+	defer k.takingSnapshots.Store(false)
 	groups, err := k.scheduled(ctx)
 	var failures []error
 	if err != nil {

@@ -16,14 +16,29 @@ import (
 
 const (
 	ledgerFile = "ledger"
+	// rescuedPrefix and a recovered log's name make a file with the ledger that the recovery has taken from a survivor.
+	// It can't replace ledgerFile, since its last block is only that log's, and the recovery may be repeated.
+	rescuedPrefix = "ledger-"
 	// saveProgressEvery bounds the work that is lost if the first reading of a long history is interrupted.
 	saveProgressEvery = time.Minute
 )
 
-// loadLedger returns the backup's ledger, or that of the genesis if it has none that can be read.
-func (b *Backup) loadLedger() *ledger.Ledger {
+// loadLedger returns the furthest ledger that the backup has of a log, or that of the genesis if it has none that can be read.
+func (b *Backup) loadLedger(id identity) *ledger.Ledger {
+	furthest := b.readLedger(b.root().in(ledgerFile))
+	logs, _ := b.root().numbers(rescuedPrefix) // without those, the nonces are reported as missing
+	for _, log := range logs {
+		l := b.readLedger(b.root().numbered(rescuedPrefix, log))
+		if l.Head.Block > furthest.Head.Block && id.lineage().Has(segment.Ref{Log: log, LastBlock: l.Head.Block}) {
+			furthest = l
+		}
+	}
+	return furthest
+}
+
+func (b *Backup) readLedger(file folder) *ledger.Ledger {
 	l := ledger.New(b.Cluster)
-	err := b.root().in(ledgerFile).readChecked(l)
+	err := file.readChecked(l)
 	if err == nil {
 		return l
 	}
@@ -33,7 +48,17 @@ func (b *Backup) loadLedger() *ledger.Ledger {
 	return ledger.New(b.Cluster)
 }
 
-func (b *Backup) saveLedger(l *ledger.Ledger) error { return b.root().in(ledgerFile).writeChecked(l) }
+// saveLedger replaces all that the backup has.
+func (b *Backup) saveLedger(l *ledger.Ledger) error {
+	if err := b.root().in(ledgerFile).writeChecked(l); err != nil {
+		return err
+	}
+	logs, err := b.root().numbers(rescuedPrefix)
+	for _, log := range logs {
+		err = errors.Join(err, b.root().numbered(rescuedPrefix, log).remove())
+	}
+	return err
+}
 
 // checkLedger makes sure that history leads from a ledger to its end, and that the ledger is not beyond a segment.
 func checkLedger(sealed *catalog.Catalog, l *ledger.Ledger, end segment.Ref) error {

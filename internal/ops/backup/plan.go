@@ -31,8 +31,9 @@ type plan struct {
 	unsealed [][]*entry.Batch // from each store
 	all      *union
 	sealed   *catalog.Catalog // of all
-	saved    *ledger.Ledger   // the backup's, which a recovery leaves as it is
+	saved    *ledger.Ledger   // the backup's
 	ledger   *ledger.Ledger   // at the end of sealed
+	rescued  *ledger.Ledger   // a survivor's, at the end of sealed, if history does not lead there from saved
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
 	// snapshots says of each that has been read whether it is whole.
@@ -43,7 +44,7 @@ type plan struct {
 // Of an earlier plan's drafts it takes those that are certain to be part of that log's past.
 func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.Store) (*plan, error) {
 	drafts := objects.Folder(r.FS, r.work.in(fmt.Sprintf("history-%016x", base.Log)).path)
-	p := &plan{recovery: r, base: base, saved: r.loadLedger(), snapshots: map[folder]bool{}}
+	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}}
 	p.all = &union{Store: drafts, replicas: map[string][]*replica{}}
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
@@ -88,7 +89,9 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	case end == 0:
 		return nil, errors.New("history has no block yet, so there is nothing to recover")
 	}
-	p.ledger = r.loadLedger()
+	if p.ledger = p.rescued; p.ledger == nil {
+		p.ledger = r.loadLedger(base)
+	}
 	if err := r.advanceLedger(ctx, p.ledger, p.sealed, p.all, nil); err != nil {
 		return nil, err
 	}
@@ -101,7 +104,7 @@ func (p *plan) groups() (groups []entry.Group) {
 	for _, n := range p.Cluster.WithRole(cluster.Host) {
 		count = max(count, int(n.Group)+1)
 	}
-	for g := range cmp.Or(p.ledger, p.saved).LastEntries {
+	for g := range cmp.Or(p.ledger, p.rescued, p.saved).LastEntries {
 		count = max(count, int(g)+1)
 	}
 	for g := range entry.Group(count) {
@@ -204,7 +207,7 @@ func (p *plan) salvage(ctx context.Context) error {
 		return nil
 	}
 	mayEnd := true
-	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.saved.Code, OldLog: p.base.Log, NewLog: p.newLog}
+	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.knownCode(), OldLog: p.base.Log, NewLog: p.newLog}
 	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
 		batches, committed, err := p.remnants.next(head, p.unsealed...)
 		switch {
@@ -245,7 +248,7 @@ func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {
 // checkStarts makes sure that history leads from the ledger, and from a whole snapshot of each group or its beginning, to the end.
 // It returns the first of those positions.
 func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
-	if err := checkLedger(p.sealed, p.saved, p.certain); err != nil {
+	if err := p.findLedger(ctx); err != nil {
 		return 0, err
 	}
 	first := p.saved.Head.Position
@@ -264,12 +267,12 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 
 // startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
 func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
-	positions, err := p.root().numbers(groupPrefix(g))
+	positions, err := p.root().snapshots(g)
 	if err != nil {
 		return 0, err
 	}
 	for _, position := range positions[firstUpTo(positions, p.certain.Last):] {
-		snapshot := p.root().numbered(groupPrefix(g), position)
+		snapshot := p.root().snapshot(g, position)
 		if _, read := p.snapshots[snapshot]; !read {
 			if p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot")); err != nil {
 				return 0, err
@@ -357,7 +360,8 @@ func (p *plan) cutIndex(ctx context.Context, whole *replica) error {
 	return p.own.Put(ctx, ref.Name(), data, -1)
 }
 
-// setSnapshotsAside renames those that are damaged, or not certain to be part of the new log's past. It returns the furthest position of any.
+// setSnapshotsAside renames those that are damaged, or not certain to be part of the new log's past, and publishes the rest.
+// It returns the furthest position of any.
 func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 	root := p.root()
 	groups, err := root.groups() // not p.groups: a group may have been added just before the loss
@@ -365,7 +369,7 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		return 0, err
 	}
 	for _, g := range groups {
-		positions, err := root.numbers(groupPrefix(g))
+		positions, err := root.snapshots(g)
 		if err != nil {
 			return 0, err
 		}
@@ -373,12 +377,15 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 			furthest = max(furthest, entry.Position(position))
 			if entry.Position(position) > p.certain.Last {
 				err = root.setAside(g, position, lostPrefix)
-			} else if whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]; read && !whole {
+			} else if whole, read := p.snapshots[root.snapshot(g, position)]; read && !whole {
 				err = root.setAside(g, position, damagedPrefix)
 			}
 			if err != nil {
 				return 0, err
 			}
+		}
+		if _, err := root.publish(g, p.certain.Last); err != nil {
+			return 0, err
 		}
 	}
 	return furthest, nil

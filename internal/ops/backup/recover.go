@@ -343,6 +343,11 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if err := p.markVersion(); err != nil {
 		return nil, err
 	}
+	if p.rescued != nil {
+		if err := p.root().numbered(rescuedPrefix, p.newLog).writeChecked(p.rescued); err != nil {
+			return nil, err
+		}
+	}
 	if r.Known, err = p.setSnapshotsAside(); err != nil {
 		return nil, err
 	}

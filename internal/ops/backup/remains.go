@@ -30,6 +30,7 @@ type remnant struct {
 	raft    *sequencer.Remains
 	// unreadable says that one of those two is empty only because it is damaged.
 	unreadable bool
+	ledger     func() (*sequencer.LedgerRemains, error) // nil unless it has a Raft log
 }
 
 func (r *remnant) String() string {
@@ -130,7 +131,9 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		}
 	}
 	if work.in(sequencer.RaftFolders[0]).exists() {
-		raft, err := sequencer.ReadRemains(ctx, &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log})
+		env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
+		r.ledger = func() (*sequencer.LedgerRemains, error) { return sequencer.ReadLedger(ctx, env) }
+		raft, err := sequencer.ReadRemains(ctx, env)
 		switch {
 		case err == nil:
 			r.raft = raft

@@ -53,7 +53,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	}
 	position, err := b.takeOut(ctx, g, state)
 	if err == nil {
-		err = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, b.root().numbered(groupPrefix(g), uint64(position)), state)
+		err = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, b.root().snapshot(g, uint64(position)), state)
 	}
 	if err == nil {
 		position, err = b.replay(ctx, id, sealed, g, state, position)
@@ -77,7 +77,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 				damage = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, present, present)
 			}
 			if damage == nil {
-				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
+				_, damage = checkGroupFrom(sealed, b.loadLedger(id), g, p)
 			}
 			if damage == nil { // it keeps its old state, and needs no history node to get as far as the backup
 				if err := own.Bind(); err != nil {
@@ -180,13 +180,18 @@ func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, st
 // takeOut copies the group's newest snapshot that is whole, or else makes its store at the genesis. It returns the position.
 func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
 	root := b.root()
-	positions, err := root.numbers(groupPrefix(g))
+	positions, err := root.snapshots(g)
 	if err != nil {
 		return 0, err
 	}
 	for _, number := range positions {
 		b.Log.Info("copying the snapshot", "group", g, "position", number)
-		if whole, err := b.copyWhole(ctx, root.numbered(groupPrefix(g), number), state); whole || err != nil {
+		snapshot := root.snapshot(g, number)
+		whole, err := b.copyWhole(ctx, snapshot, state)
+		if published := root.snapshot(g, number); !whole && published != snapshot { // by a backup that runs beside this
+			whole, err = b.copyWhole(ctx, published, state)
+		}
+		if whole || err != nil {
 			return entry.Position(number), err
 		}
 	}
@@ -203,7 +208,7 @@ func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entr
 
 // replay brings a store from its position to the end of history, and returns that.
 func (b *Backup) replay(ctx context.Context, id identity, sealed *catalog.Catalog, g entry.Group, state folder, from entry.Position) (position entry.Position, err error) {
-	l := b.loadLedger()
+	l := b.loadLedger(id)
 	if position, err = checkGroupFrom(sealed, l, g, from); err != nil {
 		return 0, err
 	}

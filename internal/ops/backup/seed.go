@@ -49,7 +49,7 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	if err != nil {
 		return "", err
 	}
-	l := b.loadLedger()
+	l := b.loadLedger(id)
 	if err := b.advanceLedger(ctx, l, sealed, store, nil); err != nil {
 		return "", err
 	}

@@ -187,7 +187,7 @@ func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l
 func (p *plan) checkStartsSide(ctx context.Context) error {
 	for _, g := range p.groups() {
 		start, err := p.startOf(ctx, g)
-		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
+		if snapshot := p.root().snapshot(g, uint64(start)); err == nil && p.snapshots[snapshot] {
 			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
 		}
 		if err != nil {

@@ -18,7 +18,7 @@ import (
 
 // snapshot adds a snapshot of a group, but only one that is newer than the last, and whole.
 func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
-	old, had, err := k.root().newest(groupPrefix(g))
+	old, had, err := k.root().newest(g)
 	if err != nil {
 		return err
 	}
@@ -49,18 +49,39 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 		k.results[g] = results
 		return fetched.remove()
 	}
-	if err := fetched.moveTo(k.root().numbered(groupPrefix(g), uint64(position))); err != nil {
+	if err := fetched.moveTo(k.work.numbered(groupPrefix(g), uint64(position))); err != nil {
 		return err
 	}
 	k.results[g] = results
-	k.Log.Info("took a snapshot", "group", g, "position", position)
 	return nil
+}
+
+// publishSnapshots publishes those up to a position that history and the saved ledger have reached, and removes the ones that they replace.
+func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	for g := range entry.Group(k.net.Groups()) {
+		published, err := k.root().publish(g, through)
+		for _, position := range published {
+			k.Log.Info("took a snapshot", "group", g, "position", position)
+		}
+		failures = errors.Join(failures, err, k.root().removeNeedless(g, through))
+	}
+	return failures
+}
+
+// awaitsLedger reports whether history has passed a snapshot that is not published yet.
+func (k *keeper) awaitsLedger() bool {
+	return slices.ContainsFunc(k.knownGroups(), func(g entry.Group) bool {
+		waiting, _ := k.work.numbers(groupPrefix(g)) // the ledger's next round reports that
+		return firstUpTo(waiting, k.sealed.End().Last) < len(waiting)
+	})
 }
 
 // needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged or before a gap.
 func (k *keeper) needsSnapshot(g entry.Group) bool {
 	_, damaged := k.damaged.Load(g)
-	newest, had, _ := k.root().newest(groupPrefix(g)) // taking one will fail in the same way
+	newest, had, _ := k.root().newest(g) // taking one will fail in the same way
 	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil
 }
 

@@ -373,6 +373,17 @@ func (v *View) Code(hash common.Hash) ([]byte, bool) {
 	return bytes.Clone(value), ok
 }
 
+// AllCode yields all that has been witnessed, by its hash.
+func (v *View) AllCode() iter.Seq2[common.Hash, []byte] {
+	return func(yield func(common.Hash, []byte) bool) {
+		for _, value := range v.ascend(lasting.table(code), prefixBytes) {
+			if !yield(crypto.Keccak256Hash(value), bytes.Clone(value)) {
+				return
+			}
+		}
+	}
+}
+
 // Placements returns all of the log's, oldest first.
 func (v *View) Placements() (all []entry.Placement) {
 	for _, value := range v.ascend(lasting.table(placements), prefixBytes) {

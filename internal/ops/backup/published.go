@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A snapshot waits in the work folder until history and the ledger have passed it, and is then published in the backup's own.
+// So a recovery needs no segment from before a group's last published snapshot, and an operator may drop those.
+
+// These go before the name of a snapshot that no restore may use.
+const (
+	lostPrefix    = "lost-" // it is further than a recovered log
+	damagedPrefix = "damaged-"
+)
+
+// workFolder has the snapshots that Keep has yet to finish or to publish. They are of the backup's log, so a recovery must leave none there.
+const workFolder = "work"
+
+func groupPrefix(g entry.Group) string { return fmt.Sprintf("group-%d-", g) }
+
+// snapshots returns the positions of a group's, published or not, highest first.
+func (f folder) snapshots(g entry.Group) ([]uint64, error) {
+	waiting, err := f.in(workFolder).numbers(groupPrefix(g)) // first, since one may be published meanwhile
+	published, other := f.numbers(groupPrefix(g))
+	positions := slices.Concat(waiting, published)
+	slices.Sort(positions)
+	slices.Reverse(positions)
+	return slices.Compact(positions), errors.Join(err, other)
+}
+
+// snapshot returns where one of those is now.
+func (f folder) snapshot(g entry.Group, position uint64) folder {
+	published := f.numbered(groupPrefix(g), position)
+	if waiting := f.in(workFolder).numbered(groupPrefix(g), position); !published.exists() && waiting.exists() {
+		return waiting
+	}
+	return published
+}
+
+// publish does that for a group's snapshots up to a position.
+func (f folder) publish(g entry.Group, through entry.Position) (published []uint64, _ error) {
+	work := f.in(workFolder)
+	waiting, err := work.numbers(groupPrefix(g))
+	if err != nil {
+		return nil, err
+	}
+	for _, position := range waiting[firstUpTo(waiting, through):] {
+		from, to := work.numbered(groupPrefix(g), position), f.numbered(groupPrefix(g), position)
+		if to.stat() == nil { // the backup was copied over an earlier copy
+			err = from.remove()
+		} else {
+			err = from.moveTo(to)
+		}
+		if err != nil {
+			return published, err
+		}
+		published = append(published, position)
+	}
+	return published, nil
+}
+
+// groups returns those that have a snapshot.
+func (f folder) groups() (groups []entry.Group, _ error) {
+	waiting, err := f.in(workFolder).list()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	published, err := f.list()
+	for _, name := range slices.Concat(published, waiting) {
+		var g entry.Group
+		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
+			groups = append(groups, g)
+		}
+	}
+	return groups, err
+}
+
+// newest returns the position of a group's last snapshot, if it has any.
+func (f folder) newest(g entry.Group) (position uint64, ok bool, err error) {
+	positions, err := f.snapshots(g)
+	if len(positions) == 0 {
+		return 0, false, err
+	}
+	return positions[0], true, err
+}
+
+// firstUpTo returns the index of the first of some positions, highest first, that is not after end. It is their count if all are.
+func firstUpTo(positions []uint64, end entry.Position) int {
+	return sort.Search(len(positions), func(i int) bool { return entry.Position(positions[i]) <= end })
+}
+
+// removeNeedless leaves a group's newest snapshot, the last published one that is not beyond the end of history, and the one after that.
+// A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
+// The one after it will be the next to serve, however often snapshots are taken.
+func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
+	published, err := f.numbers(groupPrefix(g))
+	positions, other := f.snapshots(g)
+	if err := errors.Join(err, other); err != nil {
+		return err
+	}
+	if i := firstUpTo(published, end); i < len(published) {
+		end = entry.Position(published[i])
+	}
+	covered := firstUpTo(positions, end)
+	for i, position := range positions {
+		if i == 0 || i == covered-1 || i == covered {
+			continue
+		}
+		// Renamed first, so that nobody takes what is left of it for the whole.
+		doomed := f.in(groupPrefix(g) + "removed")
+		err = errors.Join(err, doomed.remove(), f.snapshot(g, position).moveTo(doomed), doomed.remove())
+	}
+	return err
+}
+
+// setAside renames one of a group's snapshots.
+func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
+	aside := f.numbered(prefix+groupPrefix(g), position)
+	if err := aside.remove(); err != nil {
+		return err
+	}
+	return f.snapshot(g, position).moveTo(aside)
+}
