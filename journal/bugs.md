@@ -362,6 +362,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
+| [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
 
 ## Earlier bugs
 

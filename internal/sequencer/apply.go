@@ -217,6 +217,9 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 	if len(batch.Entries) > 0 {
 		proof := protocol.ProofOf(batch)
 		proof.Log, proof.Roster = a.roster.Log, a.roster.Revision()
+		if err := a.s.witness.check(proof); err != nil {
+			return err
+		}
 		a.s.witness.note(proof)
 	}
 	a.relay.Append(batch)

@@ -124,10 +124,19 @@ func (in *inbox) isOpen() bool {
 	return in.open
 }
 
-func (in *inbox) setOpen(open bool) {
+// openWith takes calls from now on. They come after the first request, if there is one.
+func (in *inbox) openWith(first *protocol.SubmitRequest) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.open = open
+	if in.open = true; first != nil {
+		in.submits = append(in.submits, submit{request: first, reply: func(*protocol.SubmitReply, error) {}})
+	}
+}
+
+func (in *inbox) close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.open = false
 }
 
 // release makes room for new submits in place of a round's.
@@ -285,7 +294,7 @@ func (s *sequencer) prepare() {
 	}
 	l.checking = true
 	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
-		named, seq, stamps := s.applier.roster.Log != 0, m.Head().Seq, stampsOf(m)
+		named, seq, stamps, opening := s.applier.roster.Log != 0, m.Head().Seq, stampsOf(m), m.Opening()
 		rules := max(cmp.Or(m.Head().Rules, compat.Rules.Newest), compat.Written) // a new log has none
 		s.post(func() {
 			switch l.checking = false; {
@@ -300,14 +309,14 @@ func (s *sequencer) prepare() {
 				_ = s.nameLog() // it fails while the last try is under way
 			case s.leadClock(stamps):
 				l.open, l.rules = true, rules
-				s.inbox.setOpen(true)
+				s.inbox.openWith(opening)
 			}
 		})
 	}}})
 }
 
 func (s *sequencer) stepDown() {
-	s.inbox.setOpen(false)
+	s.inbox.close()
 	s.metrics.leader.Set(0)
 	s.clock.Follow()
 	for _, r := range s.lead.rounds {

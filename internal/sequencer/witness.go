@@ -1,8 +1,10 @@
 package sequencer
 
 import (
+	"fmt"
 	"sync/atomic"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 )
@@ -22,6 +24,14 @@ func (w *witness) open(env *node.Env) {
 		last = protocol.Proof{}
 	}
 	w.keep(last) // a memo that is empty would never be swept
+}
+
+// check fails if an earlier life has derived another batch from the same record. No later record may be there to show that.
+func (w *witness) check(p protocol.Proof) error {
+	if last := w.proof.Load(); p.Log == last.Log && fromOneRecord(p, *last) && p.Hash != last.Hash {
+		return fmt.Errorf("%w: this sequencer has derived batch %d with the hash %016x, and before its restart with %016x", entry.ErrFork, p.Seq, p.Hash, last.Hash)
+	}
+	return nil
 }
 
 // note is called before anybody hears of the batch.

@@ -59,7 +59,7 @@ type Machine struct {
 	lastWriters []writer // of the claims of the attempt at hand
 }
 
-// New returns the machine at genesis.
+// New returns the machine at genesis. Of the file it may read only what File.GenesisHash covers, or Opening replaces.
 func New(file *cluster.File) *Machine {
 	m := &Machine{
 		placement: placement.New(file.Groups),

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -22,6 +23,21 @@ func (m *Machine) Teams(request *protocol.TeamsRequest) *protocol.TeamsReply {
 	}
 	return reply
 }
+
+// Opening returns the request that a leader must put first in its first record, or nil.
+//
+// A new machine takes the anonymous quota from its own cluster file, which may be edited, or differ from the others'. The request
+// replaces that by the leader's. Earlier releases made no such record, so until rules 3 their sequencers may differ unseen.
+func (m *Machine) Opening() *protocol.SubmitRequest {
+	if m.head.Rules >= compat.Version3 {
+		return nil
+	}
+	quota := m.AnonymousQuota()
+	return &protocol.SubmitRequest{Team: &protocol.TeamChange{Name: cluster.Anonymous, GasPerSecond: &quota.GasPerSecond, StateBytes: &quota.StateBytes, Deploy: &quota.Deploy}}
+}
+
+// AnonymousQuota is the one in force.
+func (m *Machine) AnonymousQuota() cluster.Quota { return m.teams.AnonymousQuota() }
 
 // Credited answers protocol.Credited.
 func (m *Machine) Credited(request *protocol.CreditedRequest) *protocol.CreditedReply {

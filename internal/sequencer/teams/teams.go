@@ -86,6 +86,11 @@ func (r *Registry) State() State {
 	return state
 }
 
+// AnonymousQuota returns that of the clients without a key.
+func (r *Registry) AnonymousQuota() cluster.Quota {
+	return r.state.Teams[r.byName[cluster.Anonymous]].Team.Quota
+}
+
 // Change applies a change, or else nothing of it.
 func (r *Registry) Change(c *protocol.TeamChange, clockMs int64) *protocol.TeamChanged {
 	i, known := r.byName[c.Name]

@@ -1,0 +1,31 @@
+# Bug 400: the anonymous quota was in no record
+
+**Fixed.** A tester of the operator's work found it.
+
+## How it showed
+A network was killed in its first 20 s, and started with `anonymous.deploy` turned off. A deployment's receipt went from success to failure, under the same block hash. More often the log stopped as forked.
+One sequencer that restarted with the edit differed from the others for good, and the fork came with the next transaction without a key, or with the upgrade from the first release.
+
+## Cause
+Until its first snapshot, a sequencer derives every batch again at each start, from a machine that took the quota from its own cluster file. The quota decides `NoDeploy`.
+No later record was there to show the difference in the last batch. The sequencer's memo did show it, but a proof from the same record was taken for the witness's mistake.
+
+## Fix
+The first request of a log's first record is now an ordinary change of the team `anonymous`, to the leader's quota (`Machine.Opening`). That needs no new format or rule.
+Until the log follows rules 3, every new leader makes that request. So sequencers of an earlier release that differ unseen come to agree, in the very record that switches from rules 1.
+A sequencer that derives another batch from a record than its memo has now stops, before anybody hears of the batch.
+
+| Option | |
+|---|---|
+| Add the quota to `GenesisHash` | Refuses every existing folder |
+| A new field in the proposal | The second release can't read it |
+| A change of the team, in the first record | **Chosen** |
+
+The rules read nothing else of the file but the number of groups and the genesis, which labels and connections compare. The time, the seed, `Full`, `Crowded` and the limit on filters are in the records.
+
+One case is left, since its quota was never recorded: a log that an earlier release began, and ran for under 20 s, and whose file is edited before this release has made a snapshot.
+It stops as forked, and undoing the edit mends that. Only its last batch could change unseen, and only if the sequencers' machines have restarted too.
+
+## Tests
+`TestAnEditOfTheAnonymousQuotaChangesNoBatch` fails without the fix. `TestNoSettingButTheGenesisDecidesABatch` edits every other field of the file, so it will catch a new input.
+`TestASequencerThatDerivesARecordInAnotherWayThanBeforeStops` covers the memo. The fix costs one small request for each leader.
