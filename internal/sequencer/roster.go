@@ -137,7 +137,8 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 		return nil, err
 	}
 	if err := checkKnown(request.Known, &now.roster); err != nil {
-		return nil, rpc.Errorf(rpc.Invalid, "%v. Either the command's cluster file is damaged, or that of %s: mend it, and in the second case restart that node", err, s.env.Self.Name)
+		return nil, rpc.Errorf(rpc.Invalid, "%v. Either the command's cluster file is damaged, or that of %s: mend it, and in the second case restart that node. "+
+			"To keep an edit of a node, first restart each sequencer with the edited file", err, s.env.Self.Name)
 	}
 	var c *change
 	if request.RevokeOperators {
@@ -199,6 +200,10 @@ func checkKnown(theirs, ours *protocol.Roster) error {
 			return fmt.Errorf("the leader's list has the same version, but %s at %s, not at %s", n.Name, ours.Nodes[i].Addr, n.Addr)
 		case same && ours.Nodes[i].Ops != n.Ops:
 			return fmt.Errorf("the leader's list has the same version, but the metrics of %s at %s, not at %s", n.Name, ours.Nodes[i].Ops, n.Ops)
+		case same && ours.Nodes[i].RPC != n.RPC:
+			return fmt.Errorf("the leader's list has the same version, but the clients of %s at %s, not at %s", n.Name, ours.Nodes[i].RPC, n.RPC)
+		case same && ours.Nodes[i].Zone != n.Zone:
+			return fmt.Errorf("the leader's list has the same version, but %s in zone %q, not in %q", n.Name, ours.Nodes[i].Zone, n.Zone)
 		case same && ours.Nodes[i].Archive != n.Archive:
 			return fmt.Errorf("the leader's list has the same version, but \"archive\" is %v for %s", ours.Nodes[i].Archive, n.Name)
 		}

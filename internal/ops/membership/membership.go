@@ -231,6 +231,11 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 		}
 	}
 	request.Known = &protocol.Roster{Version: e.File.Version, Nodes: e.File.Nodes}
+	if saved, err := cluster.Load(e.path); err != nil {
+		return err
+	} else if saved.Version == e.File.Version { // the leader's list must not replace an edit that was made since Open
+		request.Known.Nodes = saved.Nodes
+	}
 	roster, err := ask(ctx, e, protocol.ChangeNodes, request)
 	if rpc.CodeOf(err) == rpc.Outdated {
 		return e.repeatIfOvertaken(ctx, request, err)
@@ -275,7 +280,8 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 	e.File.Version, e.File.Nodes = roster.Version, roster.Nodes
 	e.network.SetNodes(roster.Nodes)
 	if saved.Version <= roster.Version {
-		if err := e.File.Save(e.path); err != nil {
+		saved.Version, saved.Nodes = roster.Version, roster.Nodes // its settings may have been edited since Open
+		if err := saved.Save(e.path); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,44 @@
+package membership
+
+import (
+	"testing"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+func (o *operator) savedFile() *cluster.File {
+	o.t.Helper()
+	file, err := cluster.Load(o.path)
+	o.must(err)
+	return file
+}
+
+func (o *operator) editFile(edit func(*cluster.File)) {
+	o.t.Helper()
+	file := o.savedFile()
+	edit(file)
+	o.must(file.Save(o.path))
+}
+
+func TestACommandKeepsASettingThatWasEditedWhileItRan(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 1, Replicas: 1})
+	o.editFile(func(f *cluster.File) { f.Limits.RequireKey = true })
+	o.must(o.Remove(o.ctx, "gateway-1", false))
+	if f := o.savedFile(); !f.Limits.RequireKey || f.Shape().Gateways != 1 {
+		t.Errorf("the file has %+v, and %v", f.Limits, f.Shape())
+	}
+}
+
+func TestACommandUndoesNoEditOfANode(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 1, Replicas: 1})
+	original := o.savedFile()
+	for why, edit := range map[string]func(*cluster.File){
+		"the clients of gateway-0": func(f *cluster.File) { f.Nodes[1].RPC = "127.0.0.1:1" },
+		"gateway-0 in zone":        func(f *cluster.File) { f.Nodes[1].Zone = "east" },
+	} {
+		o.editFile(edit)
+		o.refused(o.Remove(o.ctx, "gateway-1", false), why)
+		o.must(original.Save(o.path))
+	}
+	o.must(o.Remove(o.ctx, "gateway-1", false))
+}

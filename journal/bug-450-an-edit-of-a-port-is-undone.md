@@ -1,0 +1,15 @@
+# Bug 450: a later command undid an edit of a gateway's port or a node's zone
+
+**Fixed.** A tester of settings found it.
+
+## How it showed
+A gateway's `rpc` was edited, and it served the new port. The removal of another node put the old port back in the file, and the gateway's next restart shut its clients out.
+
+## Cause
+A change is built on the leader's list, which then replaces the file's. The leader compared the two lists, but for these two fields.
+
+## Fix
+It compares them too. The command is refused, and says how to keep the edit. So such an edit now costs a restart of each sequencer before the next command.
+Taking the command's value would spare that, but the leader can't tell an edit from an old copy, which would undo an edit in turn.
+
+`TestACommandUndoesNoEditOfANode` fails without the fix.
