@@ -363,6 +363,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
+| [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
 

@@ -102,8 +102,13 @@ type Account struct {
 	Storage map[common.Hash]common.Hash `json:"storage,omitempty"`
 }
 
-// Retention is RetentionSeconds as a duration.
-func (f *File) Retention() time.Duration { return time.Duration(f.RetentionSeconds) * time.Second }
+// foreverSeconds is a century. A time.Duration overflows at three.
+const foreverSeconds = 100 * 365 * 24 * 60 * 60
+
+// Retention is RetentionSeconds as a duration, up to foreverSeconds.
+func (f *File) Retention() time.Duration {
+	return time.Duration(min(f.RetentionSeconds, foreverSeconds)) * time.Second
+}
 
 // DrainNotice is DrainSeconds, or its default, as a duration.
 func (f *File) DrainNotice() time.Duration {

@@ -76,7 +76,7 @@ func (f *File) Validate() error {
 		return errors.New("drainSeconds must be from 0 to 50")
 	case f.Limits.negative():
 		return errors.New("limits must not be negative")
-	case f.SimulatedRTTMicros < 0 || 2*f.SimulatedDelay() > maxSimulatedRTT:
+	case f.SimulatedRTTMicros < 0 || f.SimulatedRTTMicros > maxSimulatedRTT.Microseconds():
 		return fmt.Errorf("a simulated round trip must be from 0 to %v", maxSimulatedRTT)
 	case f.SimulatedRTTMicros > 0 && !f.OnOneMachine():
 		return errors.New("a round trip can be simulated only between nodes on one machine")

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"errors"
 	"path/filepath"
 	"regexp"
@@ -24,7 +23,7 @@ type HistorySettings struct {
 }
 
 // BacklogBytes is BacklogMiB, or its default: about half an hour at 25,000 transactions a second.
-func (h HistorySettings) BacklogBytes() uint64 { return cmp.Or(h.BacklogMiB, 32<<10) << 20 }
+func (h HistorySettings) BacklogBytes() uint64 { return inForce(h.BacklogMiB, 32<<10) << 20 }
 
 // SealInterval is how much of the log a segment covers at most. It leaves time to seal before the retention ends.
 func (f *File) SealInterval() time.Duration { return min(f.Retention()/4, time.Minute) }

@@ -40,18 +40,27 @@ type Limits struct {
 
 // WithDefaults returns the limits that are in force.
 func (l Limits) WithDefaults() Limits {
-	l.RequestBytes = cmp.Or(l.RequestBytes, 5<<20)
-	l.ReplyBytes = cmp.Or(l.ReplyBytes, 64<<20)
-	l.BatchCalls = cmp.Or(l.BatchCalls, 1000)
-	l.Connections = cmp.Or(l.Connections, 50_000)
-	l.Subscriptions = cmp.Or(l.Subscriptions, 50_000)
-	l.Filters = cmp.Or(l.Filters, 4096)
-	l.Waiting = cmp.Or(l.Waiting, 120_000)
-	l.Sends = cmp.Or(l.Sends, l.Waiting+280_000) // far more than may wait, so that others get in
-	l.Reads = cmp.Or(l.Reads, 8192)
-	l.HeldBytes = cmp.Or(l.HeldBytes, 512<<20)
-	l.CallGas = cmp.Or(l.CallGas, 50_000_000)
+	l.RequestBytes = inForce(l.RequestBytes, 5<<20)
+	l.ReplyBytes = inForce(l.ReplyBytes, 64<<20)
+	l.BatchCalls = inForce(l.BatchCalls, 1000)
+	l.Connections = inForce(l.Connections, 50_000)
+	l.Subscriptions = inForce(l.Subscriptions, 50_000)
+	l.Filters = inForce(l.Filters, 4096)
+	l.Waiting = inForce(l.Waiting, 120_000)
+	l.Sends = inForce(l.Sends, l.Waiting+280_000) // far more than may wait, so that others get in
+	l.Reads = inForce(l.Reads, 8192)
+	l.HeldBytes = inForce(l.HeldBytes, 512<<20)
+	l.CallGas = inForce(l.CallGas, 50_000_000)
+	l.CallsPerSecond = inForce(l.CallsPerSecond, 0)
 	return l
+}
+
+// boundless is more than any limit is meant to be, and leaves room to add limits up and to multiply them.
+const boundless = 1 << 40
+
+// inForce returns a setting, or its default. An operator who means "no limit" may have written any large number.
+func inForce[T int | uint64 | float64](setting, standard T) T {
+	return min(cmp.Or(setting, standard), boundless)
 }
 
 func (l Limits) negative() bool {
