@@ -365,6 +365,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |
+| [445](bug-445-refusals-end-all-keys.md) | One team's refusals ended all teams' keys while the log saved nothing | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
 
 ## Earlier bugs

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
@@ -26,18 +28,25 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 		_, _, err := peers.AskLeader(ctx, env.Network, protocol.ReportRefusals, report)
 		return err
 	}
+	var reporting errgroup.Group
+	reporting.SetLimit(1)
 	for ticks := time.Tick(syncInterval); ctx.Err() == nil; {
 		m.countGateways(len(env.Network.WithRole(cluster.Gateway)))
-		err := r.send(ctx)
-		if err == nil {
-			var reply *protocol.TeamsReply
-			askedAt := m.uptime()
-			if reply, _, err = peers.AskLeader(ctx, env.Network, protocol.Teams, &protocol.TeamsRequest{After: m.knownVersion()}); err == nil {
-				m.update(reply)
-				m.renew(askedAt)
+		// The accounts should include the report. But a log that saves nothing may still be read, and the keys must not lapse then.
+		reported, done := context.WithTimeout(ctx, syncInterval)
+		reporting.TryGo(func() error {
+			defer done()
+			if err := r.send(ctx); err != nil && ctx.Err() == nil {
+				env.Log.Warn("can't report refusals", "err", err)
 			}
-		}
-		if err != nil && ctx.Err() == nil {
+			return nil
+		})
+		<-reported.Done()
+		askedAt := m.uptime()
+		if reply, _, err := peers.AskLeader(ctx, env.Network, protocol.Teams, &protocol.TeamsRequest{After: m.knownVersion()}); err == nil {
+			m.update(reply)
+			m.renew(askedAt)
+		} else if ctx.Err() == nil {
 			env.Log.Warn("can't bring the teams' accounts up to date", "err", err)
 		}
 		select {
@@ -45,6 +54,7 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 		case <-ctx.Done():
 		}
 	}
+	_ = reporting.Wait() // it has logged its errors
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastReportWait)
 	defer cancel()
 	r.finish(last)
