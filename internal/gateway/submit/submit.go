@@ -58,7 +58,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
-		Dropped: func(hash common.Hash, isShed bool) { p.dropped(hash, isShed) },
+		Dropped: func(hash common.Hash, isShed bool) { p.dropped(hash, isShed) }, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,
 	}
 	if meter != nil {
 		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer
@@ -134,10 +134,6 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 			done(txpool.Result{}, txpool.Invalid{Err: err})
 			return
 		}
-	}
-	if !p.env.Cluster.Limits.AllowUnprotectedTxs && evm.IsUnprotected(raw) {
-		done(txpool.Result{}, txpool.Invalid{Err: evm.ErrUnprotected})
-		return
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
 	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Missed: share.Missed(ctx)}, arrived: time.Now(), done: done}

@@ -38,15 +38,19 @@ func start(t *testing.T, contracts map[common.Address]cluster.Account) (context.
 	maps.Copy(c.File.Genesis, contracts)
 	c.StartAll(cluster.Sequencer, sequencer.Run)
 	c.Start("host-0-0", host.Run)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx, c, startGateway(c)
+}
+
+func startGateway(c *nodetest.Cluster) *submit.Pipeline {
 	started := make(chan *submit.Pipeline, 1)
 	c.Start("gateway-0", func(ctx context.Context, env *node.Env) error {
 		started <- submit.New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID), nil)
 		<-ctx.Done()
 		return nil
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	t.Cleanup(cancel)
-	return ctx, c, <-started
+	return <-started
 }
 
 func addressIn(g entry.Group) (address common.Address) {

@@ -262,6 +262,8 @@ func (p *Pool) advance(j *job) {
 		p.awaitCore(j)
 	case s.hasPassed(j):
 		p.findOriginal(j)
+	case p.config.NeedsChainID && j.exposure != saved && evm.IsUnprotected(j.tx.Raw):
+		p.refuseUnprotected(j)
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		p.awaitNonce(j)
 	case j.prepared != nil:

@@ -64,6 +64,8 @@ type World interface {
 type Config struct {
 	Name    string
 	ChainID uint64
+	// NeedsChainID refuses transactions that were signed without one. It may have been off before, so the log may have them.
+	NeedsChainID bool
 	// Seed is finish.Config's.
 	Seed  uint64
 	Cache *cache.Cache

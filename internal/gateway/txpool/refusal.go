@@ -50,6 +50,15 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 	})
 }
 
+// refuseUnprotected refuses a transaction that has no chain ID, unless it is a duplicate.
+func (p *Pool) refuseUnprotected(j *job) {
+	if j.sender.free > j.tx.Nonce {
+		p.findOriginal(j)
+	} else {
+		p.refuse(j, &protocol.Refusal{Message: evm.ErrUnprotected.Error()})
+	}
+}
+
 // errorFor returns the refusal itself only if the log has answered, and no attempt that this gateway has made for these bytes may yet run.
 func (p *Pool) errorFor(j *job, refusal *protocol.Refusal, err error) error {
 	switch {
