@@ -126,6 +126,11 @@ func (a *applier) run() (err error) {
 			if err := a.do(t); err != nil {
 				return fmt.Errorf("apply record %d of the Raft log: %w", t.record.Index, err)
 			}
+			if t.record.Kind != consensus.Proposed {
+				if err := a.checkFile(t.record.Members); err != nil {
+					return err
+				}
+			}
 			a.s.progress.applyingSince.Store(0)
 		case <-a.s.ctx.Done():
 			return nil

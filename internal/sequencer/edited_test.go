@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -25,14 +27,6 @@ func TestTheLogsListWinsOverAnotherOfItsVersion(t *testing.T) {
 	_, followers := g.roles()
 	edited := *g.File
 	edited.Version = 1
-	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
-	serve := func(file *cluster.File, name string, role node.Role) error {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
-		self, _ := file.Node(name)
-		config := node.Config{Self: self, Cluster: file, Certs: certs.Beside(g.Path), FS: vfs.NewMem(), Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
-		return node.Serve(ctx, config, role)
-	}
 
 	// This node has heard the edited list from one that was started with it.
 	for name := range g.envs {
@@ -51,8 +45,72 @@ func TestTheLogsListWinsOverAnotherOfItsVersion(t *testing.T) {
 	g.ready(followers[1])
 	g.Stop(followers[0])
 	for name, role := range map[string]node.Role{followers[0]: Run, "host-0-0": idle} {
-		if err := serve(&edited, name, role); err == nil || !strings.Contains(err.Error(), "out-of-date copy") {
+		if err := g.serveOn(vfs.NewMem(), &edited, name, role); err == nil || !strings.Contains(err.Error(), "out-of-date copy") {
 			t.Errorf("%s, with that file and an empty disk: %v", name, err)
 		}
 	}
+}
+
+func idle(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
+
+// serveOn runs a node with a file of its own until it fails.
+func (g *group) serveOn(disk vfs.FS, file *cluster.File, name string, role node.Role) error {
+	ctx, cancel := context.WithTimeout(g.t.Context(), patience)
+	defer cancel()
+	self, _ := file.Node(name)
+	config := node.Config{Self: self, Cluster: file, Certs: certs.Beside(g.Path), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
+	return node.Serve(ctx, config, role)
+}
+
+func (g *group) fileWithout(name string) *cluster.File {
+	edited := *g.File
+	edited.Nodes = slices.DeleteFunc(slices.Clone(edited.Nodes), func(n cluster.Node) bool { return n.Name == name })
+	return &edited
+}
+
+func TestASequencerRefusesAFileThatLacksAVoter(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+	_, followers := g.roles()
+	g.checkAll()
+	g.Stop(followers[0])
+	if err := g.serveOn(g.FS(followers[0]), g.fileWithout(followers[1]), followers[0], Run); err == nil || !strings.Contains(err.Error(), followers[1]) {
+		t.Errorf("with a file that lacks %s: %v", followers[1], err)
+	}
+	g.start(followers[0])
+	g.submit(1)
+	g.checkAll()
+}
+
+func TestANodeRefusesAFileThatLacksHistory(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 3, Relays: 1, History: 1}, Run)
+	_, followers := g.roles()
+	if err := g.Start("relay-0", idle).AwaitLog(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for name, start := range map[string]struct {
+		disk vfs.FS
+		role node.Role
+	}{"relay-0": {g.FS("relay-0"), idle}, followers[0]: {vfs.NewMem(), Run}} {
+		g.Stop(name)
+		if err := g.serveOn(start.disk, g.fileWithout("history-0"), name, start.role); err == nil || !strings.Contains(err.Error(), "history-0") {
+			t.Errorf("%s, with a file that lacks history-0: %v", name, err)
+		}
+	}
+}
+
+func TestStatusNamesAVoterThatANewVersionOfTheFileLacks(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+	leader, followers := g.roles()
+	g.checkAll()
+	g.Stop(followers[1])
+	for _, name := range []string{leader, followers[0]} {
+		if err := g.envs[name].Learn(&protocol.Roster{Version: 1, Nodes: g.fileWithout(followers[1]).Nodes}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	g.eventually("status names the voter", func() bool {
+		return slices.ContainsFunc(health.NewMonitor(g.operator).Look().Problems, func(p health.Problem) bool {
+			return p.Severe && strings.Contains(p.Text, followers[1]+" still counts")
+		})
+	})
 }

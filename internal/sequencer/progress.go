@@ -27,6 +27,7 @@ type progress struct {
 	applyingSince atomic.Int64 // likewise for the applier
 	clockErrorMs  atomic.Int64 // as of the last record. A survey may be of one that was replayed at the start
 	unconfirmed   atomic.Pointer[string]
+	unlisted      atomic.Pointer[[]string]
 	survey        atomic.Pointer[protocol.LogHealth]
 
 	// These are the applier's.
@@ -71,10 +72,11 @@ func (s *sequencer) watchProgress() {
 	p.heardIn = map[string]uint64{}
 	p.appliedAt.Store(int64(uptime()))
 	p.unconfirmed.Store(new(string))
+	p.unlisted.Store(new([]string))
 	p.survey.Store(new(protocol.LogHealth))
 	s.env.OnHealth(func(health *protocol.HealthReply) {
 		health.Log = new(*p.survey.Load())
-		health.Log.ClockErrorMs = p.clockErrorMs.Load()
+		health.Log.ClockErrorMs, health.Log.Unlisted = p.clockErrorMs.Load(), *p.unlisted.Load()
 		health.Log.StillMs, health.Log.Crowded = p.still().Milliseconds(), s.applier.crowded.Load()
 		for _, c := range causes {
 			if why := s.blame(c); why != "" {

@@ -247,6 +247,7 @@ func (s *sequencer) report() {
 	s.metrics.term.Set(float64(s.status.Term))
 	s.leads.Store(s.lead != nil)
 	s.noteFollowers()
+	s.progress.unlisted.Store(new(s.unlistedVoters()))
 	switch loss := s.notes.read().Loss; {
 	case loss != nil:
 		s.env.SetNotReady(loss.String())
@@ -254,6 +255,9 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(s.lost)
 	case s.gap != nil:
 		s.env.SetNotReady(waitingForWord(s.gap))
+	case s.status.Members.Index == 0 && s.raft.Dissenter() != 0:
+		s.env.SetNotReady(fmt.Sprintf("no log is founded, because the cluster file of %s lists other sequencers than this one's: "+
+			"restart them with the same file", s.nameOf(s.raft.Dissenter())))
 	case len(s.status.Unheard) > 0:
 		var names []string
 		for _, id := range s.status.Unheard {

@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -46,4 +48,14 @@ func (f *File) HistoryStore() string {
 		return store
 	}
 	return filepath.Join(f.folder, store)
+}
+
+// CheckHistoryKept refuses an edit of a list of nodes that leaves no history node. Relays would prune blocks that nobody has sealed.
+func CheckHistoryKept(before, edited []Node) error {
+	isHistory := func(n Node) bool { return n.Role == History }
+	if i := slices.IndexFunc(before, isHistory); i >= 0 && !slices.ContainsFunc(edited, isHistory) {
+		return fmt.Errorf("the cluster file has no history node, but the network has %s, so blocks would be pruned before they are sealed. "+
+			`Put it back; only "weft node remove" takes the last history node away`, before[i].Name)
+	}
+	return nil
 }

@@ -15,6 +15,8 @@ type LogHealth struct {
 	StillMs int64
 	Causes  []string // of that, if it is long and the sequencer leads
 	Crowded bool     // it takes only new transactions that can't be void
+	// Unlisted are sequencers that count in the quorum, but are not on the list of nodes.
+	Unlisted []string `msg:",omitempty"`
 
 	// The rest is as of one of its last records.
 	ClockErrorMs int64 // how far its wall clock is ahead of the log's time

@@ -6229,54 +6229,75 @@ func (z LogEnd) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Rules"
-	o = append(o, 0x88, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o = msgp.AppendUint8(o, uint8(z.Rules))
-	// string "RulesFrom"
-	o = append(o, 0xa9, 0x52, 0x75, 0x6c, 0x65, 0x73, 0x46, 0x72, 0x6f, 0x6d)
-	o = msgp.AppendUint64(o, uint64(z.RulesFrom))
-	// string "StillMs"
-	o = append(o, 0xa7, 0x53, 0x74, 0x69, 0x6c, 0x6c, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.StillMs)
-	// string "Causes"
-	o = append(o, 0xa6, 0x43, 0x61, 0x75, 0x73, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Causes)))
-	for za0001 := range z.Causes {
-		o = msgp.AppendString(o, z.Causes[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Unlisted == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Crowded"
-	o = append(o, 0xa7, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Crowded)
-	// string "ClockErrorMs"
-	o = append(o, 0xac, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.ClockErrorMs)
-	// string "Backlog"
-	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
-	// map header, size 3
-	// string "Count"
-	o = append(o, 0x83, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.Backlog.Count)
-	// string "Oldest"
-	o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
-	o, err = z.Backlog.Oldest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Backlog", "Oldest")
-		return
-	}
-	// string "MostVoid"
-	o = append(o, 0xa8, 0x4d, 0x6f, 0x73, 0x74, 0x56, 0x6f, 0x69, 0x64)
-	o, err = z.Backlog.MostVoid.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Backlog", "MostVoid")
-		return
-	}
-	// string "SilentMs"
-	o = append(o, 0xa8, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x4d, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.SilentMs)))
-	for za0002, za0003 := range z.SilentMs {
-		o = msgp.AppendString(o, za0002)
-		o = msgp.AppendInt64(o, za0003)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Rules"
+		o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
+		o = msgp.AppendUint8(o, uint8(z.Rules))
+		// string "RulesFrom"
+		o = append(o, 0xa9, 0x52, 0x75, 0x6c, 0x65, 0x73, 0x46, 0x72, 0x6f, 0x6d)
+		o = msgp.AppendUint64(o, uint64(z.RulesFrom))
+		// string "StillMs"
+		o = append(o, 0xa7, 0x53, 0x74, 0x69, 0x6c, 0x6c, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.StillMs)
+		// string "Causes"
+		o = append(o, 0xa6, 0x43, 0x61, 0x75, 0x73, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Causes)))
+		for za0001 := range z.Causes {
+			o = msgp.AppendString(o, z.Causes[za0001])
+		}
+		// string "Crowded"
+		o = append(o, 0xa7, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Crowded)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Unlisted"
+			o = append(o, 0xa8, 0x55, 0x6e, 0x6c, 0x69, 0x73, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unlisted)))
+			for za0002 := range z.Unlisted {
+				o = msgp.AppendString(o, z.Unlisted[za0002])
+			}
+		}
+		// string "ClockErrorMs"
+		o = append(o, 0xac, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.ClockErrorMs)
+		// string "Backlog"
+		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
+		// map header, size 3
+		// string "Count"
+		o = append(o, 0x83, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.Backlog.Count)
+		// string "Oldest"
+		o = append(o, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+		o, err = z.Backlog.Oldest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Backlog", "Oldest")
+			return
+		}
+		// string "MostVoid"
+		o = append(o, 0xa8, 0x4d, 0x6f, 0x73, 0x74, 0x56, 0x6f, 0x69, 0x64)
+		o, err = z.Backlog.MostVoid.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Backlog", "MostVoid")
+			return
+		}
+		// string "SilentMs"
+		o = append(o, 0xa8, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x4d, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.SilentMs)))
+		for za0003, za0004 := range z.SilentMs {
+			o = msgp.AppendString(o, za0003)
+			o = msgp.AppendInt64(o, za0004)
+		}
 	}
 	return
 }
@@ -6350,6 +6371,25 @@ func (z *LogHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Crowded")
 				return
 			}
+		case "Unlisted":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unlisted")
+				return
+			}
+			if cap(z.Unlisted) >= int(zb0005) {
+				z.Unlisted = (z.Unlisted)[:zb0005]
+			} else {
+				z.Unlisted = make([]string, zb0005)
+			}
+			for za0002 := range z.Unlisted {
+				z.Unlisted[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unlisted", za0002)
+					return
+				}
+			}
 		case "ClockErrorMs":
 			z.ClockErrorMs, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -6357,14 +6397,14 @@ func (z *LogHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Backlog":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Backlog")
 				return
 			}
-			for zb0005 > 0 {
-				zb0005--
+			for zb0006 > 0 {
+				zb0006--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Backlog")
@@ -6398,32 +6438,32 @@ func (z *LogHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SilentMs":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SilentMs")
 				return
 			}
 			if z.SilentMs == nil {
-				z.SilentMs = make(map[string]int64, zb0006)
+				z.SilentMs = make(map[string]int64, zb0007)
 			} else if len(z.SilentMs) > 0 {
 				clear(z.SilentMs)
 			}
-			for zb0006 > 0 {
-				var za0003 int64
-				zb0006--
-				var za0002 string
-				za0002, bts, err = msgp.ReadStringBytes(bts)
+			for zb0007 > 0 {
+				var za0004 int64
+				zb0007--
+				var za0003 string
+				za0003, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SilentMs")
 					return
 				}
-				za0003, bts, err = msgp.ReadInt64Bytes(bts)
+				za0004, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SilentMs", za0002)
+					err = msgp.WrapError(err, "SilentMs", za0003)
 					return
 				}
-				z.SilentMs[za0002] = za0003
+				z.SilentMs[za0003] = za0004
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -6443,11 +6483,15 @@ func (z *LogHealth) Msgsize() (s int) {
 	for za0001 := range z.Causes {
 		s += msgp.StringPrefixSize + len(z.Causes[za0001])
 	}
-	s += 8 + msgp.BoolSize + 13 + msgp.Int64Size + 8 + 1 + 6 + msgp.IntSize + 7 + z.Backlog.Oldest.Msgsize() + 9 + z.Backlog.MostVoid.Msgsize() + 9 + msgp.MapHeaderSize
+	s += 8 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Unlisted {
+		s += msgp.StringPrefixSize + len(z.Unlisted[za0002])
+	}
+	s += 13 + msgp.Int64Size + 8 + 1 + 6 + msgp.IntSize + 7 + z.Backlog.Oldest.Msgsize() + 9 + z.Backlog.MostVoid.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.SilentMs != nil {
-		for za0002, za0003 := range z.SilentMs {
-			_ = za0003
-			s += msgp.StringPrefixSize + len(za0002) + msgp.Int64Size
+		for za0003, za0004 := range z.SilentMs {
+			_ = za0004
+			s += msgp.StringPrefixSize + len(za0003) + msgp.Int64Size
 		}
 	}
 	return

@@ -51,6 +51,9 @@ func (s *survey) judgeProgress(r *Report) {
 	}
 	log, backlog := leader.Log, &leader.Log.Backlog
 	r.Progress = Progress{log.StillMs, backlog.Count, backlog.Oldest.AgeMs, backlog.MostVoid.Voids}
+	for _, name := range log.Unlisted {
+		r.add(true, `Sequencer %s still counts in the quorum, but was deleted from the list of nodes by hand: put it back, and use "weft node remove"`, name)
+	}
 	if ms(log.StillMs) > stillLimit {
 		why := cmp.Or(strings.Join(log.Causes, "; "), "it proposes nothing; see its log and profile")
 		r.add(true, "The log has stood still for %v, so nothing can be saved. %s leads, but %s", seconds(log.StillMs), r.Leader, why)

@@ -89,8 +89,11 @@ func (e *Env) raiseLabel(inspect func(*Env) error) error {
 // A leader that ran with it would undo the log's last change with the next.
 func (e *Env) checkVersion() error {
 	found, err := e.readLabel()
-	if err != nil || found == nil || found.Roster.Version == 0 || found.Roster.Version != e.Cluster.Version {
+	if err != nil || found == nil || found.Roster.Version != e.Cluster.Version {
 		return err
+	}
+	if e.Cluster.Version == 0 { // that list may be edited
+		return cluster.CheckHistoryKept(found.Roster.Nodes, e.Cluster.Nodes)
 	}
 	if hashNames(found.Roster.Nodes) == hashNames(e.Cluster.Nodes) {
 		return nil

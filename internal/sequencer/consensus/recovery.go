@@ -203,7 +203,22 @@ func (n *Node) mayBegin(members *protocol.Membership) bool {
 	founding := members.Index == 0
 	allowed := n.MayBegin == nil || n.MayBegin(founding)
 	// The first record is empty, and the same whoever makes it. So a founder that died before it had saved that has lost nothing.
-	return allowed && len(n.newcomers(members)) == 0 && (!founding || n.recovery.commit <= 1)
+	return allowed && len(n.newcomers(members)) == 0 && (!founding || n.recovery.commit <= 1 && n.Dissenter() == 0)
+}
+
+// Dissenter returns a peer that would found a log with other voters than this node would, or 0.
+// Each founder makes the first record for itself, and Raft never compares that.
+func (n *Node) Dissenter() uint64 {
+	if n.newestMembers().Index > 0 {
+		return 0
+	}
+	own := slices.Sorted(slices.Values(n.members.Voters))
+	for _, peer := range own {
+		if report := n.recovery.reports[peer]; report != nil && !slices.Equal(slices.Sorted(slices.Values(report.Members.Voters)), own) {
+			return peer
+		}
+	}
+	return 0
 }
 
 func (n *Node) owed() uint64 {
