@@ -26,3 +26,17 @@ An earlier nonce that has a position counts as having run. If that attempt turns
 A tester who had not written the fix ran the first case again, and nothing was refused. The test fails without the fix.
 On real processes 16 clients then made new accounts that claimed 100 wei and paid it on in two parts, with the three nonces in any order at two gateways. Of 3,898 such accounts none was refused, whether or not the contract's keys were hot.
 While sequencers, gateways and a group were paused in turn, one of 935 was, for its funds. That fits the void attempt under "Cost", but was not traced. A payment that has no funds is still refused.
+
+## The residue: an earlier nonce that is void
+
+A tester of suspected bugs showed it in plain use. A faucet of 2M gas is heavy, so an ordinary race makes its attempt void. The next nonce, which paid the money on, was refused in 92 of 600 tries.
+`checkFunds` took a nonce that had a position for one that had run.
+
+[Bug 407](bug-407-refused-on-old-values.md) and [bug 426](bug-426-refused-before-the-earlier-nonce.md) have the same cause: a prediction decided a final refusal. So `checkFunds` is gone, and `confirmRefusal`, in `txpool/confirm.go`, decides every refusal for what a transaction would do.
+It waits until the leader says that all the sender's earlier nonces are settled and not void. It then makes a dry run at the log's end, as `eth_call` does, and judges that. A request that joins the job meanwhile gets a dry run of its own.
+To predict again on fresher witnesses was considered, and not built: those are of different positions, and a busy contract's are never all current.
+
+`TestAPaymentWaitsForTheRetryOfTheVoidNonceThatFundsIt` fails without the fix.
+
+Such a refusal takes one more round trip to the leader, and a dry run. It waits for as long as an earlier nonce does. After nine dry runs that each contradict the prediction or fail, the refusal says "try again".
+`NoncesReply` has a new field, `Ended`, which the release before ignores. While a sequencer of that release leads, a nonce with a position still passes for one that has ended.

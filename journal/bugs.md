@@ -370,6 +370,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [445](bug-445-refusals-end-all-keys.md) | One team's refusals ended all teams' keys while the log saved nothing | fixed |
 | [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
+| [407](bug-407-refused-on-old-values.md) | A call that could deploy nothing was refused for deploying | fixed |
+| [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed |
 
 ## Earlier bugs
 

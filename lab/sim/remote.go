@@ -9,6 +9,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
@@ -227,12 +231,30 @@ func (o remote) Slots(group entry.Group, request *protocol.SlotsRequest, done fu
 	}, done)
 }
 
-func (o gatewayWorld) Balance(address common.Address, done func(entry.Witness, error)) {
-	fallible(o.remote, func() (entry.Witness, error) {
-		at := o.latest()
-		value, err := o.gateway.runner.At(at).Get(context.Background(), entry.Key{Address: address, Kind: entry.Balance})
-		return entry.Witness{Value: value, AsOf: at}, err
+// DryRun reads one key after another, since the real runner's cores go by the real clock.
+func (o gatewayWorld) DryRun(_ string, tx *evm.Tx, done func(txpool.DryRun, error)) {
+	fallible(o.remote, func() (txpool.DryRun, error) {
+		head := readLeader(o.node, (*order.Machine).Head)
+		o.hear(head)
+		env := evm.Env{Block: head.Block, Time: head.Time, Ancestry: head.Ancestry}
+		result := predict.OnState(evm.NewMachine(chainID), env, tx, viewState{o.gateway.runner.At(head.Position)})
+		if result.Aborted {
+			return txpool.DryRun{}, errors.New("a key could not be read")
+		}
+		return txpool.DryRun{Result: result, After: head.Position}, nil
 	}, done)
+}
+
+type viewState struct{ view *dryrun.View }
+
+func (s viewState) Get(k entry.Key) (common.Hash, bool) {
+	value, err := s.view.Get(context.Background(), k)
+	return value, err == nil
+}
+
+func (s viewState) Code(address common.Address, _ common.Hash) ([]byte, bool) {
+	code, err := s.view.Code(context.Background(), address)
+	return code, err == nil
 }
 
 func (o gatewayWorld) Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error)) {

@@ -171,6 +171,23 @@ func isFirstSend(tx *evm.Tx, k *entry.Key) bool {
 	return k.Kind == entry.Nonce && tx.Nonce == 0 && k.Address == tx.From
 }
 
+// OnState runs a transaction on a state that it need not guess at. Like a prediction, it does not ask whether the sender of a nonce 0 has sent.
+func OnState(machine *evm.Machine, env evm.Env, tx *evm.Tx, state evm.State) *evm.Result {
+	return machine.Run(env, &tx.Message, withoutFirstSend{state, tx})
+}
+
+type withoutFirstSend struct {
+	evm.State
+	tx *evm.Tx
+}
+
+func (s withoutFirstSend) Get(k entry.Key) (common.Hash, bool) {
+	if isFirstSend(s.tx, &k) {
+		return common.Hash{}, true
+	}
+	return s.State.Get(k)
+}
+
 func (s *state) Get(k entry.Key) (common.Hash, bool) {
 	if isFirstSend(s.tx, &k) {
 		return common.Hash{}, true

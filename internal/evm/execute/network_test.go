@@ -163,9 +163,9 @@ func (n *network) SendCode(missing []protocol.CodeRef, done func([][]byte)) {
 	n.later(func() { done(all) })
 }
 
-// Balance has every sender afford its value, so that one that can't is run all the same, as if it had just spent the money.
-func (n *network) Balance(_ common.Address, done func(entry.Witness, error)) {
-	n.later(func() { done(entry.Witness{Value: common.MaxHash}, nil) })
+// DryRun has every sender afford its value, so that one that can't is run all the same, as if it had just spent the money.
+func (n *network) DryRun(_ string, _ *evm.Tx, done func(txpool.DryRun, error)) {
+	n.later(func() { done(txpool.DryRun{Result: new(evm.Result)}, nil) })
 }
 
 func (n *network) Nonces(senders []common.Address, _ bool, done func(*protocol.NoncesReply, error)) {

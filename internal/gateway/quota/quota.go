@@ -17,6 +17,7 @@
 //     If a lane is to predict it again, call Extend too, and hold the lane to that.
 //  2. If that fails, refuse the transaction, unless the log has it: a duplicate
 //     gets the original's answer, and what is saved must run. After protocol.Postponed it may wait instead.
+//     A refusal that has OfRun set is only as true as the run that it judged.
 //  3. Otherwise call the function that Admit returned, once and in any case: until then the transaction is at stake (stake.go).
 package quota
 
@@ -122,12 +123,17 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	first := m.payerOf(client, to)
-	p, refusal := m.choose(first, to, func(p payer) *protocol.Refusal {
-		p.gas.drain(p.Quota, now)
-		return m.check(p, expected)
-	})
+	judge := func(expected use) (payer, *protocol.Refusal) {
+		return m.choose(first, to, func(p payer) *protocol.Refusal {
+			p.gas.drain(p.Quota, now)
+			return m.check(p, expected)
+		})
+	}
+	p, refusal := judge(expected)
 	if refusal != nil {
-		return nil, refusal
+		expected.growth = entry.Growth{}
+		_, ofAnyRun := judge(expected)
+		return nil, m.counted(p.team, refusal, ofAnyRun == nil || ofAnyRun.Message != refusal.Message)
 	}
 	staked, ok := p.putAtStake(expected.signedGas, m.gateways, now)
 	if !ok {
@@ -179,7 +185,7 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 	}
 	p, refusal := m.choose(first, tx.To, func(p payer) *protocol.Refusal { return m.checkAddition(p, tx, more.StateBytes, more.Deploys) })
 	if refusal != nil {
-		return spare, nil, refusal
+		return spare, nil, m.counted(p.team, refusal, true)
 	}
 	spare = protocol.Addition{StateBytes: more.StateBytes, Deploys: p.Quota.Deploy}
 	if p.hasRoomFor(more.StateBytes + p.bytesAtStake()) {
@@ -196,7 +202,7 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 	}, nil
 }
 
-// choose returns the payer that passes a check, or counts a refusal. A wallet that would pass without a sponsor also passes with a tentative one.
+// choose returns the payer that passes a check, or the one that refuses. A wallet that would pass without a sponsor also passes with a tentative one.
 func (m *Meter) choose(p payer, to *common.Address, check func(payer) *protocol.Refusal) (payer, *protocol.Refusal) {
 	refusal := check(p)
 	if refusal != nil && p.isTentative(to) {
@@ -204,9 +210,6 @@ func (m *Meter) choose(p payer, to *common.Address, check func(payer) *protocol.
 		if second := check(anonymous); second == nil || second.Retry && !refusal.Retry {
 			p, refusal = anonymous, second
 		}
-	}
-	if refusal != nil && refusal != protocol.Postponed {
-		m.countRefusal(p.team)
 	}
 	return p, refusal
 }

@@ -11,6 +11,32 @@ import (
 // refusalsInReport keeps a report well within limits.PieceBytes.
 const refusalsInReport = 4096
 
+// counted counts a refusal, and returns it. One that follows from what a run did can be withdrawn.
+func (m *Meter) counted(t *team, refusal *protocol.Refusal, followsFromRun bool) *protocol.Refusal {
+	if refusal == protocol.Postponed {
+		return refusal
+	}
+	if m.countRefusal(t); followsFromRun {
+		refusal.OfRun = countedRefusal{m, t}
+	}
+	return refusal
+}
+
+type countedRefusal struct {
+	meter *Meter
+	team  *team
+}
+
+func (c countedRefusal) Withdraw() {
+	m, t := c.meter, c.team
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t.total.Refused--
+	if m.refusals[t]--; m.refusals[t] <= 0 {
+		delete(m.refusals, t)
+	}
+}
+
 func (m *Meter) countRefusal(t *team) {
 	t.total.Refused++
 	m.refusals[t]++

@@ -8,8 +8,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/model/entry"
@@ -30,19 +34,26 @@ const (
 	progressPatience = 50 * time.Millisecond
 )
 
+// A dry run may take dryRunWithin, and all that wait for hosts may keep dryRunBytes.
+const (
+	dryRunWithin = 30 * time.Second
+	dryRunBytes  = 128 << 20
+)
+
 // world is the txpool.World of a gateway. Only its loop calls its methods.
 type world struct {
 	*remote.World
 	ctx    context.Context
 	env    *node.Env
 	runner *dryrun.Runner
+	memory *share.Pool // of dry runs
 	cache  *cache.Cache
 	lane   *lane.Lane
 	idle   []*txpool.Worker
 }
 
 func newWorld(ctx context.Context, env *node.Env, runner *dryrun.Runner, c *cache.Cache) *world {
-	return &world{World: remote.New(ctx, env, c.Codes), ctx: ctx, env: env, runner: runner, cache: c}
+	return &world{World: remote.New(ctx, env, c.Codes), ctx: ctx, env: env, runner: runner, memory: share.NewPool(dryRunBytes), cache: c}
 }
 
 func (w *world) Work(tasks []*txpool.Task, done func()) {
@@ -165,13 +176,20 @@ func (w *world) Progress(group entry.Group, enough entry.Position, done func(*pr
 	}, done)
 }
 
-func (w *world) Balance(address common.Address, done func(entry.Witness, error)) {
-	remote.Background(w.World, func() (entry.Witness, error) {
-		head, err := w.env.Network.Latest(w.ctx)
+func (w *world) DryRun(client string, tx *evm.Tx, done func(txpool.DryRun, error)) {
+	remote.Background(w.World, func() (txpool.DryRun, error) {
+		ctx, cancel := context.WithTimeout(share.WithMemory(identity.With(w.ctx, client), w.memory, client), dryRunWithin)
+		defer cancel()
+		head, err := w.env.Network.Latest(ctx)
 		if err != nil {
-			return entry.Witness{}, err
+			return txpool.DryRun{}, err
 		}
-		value, err := w.runner.At(head.Position).Get(w.ctx, entry.Key{Address: address, Kind: entry.Balance})
-		return entry.Witness{Value: value, AsOf: head.Position}, err
+		block := evm.Env{Block: head.Block, Time: head.Time, Ancestry: head.Ancestry}
+		result, err := w.runner.At(head.Position).Do(ctx, block, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+			result := predict.OnState(machine, env, tx, state)
+			result.Output, result.Logs = nil, nil // they can be megabytes
+			return result
+		})
+		return txpool.DryRun{Result: result, After: head.Position}, err
 	}, done)
 }

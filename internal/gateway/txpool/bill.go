@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -39,15 +40,8 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	if j.admitted = nil; j.exposure == saved || p.config.Admit == nil {
 		return nil
 	}
-	if j.exposure == unsent {
-		j.settle(nil)
-	}
 	predicted := j.prepared.run.FullResult()
-	charge, refusal := p.config.Admit(j.client.name, j.tx, predicted)
-	if refusal == protocol.Postponed && j.charge != nil { // it must not wait for its own earlier admission to end
-		j.settle(nil)
-		charge, refusal = p.config.Admit(j.client.name, j.tx, predicted)
-	}
+	charge, refusal := p.admitRun(j, predicted)
 	if refusal != nil {
 		return refusal
 	}
@@ -76,6 +70,18 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	j.charge = charge
 	p.passTurn(j)
 	return nil
+}
+
+func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome), refusal *protocol.Refusal) {
+	if j.exposure == unsent {
+		j.settle(nil)
+	}
+	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
+	if refusal == protocol.Postponed && j.charge != nil { // it must not wait for its own earlier admission to end
+		j.settle(nil)
+		return p.config.Admit(j.client.name, j.tx, result)
+	}
+	return charge, refusal
 }
 
 func (p *Pool) mayLead(j *job) bool {

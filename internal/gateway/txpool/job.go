@@ -31,7 +31,7 @@ const (
 	awaitingWrite // the value of a write that is under way
 	awaitingBlock // the block that its run was for
 
-	checking  // the log's word on its nonce, its funds or its original
+	checking  // the log's word on its nonce or its original, or a dry run
 	atLane    // the lane's report
 	submitted // the sequencers' answer
 	ordered   // its outcome
@@ -111,6 +111,7 @@ type nature struct {
 	insists    bool          // see protocol.Offered
 	isCopy     bool          // the updates had named it before its signature was checked
 	funded     bool          // its sender was seen to have the value
+	dryRuns    int           // that did not confirm a refusal
 	failures   int           // rests so far
 	restsFor   cause         // of the last
 }
@@ -235,7 +236,7 @@ const (
 	forRival     cause = "too many transactions are waiting, and another with the same sender and nonce is under way"
 	forLaneGroup cause = "too many transactions are waiting, and a group that this one needs is not answering the lane in time"
 	forBusyLane  cause = "too many transactions are waiting, and the lane could not take this one"
-	forBalance   cause = "too many transactions are waiting, and the sender's balance could not be read"
+	forDryRun    cause = "too many transactions are waiting, and what this one would do has yet to be found out"
 )
 
 // rest has a job try again later, each time after twice as long.

@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
@@ -396,12 +397,25 @@ func (g *gateway) Progress(group entry.Group, _ entry.Position, done func(*proto
 	})
 }
 
-func (g *gateway) Balance(address common.Address, done func(entry.Witness, error)) {
-	g.ask(others, func() bool { return g.n.down[g.GroupOf(address)] }, func() func() {
-		head := g.n.rules.Head().Position
-		balance := entry.Witness{Value: g.n.valueAt(entry.Key{Address: address, Kind: entry.Balance}, head), AsOf: head}
-		return func() { done(balance, nil) }
-	})
+func (g *gateway) DryRun(_ string, tx *evm.Tx, done func(txpool.DryRun, error)) {
+	var run txpool.DryRun
+	meetsGroupThatIsDown := func() bool {
+		head := g.n.rules.Head()
+		env := evm.Env{Block: head.Block, Time: head.Time, Ancestry: head.Ancestry}
+		run = txpool.DryRun{Result: predict.OnState(evm.NewMachine(cluster.DevChainID), env, tx, latestState{g}), After: head.Position}
+		return run.Aborted
+	}
+	g.ask(others, meetsGroupThatIsDown, func() func() { return func() { done(run, nil) } })
+}
+
+type latestState struct{ g *gateway }
+
+func (s latestState) Get(k entry.Key) (common.Hash, bool) {
+	return s.g.n.valueAt(k, entry.Forever), !s.g.n.down[s.g.GroupOf(k.Address)]
+}
+
+func (s latestState) Code(_ common.Address, hash common.Hash) ([]byte, bool) {
+	return s.g.n.code[hash], true
 }
 
 // A lane is a serial loop, its serial.World, and its finisher. The loop has one core, and is busy for as long as its runs take.

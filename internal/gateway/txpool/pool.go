@@ -7,8 +7,8 @@
 // Whatever can't go on waits as bytes, without a run, a witness or a timer, and is prepared again when its turn comes: for a
 // core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go) or lags (brakes.go).
 //
-// No outcome is decided here: see package finish. The one promise that rests on this package is that a refused submission
-// never executes, and refuse, in refusal.go, keeps it. The rest decides only how long things take.
+// No outcome is decided here: see package finish. Two promises rest on this package: a refused submission
+// never executes (refusal.go), and no prediction is a reason to refuse (confirm.go). The rest decides only how long things take.
 //
 // A Pool is a step function. Its driver gives it requests, the lane's reports and the sequencers' updates, the last after the cache has
 // had them. It calls Flush after each step, and again no later than the time that Flush returns or that the clock's next timer has.
@@ -56,8 +56,8 @@ type World interface {
 	Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error))
 	// Samples returns one address of each group that hosts any.
 	Samples() []common.Address
-	// Balance reads an account's balance at the end of the log.
-	Balance(address common.Address, done func(entry.Witness, error))
+	// DryRun runs a transaction with predict.OnState, at a client's expense, on the state after all that was saved before the call.
+	DryRun(client string, tx *evm.Tx, done func(DryRun, error))
 }
 
 // A Config describes one gateway.

@@ -358,27 +358,27 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	case j.client.void >= voidBytes:
 		p.refuse(j, &protocol.Refusal{Message: "too many of this client's saved transactions are unfinished: try again later", Retry: true})
 		return
-	case errors.Is(result.Err, evm.ErrTooMuchCode):
-		p.refuse(j, &protocol.Refusal{Message: result.Err.Error()})
-		return
-	case errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:
-		p.checkFunds(j)
+	case errors.Is(result.Err, evm.ErrTooMuchCode), errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:
+		p.confirmRefusal(j)
 		return
 	}
 	if p.awaitHosts(j) {
 		return
 	}
-	if refusal := p.askQuota(j); refusal == protocol.Postponed {
+	switch refusal := p.askQuota(j); {
+	case refusal == nil:
+		p.counts.RoundTrips++
+		j.timeline.Prepared = p.age(j)
+		send(j)
+	case refusal == protocol.Postponed:
 		p.postpone(j)
-		return
-	} else if refusal != nil {
+	case refusal.OfRun != nil:
+		refusal.OfRun.Withdraw()
+		p.confirmRefusal(j)
+	default:
 		j.overQuota = refusal
 		p.refuse(j, refusal)
-		return
 	}
-	p.counts.RoundTrips++
-	j.timeline.Prepared = p.age(j)
-	send(j)
 }
 
 // claim returns that of one of a run's accesses, which has just been inspected.

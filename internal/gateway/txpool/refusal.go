@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -17,7 +16,7 @@ const mostUnanswered = 1 << 16
 // A quota's words name its team or IP address, and give its use. Other clients that have sent the same bytes get these.
 var overAnothersQuota = &protocol.Refusal{Message: "another client sent this transaction first, and it was not admitted for that one: try again", Retry: true}
 
-// refuse is the only way to a refusal, but for that of a nonce which another transaction has taken. The job must be neither with the lane nor submitted.
+// refuse gives any refusal but those of confirmRefusal, and that of a nonce which another transaction has taken. The job must be neither with the lane nor submitted.
 //
 // A duplicate must get its original's answer, and a refused submission must never execute. So the log is asked
 // about the nonce after the requests have come, and a job that may have reached the log gets an error that promises nothing.
@@ -26,10 +25,20 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 	if j.state == awaitingNonce {
 		p.rememberSigner(j)
 	}
+	p.beginCheck(j)
+	p.refuseAsked(j, refusal, func(j *job) { p.refuse(j, refusal) })
+}
+
+// beginCheck notes the requests that came before what the job is about to find out.
+func (p *Pool) beginCheck(j *job) {
 	p.setState(j, checking)
 	for _, r := range j.requests {
 		r.asked = true
 	}
+}
+
+// refuseAsked follows beginCheck. It leaves the job to forLater if more requests have come since.
+func (p *Pool) refuseAsked(j *job, refusal *protocol.Refusal, forLater func(*job)) {
 	ref := j.ref()
 	p.probes.confirmed.add(j.sender, func(err error) {
 		switch {
@@ -43,7 +52,7 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 		}
 		p.answerSome(j, func(r *Request) bool { return r.asked }, p.errorFor(j, refusal, err))
 		if len(j.requests) > 0 {
-			p.refuse(j, refusal)
+			forLater(j)
 		} else {
 			p.end(j, nil)
 		}
@@ -109,35 +118,5 @@ func (p *Pool) findOriginal(j *job) {
 				find(p.world.Find, func() { p.end(j, protocol.RefuseUsedNonce(j.tx.From, j.tx.Nonce, s.free)) })
 			}
 		})
-	})
-}
-
-// checkFunds refuses a transfer that the sender can't afford at the end of the log. A witness may be out of date.
-func (p *Pool) checkFunds(j *job) {
-	if j.tx.Nonce > 0 && !j.sender.known { // until then any nonce passes for the next
-		p.probe(j.sender)
-		p.awaitProbe(j)
-		return
-	}
-	if j.sender.first().tx.Nonce < j.tx.Nonce || !j.sender.isNext(j) { // an earlier transaction may yet bring the money
-		p.rest(j, forSender)
-		p.watchSender(j.sender)
-		return
-	}
-	p.setState(j, checking)
-	ref := j.ref()
-	p.world.Balance(j.tx.From, func(w entry.Witness, err error) {
-		balance := new(uint256.Int).SetBytes32(w.Value[:])
-		switch {
-		case ref.job() == nil:
-		case err != nil:
-			p.rest(j, forBalance)
-		case balance.Lt(&j.tx.Value):
-			p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, j.tx.From, balance, &j.tx.Value)})
-		default:
-			j.nature.funded = true
-			p.cache.Learn(p.cache.Tag(&entry.Key{Address: j.tx.From, Kind: entry.Balance}), w.Value, w.AsOf)
-			p.wake(j)
-		}
 	})
 }

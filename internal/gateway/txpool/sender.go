@@ -45,6 +45,7 @@ type sender struct {
 
 	// These are as in protocol.SenderNonces. free is the log's own word, and never too high. next may come from an update, and be wrong.
 	free, next uint64
+	ended      uint64 // all nonces below it have ended, by the word of the log
 	known      bool   // next is more than a default
 	changes    uint32 // counts what has been learned, so that an older answer does not undo it
 

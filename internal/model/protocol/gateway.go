@@ -13,6 +13,9 @@ type Refusal struct {
 	Next    uint64 // if so, which
 	Retry   bool   // the same bytes may well be accepted later
 	Used    bool   // the nonce is another transaction's, so no copy of this one can run
+
+	// OfRun is set if a quota refuses for what a run did, so that another run might pass. Withdraw it if the client is not given this refusal.
+	OfRun interface{ Withdraw() } `msg:"-"`
 }
 
 func (r *Refusal) Error() string { return r.Message }

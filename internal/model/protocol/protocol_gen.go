@@ -7637,18 +7637,39 @@ func (z MovesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Seq"
-	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "Nonces"
-	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
-	for za0001 := range z.Nonces {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
-		o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Ended == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Seq"
+		o = append(o, 0xa3, 0x53, 0x65, 0x71)
+		o = msgp.AppendUint64(o, z.Seq)
+		// string "Nonces"
+		o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
+		for za0001 := range z.Nonces {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
+			o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Ended"
+			o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Ended)))
+			for za0002 := range z.Ended {
+				o = msgp.AppendUint64(o, z.Ended[za0002])
+			}
+		}
 	}
 	return
 }
@@ -7711,6 +7732,25 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Ended":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ended")
+				return
+			}
+			if cap(z.Ended) >= int(zb0004) {
+				z.Ended = (z.Ended)[:zb0004]
+			} else {
+				z.Ended = make([]uint64, zb0004)
+			}
+			for za0002 := range z.Ended {
+				z.Ended[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ended", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7725,7 +7765,7 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NoncesReply) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Ended) * (msgp.Uint64Size))
 	return
 }
 

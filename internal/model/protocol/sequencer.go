@@ -218,6 +218,16 @@ type NoncesRequest struct {
 type NoncesReply struct {
 	Seq    uint64 // the end of the log that it describes
 	Nonces []SenderNonces
+	// Ended counts each sender's transactions that are settled, and not void. A sequencer of version 2 leaves it out.
+	Ended []uint64 `msg:",omitempty"`
+}
+
+// FirstUnended returns the first nonce of a sender that may yet change the state. Of a sequencer that does not say, the best guess is Next.
+func (r *NoncesReply) FirstUnended(sender int) uint64 {
+	if r.Ended == nil {
+		return r.Nonces[sender].Next
+	}
+	return r.Ended[sender]
 }
 
 // SenderNonces says how far a sender has come.

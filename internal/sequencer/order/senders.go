@@ -189,6 +189,7 @@ func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply 
 		first, pending := m.senders.nonces.get(sender), m.senders.pending[sender]
 		n, answer := live(pending), &reply.Nonces[i]
 		answer.Free, answer.Next = first+uint64(len(pending)), first+uint64(n)
+		reply.Ended = append(reply.Ended, first)
 	}
 	return reply
 }

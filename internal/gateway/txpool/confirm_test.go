@@ -1,0 +1,109 @@
+package txpool_test
+
+import (
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/quota"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// The faucet is heavy, appends its caller to a list, and always pays 100 wei.
+func TestAPaymentWaitsForTheRetryOfTheVoidNonceThatFundsIt(t *testing.T) {
+	faucet := addressIn(0, "faucet")
+	code := program.New().Push(1_000_000).Op(vm.MLOAD, vm.POP, vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.CALLER, vm.SWAP1, vm.SSTORE)
+	code.Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0).Push(100).Op(vm.CALLER, vm.GAS, vm.CALL)
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{faucet: {Code: code.Bytes(), Balance: (*hexutil.Big)(big.NewInt(1000))}}})
+	first, second, a := n.gateways[0], n.gateways[1], n.newAccount()
+	first.take(n.newAccount().call(0, faucet, nil)).runs(time.Second)
+	n.pass(promptly)
+
+	claim := first.take(a.call(0, faucet, nil))
+	first.holdsAttempts, first.holdAnswers[outcomes] = true, true
+	n.until("the claim is submitted", time.Second, func() bool { return first.Status().InState["log"] == 1 })
+	second.take(n.newAccount().call(0, faucet, nil)).runs(time.Second)
+	first.holdsAttempts = false
+	n.until("the claim is saved", time.Second, func() bool { return len(claim.attempts()) == 1 })
+	if claim.attempts()[0].outcome.Verdict != entry.Void {
+		t.Fatal("the claim's first attempt is not void")
+	}
+
+	payment := second.take(a.pay(1, addressIn(1, "payee"), 100, nil))
+	n.pass(2 * promptly)
+	first.holdAnswers[outcomes] = false
+	claim.runs(time.Second)
+	payment.runs(time.Second)
+	n.isLeftEmpty()
+}
+
+// createOnce counts its calls, and deploys a contract unless that exists.
+func createOnce() []byte {
+	p := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE)
+	init := program.New().Return(0, 1).Bytes()
+	return p.MstoreSmall(init, 0).Op(vm.CALLDATASIZE).Push(len(init)).Push(32-len(init)).Op(vm.PUSH0, vm.CREATE2).Bytes()
+}
+
+// light returns a call that can't be heavy, and puts little at stake.
+func (a account) light(nonce uint64, to common.Address, data []byte) *evm.Tx {
+	fields := &types.LegacyTx{Nonce: nonce, To: &to, Gas: 1_000_000, Data: data}
+	raw, _ := types.MustSignNewTx(a.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
+	return &evm.Tx{Message: evm.Message{From: a.address(), To: &to, Nonce: nonce}, Hash: crypto.Keccak256Hash(raw), Raw: raw}
+}
+
+func TestACallIsNotRefusedForDeployingWhatExistsAlready(t *testing.T) {
+	factory := addressIn(0, "factory")
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{factory: {Code: createOnce(), Nonce: 1}}})
+	g, maker := n.gateways[0], n.gateways[1]
+	g.meter = quota.NewMeter(mayNotDeploy)
+	n.heat(entry.Key{Address: factory})
+	g.takeFrom(keyless, n.newAccount().light(0, factory, nil)).isRefused(time.Second, "may not deploy")
+
+	g.holdAnswers[updates] = true
+	maker.take(n.newAccount().light(0, factory, nil)).runs(time.Second)
+	g.takeFrom(keyless, n.newAccount().light(0, factory, nil)).runs(time.Second)
+	g.holdAnswers[updates] = false
+	g.takeFrom(keyless, n.newAccount().light(0, factory, []byte{1})).isRefused(time.Second, "may not deploy")
+	n.isLeftEmpty()
+}
+
+// Each call writes the same 30 slots of its caller, and the quota has room for that only once.
+func TestANonceIsNotRefusedForStateThatAnotherOfItsSenderAdds(t *testing.T) {
+	for name, order := range map[string][]uint64{"in order": {1, 2}, "the later one first": {2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			records, code := addressIn(0, "records"), program.New()
+			for slot := range 30 {
+				code.Push(1).Push(slot).Op(vm.CALLER, vm.ADD, vm.SSTORE)
+			}
+			n := start(t, setup{contracts: map[common.Address]cluster.Account{records: {Code: code.Op(vm.PUSH0, vm.SLOAD).Bytes()}}})
+			n.perGas = time.Nanosecond
+			g, a := n.gateways[0], n.newAccount()
+			g.take(n.newAccount().light(0, records, nil)).runs(time.Second)
+			g.take(a.into(0, 0)).runs(time.Second)
+			n.heat(entry.Key{Address: records})
+			g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 9000})
+
+			var all []*submission
+			g.holdQuestions[offers] = true
+			for _, nonce := range order {
+				all = append(all, g.takeFrom(keyless, a.light(nonce, records, nil)))
+				n.pass(20 * ms)
+			}
+			g.holdQuestions[offers] = false
+			for _, s := range all {
+				s.runs(2 * time.Second)
+			}
+			g.takeFrom(keyless, n.newAccount().light(0, records, nil)).isRefused(time.Second, "quota exceeded")
+			n.isLeftEmpty()
+		})
+	}
+}

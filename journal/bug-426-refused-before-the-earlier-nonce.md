@@ -1,0 +1,17 @@
+# Bug 426: a nonce was refused for what the one before it ruled out
+
+## How it showed
+A tester of limits sent two nonces together that wrote the same 30 slots, on a quota with room for that once. The second was refused for good in 39 of 40 pairs. So was a call whose deployment the nonce before it turned off.
+
+## Cause
+The quota judged a run on the state before the earlier nonce.
+
+## Fix
+That of [bug 407](bug-407-refused-on-old-values.md): the dry run waits until the earlier nonces have ended.
+The test found the reverse too. The later nonce can come first, and holds its share of the quota while it waits in the lane. So a refusal also waits until the lane has returned such nonces.
+
+## Test
+`TestANonceIsNotRefusedForStateThatAnotherOfItsSenderAdds`, in `gateway/txpool`, fails in both orders without the fix.
+
+## Cost
+Near a full quota, a sender's nonces go one at a time, and one that was overtaken waits for about 0.4 s. What other senders of the team have under way still counts against the quota as it was predicted.
