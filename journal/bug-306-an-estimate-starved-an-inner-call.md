@@ -17,7 +17,7 @@ A first attempt compared only those numbers. That left 13 of the 333.
 
 ## What still differs
 Neither node looks for the very least gas, so their numbers are seldom equal. Weft's is over 1/64 above go-ethereum's only where that one starves an inner call.
-An inner call that changes nothing, or only values in a contract that records its gas, may still be starved.
+An inner call may still be starved if that changes no write and no log.
 
 ## Tests
 In `internal/gateway`, `TestEstimatesAreEnoughForGoEthereumAndCloseToItsOwn` compares errors, numbers and the resulting state for 1,000 random calls, and passed once with 8,000.
@@ -28,3 +28,12 @@ A few more runs for such contracts. One that does more when it has more gas is g
 
 ## Review
 In the runs of [bug 305](bug-305-access-lists-differed.md)'s review, go-ethereum succeeded with each of 210 estimates. That fuzzer does not compare their effects.
+
+## The residue: a contract that records its gas
+A tester of suspected bugs had a relayer log its inner call's success and the gas that was left, as ERC-4337's EntryPoint does. With the estimate, the log said false. Once any value varied with the gas, no value was compared.
+
+Now only those words are left out that differ between all the gas and nearly all of it (`ethapi/effects.go`). Such a word may hold a flag too, so the try must also have no more failed calls than the run with all the gas.
+To count only the failed calls would miss a contract that looks at its gas and skips the call.
+
+`TestAnEstimateCoversAnInnerCallOfAContractThatRecordsItsGas` has those three cases, and each fails without the fix. An estimate keeps four bytes for each word of its logs.
+A choice that shows only in the very word that holds the gas, and fails no call, can still go unseen.

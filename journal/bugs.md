@@ -371,7 +371,12 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
 | [407](bug-407-refused-on-old-values.md) | A call that could deploy nothing was refused for deploying | fixed |
+| [410](bug-410-bearer-in-lower-case.md) | A key after "bearer" in lower case was ignored | fixed |
+| [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
+| [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
 | [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed |
+| [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
+| [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
 
 ## Earlier bugs
 

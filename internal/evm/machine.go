@@ -85,8 +85,10 @@ type Result struct {
 	Err     error // nil is success
 	GasUsed uint64
 	PeakGas uint64 // before refunds
-	Output  []byte
-	Logs    []entry.Log
+	// FailedFrames counts the calls and creations that were undone.
+	FailedFrames int
+	Output       []byte
+	Logs         []entry.Log
 	// Accesses is in order of first use, and includes those of reverted frames.
 	Accesses []Access
 	Code     [][]byte // deployed, and still there at the end
@@ -237,6 +239,9 @@ func (m *Machine) apply(msg *Message) (*Result, error) {
 	ran, err := core.ApplyMessage(m.evm, &call, nil)
 	if err != nil {
 		return nil, err
+	}
+	if msg.From == entry.SystemAddress && !msg.Call { // for a tracer of state: no system transaction uses up a nonce
+		m.world.senderNonce = msg.Nonce
 	}
 	return &Result{Err: ran.Err, GasUsed: ran.UsedGas, PeakGas: ran.MaxUsedGas, Output: ran.ReturnData}, nil
 }

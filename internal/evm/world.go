@@ -38,6 +38,7 @@ type world struct {
 
 	journal   []undo
 	snapshots []snapshot
+	reverts   int
 }
 
 // A ref is an index into accesses, plus one. Zero means not fetched yet.
@@ -95,7 +96,7 @@ type abort struct{}
 func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.state, w.hooks = state, hooks
 	w.sender, w.senderNonce, w.signed, w.buyingGas = msg.From, msg.Nonce, !msg.Call, false
-	w.firstNonce = msg.Nonce
+	w.firstNonce, w.reverts = msg.Nonce, 0
 	w.accounts.reset()
 	w.slots.reset()
 	w.accesses, w.journal, w.snapshots = emptied(w.accesses), emptied(w.journal), emptied(w.snapshots)
@@ -208,6 +209,7 @@ func (w *world) Snapshot() int {
 }
 
 func (w *world) RevertToSnapshot(id int) {
+	w.reverts++
 	s := w.snapshots[id]
 	for _, u := range slices.Backward(w.journal[s.journal:]) {
 		switch u.kind {
@@ -254,7 +256,7 @@ func (w *world) finish(r *Result) {
 			access.After = common.Hash{}
 		}
 	}
-	r.Accesses = w.copyAccesses()
+	r.Accesses, r.FailedFrames = w.copyAccesses(), w.reverts
 	r.Logs = append([]entry.Log(nil), w.logs...)
 }
 

@@ -288,3 +288,24 @@ func TestAnEstimateIsCloseForAContractThatRecordsItsGas(t *testing.T) {
 	recorder := u.deploy(program.New().Op(vm.GAS, vm.PUSH0, vm.SSTORE))
 	u.equal("the estimate", number(u.call("eth_estimateGas", object{"to": recorder})), 21_000+2+2+22_100)
 }
+
+// Each relayer logs how its call went, and the gas that it has left. The target only computes.
+func TestAnEstimateCoversAnInnerCallOfAContractThatRecordsItsGas(t *testing.T) {
+	u := newUser(t)
+	loop, again := program.New().Push(20_000).Jumpdest()
+	target := u.deploy(loop.Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(again).Op(vm.JUMPI))
+	call := func() *program.Program { return program.New().Call(nil, target, 0, 0, 0, 0, 0) }
+	for name, code := range map[string]*program.Program{
+		"in two words":         call().Op(vm.PUSH0, vm.MSTORE, vm.GAS).Push(32).Op(vm.MSTORE),
+		"in one word":          call().Op(vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.MSTORE),
+		"if it has gas enough": program.New().Push(100_000).Op(vm.GAS, vm.GT, vm.PUSH0, vm.MSTORE, vm.GAS).Push(32).Op(vm.MSTORE),
+	} {
+		relayer := u.deploy(code.Push(64).Op(vm.PUSH0, vm.LOG0))
+		gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": relayer}))
+		receipt := u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: relayer, Gas: gas}))
+		u.nonce++
+		if data := common.FromHex(receipt.Get("logs.0.data").Str); data[31] != 1 || gas > 600_000 {
+			t.Errorf("%s: with the estimate of %d it logged %x", name, gas, data)
+		}
+	}
+}

@@ -25,3 +25,16 @@ func TestBlockhashFollowsAnOverriddenNumber(t *testing.T) {
 		u.equal("in a trace", strings.TrimPrefix(traced, "0x"), want[2:])
 	}
 }
+
+func TestAnOverriddenNumberLeavesPrevrandaoAlone(t *testing.T) {
+	u := newUser(t)
+	for number(u.call("eth_blockNumber")) < 3 {
+		u.send(&u.address, nil)
+	}
+	base := hexutil.Uint64(number(u.call("eth_blockNumber")))
+	want := u.call("eth_getBlockByNumber", base, false).Get("mixHash").Str
+	call := object{"input": hexutil.Bytes(program.New().Op(vm.PREVRANDAO, vm.PUSH0, vm.MSTORE).Return(0, 32).Bytes())}
+	for _, other := range []hexutil.Uint64{base - 1, base + 1} {
+		u.equal("the mix", u.call("eth_call", call, base, object{}, object{"number": other}), want)
+	}
+}

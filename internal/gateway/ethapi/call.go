@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -111,10 +111,10 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 			if err != nil {
 				return nil, err
 			}
-			s.env.Ancestry = span.Ancestry
+			s.env.Ancestry, s.env.Mix = span.Ancestry, new(at.Ancestry.Mix())
 		}
 	}
-	if block != nil {
+	if block != nil && block.PrevRandao != nil {
 		s.env.Mix = block.PrevRandao
 	}
 	if block != nil && block.Time != nil {
@@ -293,33 +293,24 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 	wanted := effectsOf(result)
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
 	short, enough := max(least, result.PeakGas, result.GasUsed)-1, most
-	probed, valuesVary := false, false
+	withNearlyAll := sync.OnceValues(func() (effects, error) { return s.effectsWith(ctx, most-most/128) })
 	for try, step := short+1, short/32; enough-short > max(1, enough/64); try, step = min(short+step, (short+enough)/2), 2*step {
 		got, err := s.effectsWith(ctx, try)
-		if err == nil && !probed && got != wanted && got.shape == wanted.shape {
-			// A contract may record the gas that is left. Then only the shapes can be compared.
+		isEnough := got.shape == wanted.shape
+		if err == nil && isEnough && got.digest != wanted.digest {
 			var nearly effects
-			nearly, err = s.effectsWith(ctx, most-most/128)
-			probed, valuesVary = true, nearly != wanted && nearly.shape == wanted.shape
+			nearly, err = withNearlyAll()
+			isEnough = got.differsOnlyInGas(&wanted, &nearly)
 		}
 		if err != nil {
 			return 0, nil, err
-		} else if got == wanted || valuesVary && got.shape == wanted.shape {
+		} else if isEnough {
 			enough = try
 		} else {
 			short = try
 		}
 	}
 	return enough, nil, nil
-}
-
-// effects sum up what a run leaves behind.
-type effects struct {
-	shape struct {
-		succeeded    bool
-		writes, logs int
-	}
-	digest uint64 // of the writes, in any order, and the logs
 }
 
 func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, error) {
@@ -330,25 +321,6 @@ func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, erro
 	}
 	return effectsOf(result), nil
 }
-
-func effectsOf(result *evm.Result) (e effects) {
-	e.shape.succeeded, e.shape.logs = result.Err == nil, len(result.Logs)
-	for i := range result.Accesses {
-		if a := &result.Accesses[i]; a.After != a.Before {
-			e.shape.writes++
-			e.digest += maphash.Comparable(digestSeed, *a)
-		}
-	}
-	for _, log := range result.Logs {
-		e.digest = maphash.Comparable(digestSeed, [3]uint64{e.digest, maphash.Comparable(digestSeed, log.Address), maphash.Bytes(digestSeed, log.Data)})
-		for _, topic := range log.Topics {
-			e.digest = 31*e.digest + maphash.Comparable(digestSeed, topic)
-		}
-	}
-	return e
-}
-
-var digestSeed = maphash.MakeSeed()
 
 // maxAccessListRuns ends the search for a contract that touches something new with every list. The gas is still true of the list.
 const maxAccessListRuns = 16

@@ -170,7 +170,12 @@ func (b *backend) resolveRange(ctx context.Context, head chain.Head, c *criteria
 //
 // The head covers all that was saved before the call, so no block that any gateway has named lies beyond it.
 func (b *backend) searchedRange(ctx context.Context, head chain.Head, c *criteria) (from, to *chain.Span, err error) {
-	for _, end := range []blockRef{c.from, c.to} {
+	// A reader that is up to date begins after the log's end, and gets what has been saved by the end of the latest block.
+	ends, goesOn := []blockRef{c.from, c.to}, c.from.kind == byPosition && (c.to.kind == latest || c.to.kind == pending)
+	if goesOn && entry.Position(c.from.value) == head.Position+1 {
+		ends = nil
+	}
+	for _, end := range ends {
 		if end.kind == byNumber && end.value > head.Block {
 			return nil, nil, errBeyondHead
 		}
@@ -191,7 +196,7 @@ func (b *backend) searchedRange(ctx context.Context, head chain.Head, c *criteri
 	}
 	isReversed := from.Number > to.Number
 	if c.from.kind == byPosition || c.to.kind == byPosition { // no block of a position is looked up, since that may need history
-		isReversed = from.First > to.Last && from.First > 1
+		isReversed = from.First > to.Last && from.First > 1 && !goesOn
 	}
 	if isReversed {
 		return nil, nil, errReversedRange

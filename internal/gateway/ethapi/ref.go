@@ -38,12 +38,14 @@ type blockRef struct {
 	kind  refKind
 	value uint64
 	hash  common.Hash
+	// wholeBlock marks "safe" and "finalized". They name the latest block too, since everything served is final, but only the state at its end.
+	wholeBlock bool
 }
 
 type refKind uint8
 
 const (
-	latest refKind = iota // also "safe" and "finalized": everything served is final
+	latest refKind = iota
 	pending
 	byNumber
 	byPosition
@@ -76,6 +78,8 @@ func (r *blockRef) UnmarshalJSON(data []byte) error {
 		return errors.New("give a blockNumber, a blockHash or a position")
 	case *number == rpc.PendingBlockNumber:
 		r.kind = pending
+	case *number == rpc.SafeBlockNumber, *number == rpc.FinalizedBlockNumber:
+		r.wholeBlock = true
 	case *number == rpc.EarliestBlockNumber:
 		r.kind = byNumber
 	case *number >= 0:
@@ -145,6 +149,9 @@ func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at ch
 	}
 	if err != nil {
 		return head, chain.Point{}, err
+	}
+	if isOpen := head.Position > head.Sealed; r.wholeBlock && isOpen {
+		r = blockRef{kind: byNumber, value: head.Block}
 	}
 	switch r.kind {
 	case latest:

@@ -35,8 +35,8 @@ func IsTeam(client string) bool { return client != "" && !strings.ContainsAny(cl
 
 // Key returns the request's API key, if any: a bearer token, or ?key=… in the URL.
 func Key(r *http.Request) string {
-	if key, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
-		return key
+	if scheme, key, ok := strings.Cut(r.Header.Get("Authorization"), " "); ok && strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(key)
 	}
 	if r.URL.RawQuery == "" {
 		return ""

@@ -3,6 +3,7 @@ package identity
 import (
 	"net/http"
 	"net/netip"
+	"net/url"
 	"testing"
 )
 
@@ -27,6 +28,15 @@ func TestAddress(t *testing.T) {
 		r := &http.Request{RemoteAddr: c.remote, Header: http.Header{"X-Forwarded-For": c.forwarded}}
 		if got := Address(r, proxies); got != c.want || IsTeam(got) {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}
+
+func TestTheSchemeOfAKeyHasNoCase(t *testing.T) {
+	for header, want := range map[string]string{"Bearer k": "k", "bearer k": "k", "BEARER  k": "k", "Basic k": "in-url", "Bearer": "in-url", "": "in-url"} {
+		r := &http.Request{Header: http.Header{"Authorization": {header}}, URL: &url.URL{RawQuery: "key=in-url"}}
+		if got := Key(r); got != want {
+			t.Errorf("%q gives the key %q, want %q", header, got, want)
 		}
 	}
 }
