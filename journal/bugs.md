@@ -358,6 +358,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [351](bug-351-a-nonce-taken-without-a-wake.md) | The pool missed a wake-up, so a transaction waited | fixed |
 | [401](bug-401-a-drop-outran-the-ledger.md) | A drop that the manual allowed left nothing to recover, because the ledger was older than the snapshots | fixed |
 | [424](bug-424-a-drop-outran-the-usable-snapshot.md) | A drop just after a round of snapshots left nothing to recover | fixed |
+| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
 | [352](checks-of-version-2.md#bug-352-the-judge-called-a-right-trace-wrong) | The judge of the promises called a right trace wrong | fixed |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |

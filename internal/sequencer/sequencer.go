@@ -102,9 +102,10 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	defer s.memo.Close()
 	s.witness.open(env)
 	defer s.witness.memo.Close()
+	lost, forgot := log.Lost()
 	s.raft, err = consensus.New(consensus.Config{
 		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log, Forgot: forgot, Lost: lost,
 	}, stored)
 	if err != nil {
 		return err
@@ -234,6 +235,9 @@ func (s *sequencer) followStatus() {
 	if status.Leader != s.status.Leader || status.Term != s.status.Term {
 		s.gap = nil
 	}
+	if s.status.Forgot && !status.Forgot {
+		put(s.ctx, s.writes, []*consensus.Write{{CaughtUp: true}})
+	}
 	if status.Owed > s.status.Owed {
 		s.notes.change(func(n *notes) { n.Committed = max(n.Committed, status.Owed) })
 	}
@@ -259,11 +263,10 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(fmt.Sprintf("no log is founded, because the cluster file of %s lists other sequencers than this one's: "+
 			"restart them with the same file", s.nameOf(s.raft.Dissenter())))
 	case len(s.status.Unheard) > 0:
-		var names []string
-		for _, id := range s.status.Unheard {
-			names = append(names, s.nameOf(id))
-		}
-		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", names))
+		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", s.namesOf(s.status.Unheard)))
+	case len(s.status.Damaged) > 0:
+		s.env.SetNotReady(fmt.Sprintf("the Raft log of %v is damaged, and no sequencer has the records that it lost, "+
+			"so the sequencers may have lost saved transactions; see \"When sequencers wait\" in docs/nodes.md", s.namesOf(s.status.Damaged)))
 	case s.status.Members.Index == 0 && s.status.Leader == 0 && s.standstill.waitsFor != "":
 		s.env.SetNotReady(s.standstill.waitsFor)
 	case s.status.Owed > 0 && s.status.Leader == 0:
@@ -275,6 +278,13 @@ func (s *sequencer) report() {
 	default:
 		s.env.SetReady()
 	}
+}
+
+func (s *sequencer) namesOf(ids []uint64) (names []string) {
+	for _, id := range ids {
+		names = append(names, s.nameOf(id))
+	}
+	return names
 }
 
 // write syncs all the writes that are waiting at once.

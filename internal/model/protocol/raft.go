@@ -68,6 +68,11 @@ type LogEnd struct {
 	Index uint64
 }
 
+// Behind compares two logs as an election does.
+func (e LogEnd) Behind(other LogEnd) bool {
+	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
+}
+
 // A Survey asks a peer what the sender may have forgotten.
 type Survey struct {
 	Life  uint64 // drawn anew at each start
@@ -86,11 +91,11 @@ type Report struct {
 	Last     LogEnd
 	Commit   uint64 // the highest index that the sender knows, or was told, to be committed
 	Surveyed bool   // the sender has finished its own survey
-	Floor    LogEnd // what that found
+	Floor    LogEnd // what that found. Until then, the last record that damage has taken from its disk, if any
 	Members  Membership
 	Counted  uint64 // how many lives of the asker have surveyed this life of the sender. One that returns counts again
 	Steady   bool   // the sender has recovered, and has no change of voters under way
-	Forgot   bool   // the sender's disk was found empty or old, and has not caught up
+	Forgot   bool   // the sender's disk was found damaged, empty or old, and has not caught up
 	// VotersSince is a record after which, as far as the sender has applied the log, the voters have not changed. If it is 0, take Members.Index.
 	VotersSince uint64
 }

@@ -242,6 +242,4 @@ func (all remnants) next(head protocol.Head, unsealed ...[]*entry.Batch) (_ []*e
 }
 
 // isFurther compares two Raft logs as an election does.
-func isFurther(a, b protocol.LogEnd) bool {
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
-}
+func isFurther(a, b protocol.LogEnd) bool { return b.Behind(a) }

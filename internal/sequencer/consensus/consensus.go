@@ -38,6 +38,9 @@ type Config struct {
 	Committed uint64
 	// Memo is the last that Output gave on this machine, or nil. An earlier one must never be given.
 	Memo *Memo
+	// Forgot says that the disk was found damaged or empty, now or at an earlier start, and that no Write has had CaughtUp since.
+	Forgot bool
+	Lost   protocol.LogEnd // the last record that such a disk is known to have had, if any
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
 
@@ -60,7 +63,9 @@ type Stored struct {
 type Write struct {
 	Stored
 	Sync bool
-	then []*pb.Message
+	// CaughtUp ends Config.Forgot. The caller makes such a write once Status.Forgot has ended.
+	CaughtUp bool
+	then     []*pb.Message
 
 	replaces bool // it has a record in Memo.Instead
 }
@@ -282,10 +287,17 @@ type Status struct {
 	Recovered bool
 	// Owed is a committed record that the node has heard of and lacks, or 0. The caller must remember it: see Config.
 	Owed uint64
+	// Forgot means that the disk was found damaged, empty or old, and does not yet hold all that it may have forgotten.
+	Forgot bool
+	// Damaged are the voters that have lost records which may have been committed, and which no voter has. The survey waits meanwhile.
+	Damaged []uint64
 }
 
 // Status returns the node's view.
 func (n *Node) Status() Status {
 	s := n.raft.BasicStatus()
-	return Status{Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done, Owed: n.owed()}
+	return Status{
+		Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done, Owed: n.owed(),
+		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged,
+	}
 }

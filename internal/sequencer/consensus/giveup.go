@@ -19,7 +19,7 @@ func (n *Node) GiveUp(ids []uint64) error {
 	voters := n.newestMembers().Voters
 	if _, whole := n.remaining(voters); whole <= len(voters)/2 {
 		r.givenUp = before
-		return fmt.Errorf("that leaves %d of %d voting sequencers whose disks are not known to be empty or old, which is no majority", whole, len(voters))
+		return fmt.Errorf("that leaves %d of %d voting sequencers whose disks are not known to be damaged, empty or old, which is no majority", whole, len(voters))
 	}
 	n.conclude()
 	return nil

@@ -55,7 +55,7 @@ func (n *Node) recall(memo *Memo, stored Stored) {
 		c.found = *memo
 	}
 	borneOut := memo != nil && (n.has(memo.End) || slices.ContainsFunc(memo.Instead, n.has))
-	c.Forgot = stored.Snapshot == nil || memo != nil && (memo.Forgot || !borneOut && !n.mayHaveDropped(memo))
+	c.Forgot = n.Forgot || stored.Snapshot == nil || memo != nil && (memo.Forgot || !borneOut && !n.mayHaveDropped(memo))
 	if n.changesVoters() {
 		c.changeAt = c.End.Index
 	} else if borneOut && !c.Forgot && slices.Contains(n.members.Voters, n.ID) && n.hasVotersOf(memo) {

@@ -49,6 +49,7 @@ type recovery struct {
 	counted map[uint64]uint64 // how often that has changed: see Memo
 
 	givenUp map[uint64]bool // see GiveUp
+	damaged []uint64        // see Status
 
 	round    uint64
 	roundAt  int               // the tick at which it began
@@ -63,9 +64,7 @@ type recovery struct {
 	acknowledged protocol.LogEnd // the furthest index in this life, with the leader's term
 }
 
-func behind(a, b protocol.LogEnd) bool {
-	return a.Term < b.Term || a.Term == b.Term && a.Index < b.Index
-}
+func behind(a, b protocol.LogEnd) bool { return a.Behind(b) }
 
 func later(a, b protocol.LogEnd) protocol.LogEnd {
 	if behind(a, b) {
@@ -79,7 +78,7 @@ func (r *recovery) reaches(end protocol.LogEnd) bool {
 }
 
 func (n *Node) beginRecovery() {
-	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, counted: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
+	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, floor: n.Lost, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, counted: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
 	n.tickRecovery()
 }
 
@@ -244,9 +243,8 @@ func (n *Node) tally(voters []uint64) tally {
 			continue
 		}
 		t.term = max(t.term, report.Term)
-		t.best, t.floor = later(t.best, report.Last), later(t.floor, report.Floor)
-		if report.Surveyed {
-			t.surveyed++
+		if t.best = later(t.best, report.Last); report.Surveyed {
+			t.surveyed, t.floor = t.surveyed+1, later(t.floor, report.Floor)
 		}
 		if report.Leads {
 			t.leaderTerm = max(t.leaderTerm, report.Term)
@@ -264,6 +262,9 @@ func (n *Node) conclude() {
 	intact := r.ticks > patienceTicks && n.isIntact()
 	led := t.leaderTerm > 0 && t.leaderTerm == t.term
 	enough := led && t.surveyed > (len(members.Voters)-1)/2
+	if all && !r.surveyed {
+		r.damaged = n.damaged(members.Voters, t.best)
+	}
 	switch {
 	case r.surveyed && intact: // whoever held the floor may be gone
 		r.floor = protocol.LogEnd{}
@@ -274,6 +275,7 @@ func (n *Node) conclude() {
 	case intact && (led || n.MayBegin == nil || n.MayBegin(false)):
 		n.join(max(t.term, n.continuity.last.Term), protocol.LogEnd{}, led)
 	case all && !enough && !n.mayBegin(members):
+	case all && !enough && len(r.damaged) > 0:
 	case all && members.Index == 0:
 		if voter {
 			n.found()
@@ -298,7 +300,7 @@ func (n *Node) found() {
 
 func (n *Node) join(term uint64, floor protocol.LogEnd, led bool) {
 	r := &n.recovery
-	r.surveyed, r.abstain, r.floor = true, term, floor
+	r.surveyed, r.abstain, r.floor, r.damaged = true, term, floor, nil
 	n.adoptTerm(term)
 	n.election = election{term: term, standIn: 1 + n.Rand.IntN(jitterTicks)}
 	if led {

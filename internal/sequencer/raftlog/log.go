@@ -1,8 +1,9 @@
 // Package raftlog keeps a sequencer's Raft log and its latest snapshot on disk.
 //
 // Open returns some earlier state of the log, never a wrong one: the newest,
-// unless the disk was damaged. Damaged files are moved to the folder "damaged".
-// That is all that package consensus needs. After any error the Log is useless.
+// unless the disk was damaged. Then it says so, at every start until a Write has
+// CaughtUp. Damaged files are moved to the folder "damaged". That is all that
+// package consensus needs. After any error the Log is useless.
 //
 // The log is a chain of numbered segments. A segment holds the checksum that the
 // one before it ended with, and then records: a length, a checksum that
@@ -20,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -40,14 +42,20 @@ type Log struct {
 	dir    string
 	folder vfs.File
 
-	file   vfs.File
-	size   int
-	limit  int // of a segment's size
-	sum    uint32
-	top    uint64 // the highest index ever written
-	last   uint64 // the index at which the log ends. No write may leave a hole after it
-	state  *pb.HardState
-	buffer []byte
+	// What Open has found: see Lost.
+	forgot bool
+	lost   protocol.LogEnd
+
+	watermark vfs.File
+	file      vfs.File
+	size      int
+	limit     int    // of a segment's size
+	seed      uint32 // of this segment
+	sum       uint32
+	top       uint64          // the highest index ever written
+	last      protocol.LogEnd // where the log ends. No write may leave a hole after it
+	state     *pb.HardState
+	buffer    []byte
 
 	saving sync.Mutex // one snapshot at a time; changing covered takes both locks
 
@@ -70,46 +78,63 @@ func (s segment) seed(sum uint32) uint32 { return crc32.Update(sum, castagnoli, 
 
 func (l *Log) path(name string) string { return l.fs.PathJoin(l.dir, name) }
 
-// Write makes the writes durable, with one sync.
+// Write makes the writes durable, as one record and with one sync.
 func (l *Log) Write(writes []*consensus.Write) error {
-	l.buffer = l.buffer[:0]
+	var entries []*pb.Entry
+	var changed, afresh bool
 	for _, w := range writes {
-		if err := l.advance(w); err != nil {
+		if err := l.advance(w.Stored); err != nil {
 			return err
 		}
-		changed := w.Sync || w.Snapshot != nil || len(w.Entries) > 0
+		if w.CaughtUp {
+			if err := l.clearForgot(); err != nil {
+				return err
+			}
+		}
+		changed = changed || w.Sync || w.Snapshot != nil || len(w.Entries) > 0
 		if w.State != nil {
 			changed = changed || w.State.GetTerm() != l.state.GetTerm() || w.State.GetVote() != l.state.GetVote()
 			l.state = w.State
 		}
 		if w.Snapshot != nil {
-			if err := l.SaveSnapshot(w.Snapshot); err != nil {
+			if err := l.restore(w.Snapshot); err != nil {
 				return err
 			}
+			afresh, entries = true, nil
 		}
-		if changed {
-			l.encode(w.Snapshot != nil, w.Entries)
-		}
+		entries = append(entries, w.Entries...)
 	}
-	if len(l.buffer) == 0 {
+	if !changed {
 		return nil
 	}
+	l.buffer = l.buffer[:0]
+	l.encode(afresh, entries)
 	if err := l.flush(); err != nil || l.size < l.limit {
 		return err
 	}
 	return l.rotate(false)
 }
 
+// restore saves a snapshot that replaces the log.
+func (l *Log) restore(s *pb.Snapshot) error {
+	if l.reached().covered == 0 { // the disk was empty, and still lacks what follows the snapshot
+		if err := l.markForgot(); err != nil {
+			return err
+		}
+	}
+	return l.SaveSnapshot(s)
+}
+
 // advance refuses entries that would leave a hole: Open would take that for a new beginning, and drop all before it.
-func (l *Log) advance(w *consensus.Write) error {
+func (l *Log) advance(w consensus.Stored) error {
 	if w.Snapshot != nil {
-		l.last = w.Snapshot.Metadata.GetIndex()
+		l.last = protocol.LogEnd{Term: w.Snapshot.Metadata.GetTerm(), Index: w.Snapshot.Metadata.GetIndex()}
 	}
 	if n := len(w.Entries); n > 0 {
-		if first := w.Entries[0].GetIndex(); first > l.last+1 {
-			return fmt.Errorf("record %d does not follow record %d", first, l.last)
+		if first := w.Entries[0].GetIndex(); first > l.last.Index+1 {
+			return fmt.Errorf("record %d does not follow record %d", first, l.last.Index)
 		}
-		l.last = w.Entries[n-1].GetIndex()
+		l.last = protocol.LogEnd{Term: w.Entries[n-1].GetTerm(), Index: w.Entries[n-1].GetIndex()}
 	}
 	return nil
 }
@@ -123,7 +148,10 @@ func (l *Log) encode(afresh bool, entries []*pb.Entry) {
 	}
 	b = appendNumbers(b, l.state.GetTerm(), l.state.GetVote(), l.state.GetCommit())
 	for _, e := range entries {
-		b = append(appendNumbers(b, e.GetTerm(), e.GetIndex(), uint64(e.GetType()), uint64(len(e.Data))), e.Data...)
+		at := len(b)
+		b = order.AppendUint32(appendNumbers(b, e.GetTerm(), e.GetIndex()), uint32(e.GetType()))
+		b = order.AppendUint32(b, tag(l.seed, l.size+start, b[at:])) // versions 1 and 2 write zeros here, and ignore them
+		b = append(appendNumbers(b, uint64(len(e.Data))), e.Data...)
 		l.top = max(l.top, e.GetIndex())
 	}
 	l.sum = crc32.Update(l.sum, castagnoli, b[start+8:])
@@ -144,7 +172,10 @@ func (l *Log) flush() error {
 		return err
 	}
 	l.size += len(l.buffer)
-	return l.file.SyncData()
+	if err := l.file.SyncData(); err != nil {
+		return err
+	}
+	return l.writeWatermark()
 }
 
 // rotate begins the next segment.
@@ -161,7 +192,10 @@ func (l *Log) rotate(afresh bool) (err error) {
 		return err
 	}
 	l.encode(afresh, nil) // the state must outlive the earlier segments
-	return l.flush()
+	if err := l.flush(); err != nil {
+		return err
+	}
+	return l.watermark.Sync()
 }
 
 func (l *Log) nextFile() (vfs.File, error) {
@@ -172,7 +206,8 @@ func (l *Log) nextFile() (vfs.File, error) {
 		next.number = l.segments[len(l.segments)-1].number + 1
 	}
 	l.size, l.buffer = 0, order.AppendUint32(l.buffer[:0], l.sum)
-	l.sum = next.seed(l.sum)
+	l.seed = next.seed(l.sum)
+	l.sum = l.seed
 	oldest, reuse := segment{}, l.spares() > 0
 	if reuse {
 		oldest, l.segments = l.segments[0], l.segments[1:]
@@ -196,7 +231,7 @@ func (l *Log) spares() int {
 
 // Close releases the files.
 func (l *Log) Close() {
-	for _, f := range []vfs.File{l.file, l.folder} {
+	for _, f := range []vfs.File{l.file, l.watermark, l.folder} {
 		if f != nil {
 			f.Close() // all that matters is synced
 		}

@@ -64,7 +64,7 @@ func (m *model) snapshot() *pb.Snapshot {
 
 func (m *model) step() error {
 	defer func() { m.history = append(m.history, m.describe()) }()
-	w := &consensus.Write{}
+	w := &consensus.Write{CaughtUp: true}
 	switch n := m.rand.IntN(30); {
 	case n == 0 || m.first == 0: // a snapshot from the leader
 		m.term++
@@ -106,6 +106,9 @@ func TestWhatWasWrittenSurvives(t *testing.T) {
 				})))
 				if before != nil && !slices.Contains(before[len(before)-2:], m.describe()) {
 					t.Fatalf("seed %d: got %s, want one of %q", seed, m.describe(), before[len(before)-2:])
+				}
+				if lost, _ := m.log.Lost(); lost.Index > 0 {
+					t.Fatalf("seed %d: a torn write is taken for damage", seed)
 				}
 				left, m.history = m.rand.IntN(500), []string{m.describe()}
 				var err error

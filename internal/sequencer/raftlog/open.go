@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
@@ -47,13 +48,24 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 	if err != nil {
 		return stored, err
 	}
+	if l.forgot {
+		log.Warn("the Raft log lacks records that it may have had, so this disk does not count until it has caught up", "upTo", l.lost.Index)
+		if err := l.markForgot(); err != nil {
+			return stored, err
+		}
+	}
 	if len(damaged) > 0 {
 		log.Warn("part of the Raft log is damaged or unfinished; the other sequencers will supply it", "files", damaged, "movedTo", l.path(damagedFolder))
 		if err := l.setAside(damaged); err != nil {
 			return stored, err
 		}
 	}
-	l.last = l.covered + uint64(len(stored.Entries))
+	if err := l.advance(stored); err != nil {
+		return stored, err
+	}
+	if l.watermark, err = l.fs.OpenReadWrite(l.path(watermarkFile), vfs.WriteCategoryUnspecified); err != nil {
+		return stored, err
+	}
 	// Entries that do not continue the snapshot must not be mixed with those to come.
 	return stored, l.rotate(len(stored.Entries) == 0)
 }
@@ -80,8 +92,11 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 			l.segments = append(l.segments, s)
 		} else if index, ok := snapshotIndex(name); ok {
 			l.covered = index
+		} else if lost, ok := parseForgot(name); ok {
+			l.noteLost(lost)
 		}
 	}
+	synced := l.readWatermark(names)
 	if l.covered > 0 {
 		if stored.Snapshot, err = l.loadSnapshot(l.covered); err == nil {
 			err = check(stored.Snapshot)
@@ -89,13 +104,36 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 	}
 	switch {
 	case errors.Is(err, ErrDamaged):
-		damaged = slices.DeleteFunc(names, func(name string) bool { return name == damagedFolder || format.Parse(name) != 0 })
-		l.segments, l.covered, l.newest, stored.Snapshot = nil, 0, nil, nil
-		err = nil
+		damaged = slices.DeleteFunc(names, outlastsDamage)
+		l.covered, l.newest, stored.Snapshot = 0, nil, nil
+		_, err = l.cutSegments(0)
 	case err == nil:
 		damaged, err = l.replay(&stored)
 	}
+	if synced.isBeyond(l.reached()) {
+		l.noteLost(synced.last)
+	}
 	return stored, damaged, err
+}
+
+// outlastsDamage reports whether a file stays when the whole log is set aside.
+func outlastsDamage(name string) bool {
+	_, isForgot := parseForgot(name)
+	return isForgot || name == watermarkFile || name == damagedFolder || format.Parse(name) != 0
+}
+
+// cutSegments gives up the segments from one on, and returns their names.
+func (l *Log) cutSegments(from int) (names []string, _ error) {
+	for _, s := range l.segments[from:] {
+		data, err := l.readSynced(s.name())
+		if err != nil {
+			return nil, err
+		}
+		l.searchBeyond(s, data, 0)
+		names = append(names, s.name())
+	}
+	l.segments = l.segments[:from]
+	return names, nil
 }
 
 func (l *Log) makeFolder() (err error) {
@@ -130,6 +168,7 @@ func (l *Log) setAside(names []string) error {
 // replay follows the chain of records as far as it holds, and returns the segments beyond.
 func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
 	var entries []*pb.Entry
+	var newest []byte // the last segment of the chain
 	first := l.spares()
 	for i := first; i < len(l.segments); i++ {
 		data, err := l.readSynced(l.segments[i].name())
@@ -137,14 +176,19 @@ func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
 			return nil, err
 		}
 		if len(data) < 4 || i > first && order.Uint32(data) != l.sum {
-			for _, s := range l.segments[i:] {
-				broken = append(broken, s.name())
+			if broken, err = l.cutSegments(i); err != nil {
+				return nil, err
 			}
-			l.segments = l.segments[:i]
 			break
 		}
 		l.sum, l.top = l.segments[i].seed(order.Uint32(data)), max(l.top, l.segments[i].after)
-		entries = l.replaySegment(data[4:], entries)
+		entries, newest = l.replaySegment(data, entries), data
+	}
+	if newest != nil {
+		l.searchBeyond(l.segments[len(l.segments)-1], newest, l.size)
+	}
+	if n := len(entries); n > 0 && entries[0].GetIndex() > l.covered+1 { // a segment or a snapshot before them is gone
+		l.noteLost(protocol.LogEnd{Term: entries[n-1].GetTerm(), Index: entries[n-1].GetIndex()})
 	}
 	if stored.Snapshot == nil {
 		return broken, nil
@@ -161,21 +205,23 @@ func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
 }
 
 const (
-	stateBytes = 1 + 3*8
-	entryBytes = 4 * 8
+	headerBytes = 2 * 4
+	stateBytes  = 1 + 3*8
+	entryBytes  = 4 * 8
 )
 
+// replaySegment leaves l.size at the end of the last record that continues the chain.
 func (l *Log) replaySegment(data []byte, entries []*pb.Entry) []*pb.Entry {
-	for len(data) >= 8 {
+	for l.size, data = 4, data[4:]; len(data) >= headerBytes; {
 		size := int(order.Uint32(data))
-		if size < stateBytes || size > len(data)-8 {
+		if size < stateBytes || size > len(data)-headerBytes {
 			break
 		}
-		body, sum := data[8:8+size], order.Uint32(data[4:])
+		body, sum := data[headerBytes:][:size], order.Uint32(data[4:])
 		if crc32.Update(l.sum, castagnoli, body) != sum {
 			break
 		}
-		l.sum, data = sum, data[8+size:]
+		l.sum, l.size, data = sum, l.size+headerBytes+size, data[headerBytes+size:]
 		if body[0] == 1 {
 			entries = nil
 		}

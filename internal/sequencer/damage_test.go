@@ -1,0 +1,75 @@
+package sequencer
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// flipTransaction flips a bit of one transaction in a disk's Raft log.
+func (g *group) flipTransaction(disk vfs.FS, n int) vfs.FS {
+	const raft = nodetest.Dir + "/raft/"
+	names, _ := disk.List(raft)
+	file, err := disk.OpenReadWrite(raft+names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "log-") })], vfs.WriteCategoryUnspecified)
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(file)
+	at := bytes.Index(data, attempt(n).Raw)
+	if _, err := file.WriteAt([]byte{data[at] ^ 1}, int64(at)); err != nil || file.Sync() != nil {
+		g.t.Fatal(err)
+	}
+	return disk
+}
+
+func TestALoneSequencerDoesNotGoOnFromDamage(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
+	const name = "sequencer-0"
+	g.submit(8)
+	disk := g.flipTransaction(g.disk(name), 3)
+	for range 2 { // the second start finds a log that is sound, but short
+		g.restart(name, disk)
+		g.eventually("it says why it waits", func() bool {
+			why := g.envs[name].NotReady()
+			if why == "" {
+				t.Fatal("it goes on without five saved transactions")
+			}
+			return strings.Contains(why, "is damaged")
+		})
+		disk = g.disk(name)
+	}
+}
+
+func TestADamagedDiskDoesNotCountInGivingUp(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+	gone, left := g.roles()
+	g.checkAll()
+	g.Stop(left[1])
+	g.submit(7)
+	g.Stop(gone)
+	g.restart(left[0], g.flipTransaction(g.disk(left[0]), 3))
+	g.start(left[1])
+	g.eventually("it refuses", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := protocol.GiveUp.Call(ctx, g.operator.Member(left[0]).Peer, &protocol.GiveUpRequest{Names: []string{gone}})
+		if err == nil {
+			t.Fatal("it gives up the only sequencer that has five saved transactions")
+		}
+		return rpc.CodeOf(err) == rpc.Invalid
+	})
+	g.start(gone)
+	g.submit(1)
+	g.checkAll()
+}

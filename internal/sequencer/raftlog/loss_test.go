@@ -1,0 +1,97 @@
+package raftlog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/sequencer/consensus"
+)
+
+func (m *model) must(err error) {
+	if m.t.Helper(); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// grow returns a write of one more entry.
+func (m *model) grow() *consensus.Write {
+	index := m.first + uint64(len(m.terms))
+	m.terms = append(m.terms, m.term)
+	return &consensus.Write{Stored: consensus.Stored{Entries: []*pb.Entry{{Index: &index, Term: new(m.term), Data: payload(index, m.term)}}}}
+}
+
+func TestDamageThatLosesEntriesIsRemembered(t *testing.T) {
+	for _, harm := range []string{"flipped", "flipped after a loss of power", "zeroed", "deleted"} {
+		t.Run(harm, func(t *testing.T) {
+			t.Parallel()
+			losses := 0
+			for seed := range uint64(300) {
+				m, fs := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0))}, vfs.NewCrashableMem()
+				m.open(fs)
+				for range 100 {
+					m.must(m.step())
+				}
+				harmless := []string{m.describe()} // only the watermark tells damage to the very last record from a torn write
+				m.must(m.log.Write([]*consensus.Write{m.grow()}))
+				if harmless = append(harmless, m.describe()); strings.HasSuffix(harm, "power") {
+					fs = fs.CrashClone(vfs.CrashCloneCfg{})
+				} else {
+					harmless = harmless[1:]
+				}
+				names := []string{snapshotName(m.first)}
+				for _, s := range m.log.segments[m.log.spares():] {
+					names = append(names, s.name())
+				}
+				path := dir + "/" + names[m.rand.IntN(len(names))]
+				data, _ := fs.UnsafeGetFileDataBuffer(path)
+				switch at := m.rand.IntN(len(data)); harm {
+				case "zeroed":
+					clear(data[at:])
+				case "deleted":
+					m.must(fs.Remove(path))
+				default:
+					data[at] ^= 1 << m.rand.IntN(8)
+				}
+				if m.open(fs); slices.Contains(harmless, m.describe()) {
+					continue
+				}
+				losses++
+				for start := range 2 {
+					if _, forgot := m.log.Lost(); !forgot {
+						t.Fatalf("seed %d, start %d: with damage to %s, the log %s passes for %s", seed, start, path, m.describe(), harmless)
+					}
+					fs = fs.CrashClone(vfs.CrashCloneCfg{})
+					m.open(fs)
+				}
+				m.must(m.log.Write([]*consensus.Write{{CaughtUp: true}}))
+				if m.open(fs); m.log.forgot {
+					t.Fatalf("seed %d: it has caught up, and still does not count", seed)
+				}
+			}
+			if losses < 50 {
+				t.Errorf("only %d seeds lost entries", losses)
+			}
+		})
+	}
+}
+
+// A disk may store the end of a write, and not its beginning.
+func TestATornWriteIsNoDamage(t *testing.T) {
+	m, fs := &model{t: t, rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewCrashableMem()
+	m.open(fs)
+	m.must(m.step())
+	m.must(m.log.Write([]*consensus.Write{{CaughtUp: true}, m.grow()}))
+	want, end := m.describe(), m.log.size
+	m.must(m.log.Write([]*consensus.Write{m.grow(), m.grow(), m.grow()}))
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
+	clear(data[end:][:20])
+	if m.open(fs); m.log.forgot || m.describe() != want {
+		t.Errorf("the log was %s, and is %s; forgot: %t", want, m.describe(), m.log.forgot)
+	}
+}
