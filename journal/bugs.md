@@ -361,6 +361,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
 | [352](checks-of-version-2.md#bug-352-the-judge-called-a-right-trace-wrong) | The judge of the promises called a right trace wrong | fixed |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
+| [402](bug-402-a-backup-stopped-at-128-mib.md) | `weft backup` exited with 0, but lacked transactions that had receipts | fixed |
+| [420](bug-420-a-running-backup-lost-its-identity.md) | A running backup that had lost its file `network` logged no error | fixed |
+| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |

@@ -2,6 +2,8 @@ package history
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
@@ -9,38 +11,66 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// A Rest is what the log has after the last sealed block. A backup saves it while sealing waits, since
-// entries that have had their receipts may lie behind an entry that nobody has settled yet.
+// A recovery holds all unsealed batches in memory.
+const mostRestBytes = 2 << 30
+
+// ErrRestPruned means that history has sealed more than the caller knows of.
+var ErrRestPruned = errors.New("the relays have pruned the batches that follow")
+
+// A Rest is what the log has after the last sealed block. A backup saves it, since its entries have had their receipts.
 type Rest struct {
 	unsealed
 	after uint64        // the Seq of the sealed batch that it follows
 	last  protocol.Head // as far as CheckNext needs it
-	bytes int
+	bytes int           // fetched since after last changed
 }
 
-// Save gives a store the batches after a sealed block, in the UnsealedDirectory: up to the log's end, or about a segment's worth.
-// It fetches only the batches that the last call did not.
-func (r *Rest) Save(ctx context.Context, network *peers.Network, store objects.Store, log uint64, sealed *segment.Block) error {
-	if r.after != sealed.Seq {
-		*r = Rest{after: sealed.Seq, last: protocol.Head{Seq: sealed.Seq, Hash: sealed.Hash}}
+// Save gives a store the batches after a sealed block, in the UnsealedDirectory. If it succeeds, the store has them
+// up to a relay's end, and at least up to through. It fetches only the batches that earlier calls did not.
+func (r *Rest) Save(ctx context.Context, network *peers.Network, store objects.Store, log uint64, sealed *segment.Block, through uint64) error {
+	if sealed.Seq < r.after || sealed.Seq > r.last.Seq {
+		*r = Rest{last: protocol.Head{Seq: sealed.Seq, Hash: sealed.Hash}}
 	}
-	t := tailer{network: network}
-	for more := true; more && r.bytes < segmentBytes; {
-		reply, err := t.fetch(ctx, r.last.Seq)
-		if err != nil {
+	if r.after != sealed.Seq {
+		if err := r.dropSealed(ctx, store, log, sealed.Seq); err != nil {
 			return err
 		}
-		if reply.Batches[0].Seq != r.last.Seq+1 { // relays prune only what is sealed
-			break
+		r.after, r.bytes = sealed.Seq, 0
+	}
+	t := tailer{network: network}
+	for savedBytes, aimed := r.bytes, false; !aimed || r.last.Seq < through; aimed = true {
+		end, err := r.fetch(ctx, &t)
+		if err == nil && r.bytes-savedBytes >= segmentBytes {
+			savedBytes, err = r.bytes, r.save(ctx, store, log)
 		}
-		for _, b := range reply.Batches {
-			if err := r.last.CheckNext(b); err != nil {
-				return err
-			}
-			r.add(b)
-			r.last, r.bytes = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}, r.bytes+b.Msgsize()
+		if err != nil {
+			return errors.Join(err, r.save(ctx, store, log))
 		}
-		more = r.last.Seq < reply.End
+		if !aimed {
+			through = max(through, end)
+		}
 	}
 	return r.save(ctx, store, log)
+}
+
+// fetch adds the next batches, and returns the last that their relay has.
+func (r *Rest) fetch(ctx context.Context, t *tailer) (end uint64, _ error) {
+	if r.bytes >= mostRestBytes {
+		return 0, fmt.Errorf("over %d MiB of the log are not sealed, so it is saved only up to batch %d", mostRestBytes>>20, r.last.Seq)
+	}
+	reply, err := t.fetch(ctx, r.last.Seq)
+	if err != nil {
+		return 0, err
+	}
+	if reply.Batches[0].Seq != r.last.Seq+1 {
+		return 0, fmt.Errorf("%w batch %d", ErrRestPruned, r.last.Seq)
+	}
+	for _, b := range reply.Batches {
+		if err := r.last.CheckNext(b); err != nil {
+			return 0, err
+		}
+		r.add(b)
+		r.last, r.bytes = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}, r.bytes+b.Msgsize()
+	}
+	return reply.End, nil
 }

@@ -2,11 +2,15 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,20 +21,23 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
+	"weft.dev/weft/internal/platform/wait"
 )
 
-// UnsealedDirectory has the batches that a writer had not sealed when the log fell silent or its node stopped. If every relay
-// and sequencer is lost, they are the only copy. Only a recovery reads them, so they may be stale, or of the wrong side of a fork.
+// UnsealedDirectory has the batches that are not sealed yet, each object a run of them. If every relay and sequencer
+// is lost, they are the only copy. Only a recovery reads them, so they may be stale, or of the wrong side of a fork.
 const UnsealedDirectory = "unsealed"
 
 // unsealedFormat names the log, the last batch, and the object's checksum.
 const unsealedFormat = UnsealedDirectory + "/%016x-%016d-%016x"
 
-// unsealed are the batches that a writer has had from the log, and that are in none of its drafts.
+// unsealedEvery is how long a writer holds a transaction only in memory, besides the time that its store takes.
+const unsealedEvery = 200 * time.Millisecond
+
+// unsealed are the batches that have come from the log, and that the store does not have yet.
 type unsealed struct {
 	mu      sync.Mutex
 	batches []*entry.Batch // each follows the one before
-	saved   uint64         // the last that the store has
 }
 
 func (u *unsealed) add(b *entry.Batch) {
@@ -42,18 +49,35 @@ func (u *unsealed) add(b *entry.Batch) {
 	u.batches = append(u.batches, b)
 }
 
-func (u *unsealed) dropThrough(block uint64) {
+func (u *unsealed) dropThrough(seq uint64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.batches = slices.DeleteFunc(u.batches, func(b *entry.Batch) bool { return b.Block <= block })
+	u.batches = slices.DeleteFunc(u.batches, func(b *entry.Batch) bool { return b.Seq <= seq })
 }
 
-// save gives them to a store in place of the log's earlier ones, unless it has them.
+// dropSealed forgets the batches up to a sealed one, and deletes the objects that have no others.
+func (u *unsealed) dropSealed(ctx context.Context, store objects.Store, log, seq uint64) error {
+	u.dropThrough(seq)
+	listed, err := listUnsealed(ctx, store, log)
+	for i := 0; i < len(listed) && listed[i].Name < fmt.Sprintf(unsealedFormat, log, seq+1, 0) && err == nil; i++ {
+		err = store.Delete(ctx, listed[i].Name)
+	}
+	return err
+}
+
+// hasNews is false while the log only makes empty blocks.
+func (u *unsealed) hasNews() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.ContainsFunc(u.batches, func(b *entry.Batch) bool { return len(b.Entries)+len(b.Settled)+len(b.Teams) > 0 })
+}
+
+// save gives them to a store, as one more object.
 func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) error {
 	u.mu.Lock()
-	batches, saved := slices.Clone(u.batches), u.saved
+	batches := slices.Clone(u.batches)
 	u.mu.Unlock()
-	if len(batches) == 0 || batches[len(batches)-1].Seq == saved {
+	if len(batches) == 0 {
 		return nil
 	}
 	last := batches[len(batches)-1].Seq
@@ -65,14 +89,46 @@ func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) er
 	if err := store.Put(ctx, name, bytes.NewReader(data), int64(len(data))); err != nil {
 		return err
 	}
-	u.mu.Lock()
-	u.saved = last
-	u.mu.Unlock()
-	listed, err := listUnsealed(ctx, store, log)
-	for i := 0; i < len(listed) && listed[i].Name < name && err == nil; i++ {
-		err = store.Delete(ctx, listed[i].Name)
+	u.dropThrough(last)
+	return nil
+}
+
+// tendUnsealed saves a writer's transactions as they come, and deletes them once they are sealed, until the context ends.
+func (h *historian) tendUnsealed(ctx context.Context, r *running) {
+	roster, _ := h.env.Roster()
+	repeat := func(complaint string, task func(context.Context) error) {
+		for failed := false; wait.For(ctx, unsealedEvery); {
+			call, cancel := context.WithTimeout(ctx, putTimeout)
+			err := task(call)
+			if cancel(); err != nil && !failed && ctx.Err() == nil {
+				h.env.Log.Warn(complaint, "error", err)
+			}
+			failed = err != nil
+		}
 	}
-	return err
+	var saving sync.WaitGroup // apart, since a bucket takes long to delete a minute's objects
+	defer saving.Wait()
+	saving.Go(func() {
+		repeat("can't save the batches that are not sealed yet", func(ctx context.Context) error {
+			if !r.unsealed.hasNews() {
+				return nil
+			}
+			return r.unsealed.save(ctx, h.store, roster.Log)
+		})
+	})
+	var dropped segment.Ref
+	repeat("can't delete the batches that are sealed", func(ctx context.Context) error {
+		last := h.catalog.End()
+		if last == dropped {
+			return nil
+		}
+		dropped = last // after a failure, the next segment is soon enough
+		end, err := h.catalog.EndOf(ctx, last)
+		if err != nil {
+			return err
+		}
+		return r.unsealed.dropSealed(ctx, h.store, roster.Log, end.Seq)
+	})
 }
 
 // keepUnsealed saves a writer's. To fail at that must not keep it from sealing.
@@ -91,22 +147,34 @@ func listUnsealed(ctx context.Context, store objects.Store, log uint64) ([]objec
 	return slices.DeleteFunc(listed, func(o objects.Object) bool { return !strings.HasPrefix(o.Name, prefix) }), err
 }
 
-// ReadUnsealed returns the newest of a log's unsealed batches in a store, if it has any. Each follows the one before.
-func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) ([]*entry.Batch, error) {
+// ReadUnsealed returns all of a log's unsealed batches in a store, in the order of their Seq, which may have gaps and repeats.
+// If an object is damaged, it returns the others' batches with the error.
+func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) (all []*entry.Batch, damage error) {
 	listed, err := listUnsealed(ctx, store, log)
-	if err != nil || len(listed) == 0 {
-		return nil, err
-	}
-	newest := listed[len(listed)-1]
-	data, err := store.Read(ctx, newest.Name, 0, int(newest.Bytes))
 	if err != nil {
 		return nil, err
 	}
-	if len(data) == 0 || !strings.HasSuffix(newest.Name, fmt.Sprintf("-%016x", xxhash.Sum64(data))) {
-		return nil, fmt.Errorf("%s: %w", newest.Name, segment.ErrDamaged)
+	for _, object := range slices.Backward(listed) {
+		batches, err := readRun(ctx, store, object)
+		if err != nil && !errors.Is(err, segment.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) && !objects.IsUnreadable(err) {
+			return nil, err
+		}
+		all, damage = append(all, batches...), errors.Join(damage, err)
+	}
+	slices.SortStableFunc(all, func(a, b *entry.Batch) int { return cmp.Compare(a.Seq, b.Seq) })
+	return all, damage
+}
+
+func readRun(ctx context.Context, store objects.Store, object objects.Object) ([]*entry.Batch, error) {
+	data, err := store.Read(ctx, object.Name, 0, int(object.Bytes))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) == 0 || !strings.HasSuffix(object.Name, fmt.Sprintf("-%016x", xxhash.Sum64(data))) {
+		return nil, fmt.Errorf("%s: %w", object.Name, segment.ErrDamaged)
 	}
 	if err := compat.Unsealed.Check(compat.Version(data[0])); err != nil {
-		return nil, fmt.Errorf("%s: %w", newest.Name, err)
+		return nil, fmt.Errorf("%s: %w", object.Name, err)
 	}
 	var content protocol.TailReply
 	if compat.Version(data[0]) == compat.Version1 {
@@ -117,7 +185,7 @@ func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) ([]*entr
 		err = stored.Whole(content.UnmarshalMsg(data[1:]))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", newest.Name, err)
+		return nil, fmt.Errorf("%s: %w", object.Name, err)
 	}
 	return content.Batches, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,11 @@ type writer struct {
 
 // write seals what the relays still have of each gap, and then the log from the catalog's end on, until that fails.
 func (h *historian) write(ctx context.Context, r *running) error {
+	ctx, stop := context.WithCancel(ctx)
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	defer stop()
+	tending.Go(func() { h.tendUnsealed(ctx, r) })
 	for _, gap := range h.catalog.Gaps() {
 		if err := h.writeFrom(ctx, r, gap.First); errors.Is(err, errGaveWay) {
 			return err
@@ -87,7 +93,11 @@ func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) err
 	blocks := make(chan *block, queuedBlocks)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error {
-		return follow(ctx, env.Network, end, blocks, func(b *entry.Batch) { env.Network.Reach(protocol.ProofOf(b)) }, r.unsealed.add)
+		return follow(ctx, env.Network, end, blocks, func(b *entry.Batch) {
+			if env.Network.Reach(protocol.ProofOf(b)); b.Block > c.End().LastBlock {
+				r.unsealed.add(b)
+			}
+		})
 	})
 	stages.Go(func() error { return w.fill(ctx, r, blocks) })
 	stages.Go(func() error { return w.store(ctx) })
@@ -112,7 +122,6 @@ func (w *writer) fill(ctx context.Context, r *running, blocks chan *block) error
 			if err := w.add(ctx, b, float64(len(blocks))/queuedBlocks); err != nil {
 				return err
 			}
-			r.unsealed.dropThrough(b.Number)
 			r.movedAt.Store(new(time.Now()))
 		case <-r.yield:
 			return cmp.Or(w.sealAll(ctx), errGaveWay)

@@ -105,13 +105,13 @@ func (k *keeper) scrubHistory(ctx context.Context) error {
 	return err
 }
 
-// leastEnd returns the block that the backup's history must reach, and the log's latest.
-func (k *keeper) leastEnd(ctx context.Context) (least, latest uint64, _ error) {
+// leastEnd returns the block that the backup's history must reach, and the log's end.
+func (k *keeper) leastEnd(ctx context.Context) (least uint64, latest protocol.Head, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, patience/3)
 	defer cancel()
 	head, err := k.net.Latest(ctx)
 	if err != nil {
-		return 0, 0, fmt.Errorf("asking how far the log is: %w", err)
+		return 0, latest, fmt.Errorf("asking how far the log is: %w", err)
 	}
 	allowed := uint64((2*history.SealInterval(k.Cluster) + slack) / entry.BlockInterval)
 	least = max(head.Block, allowed+1) - allowed
@@ -120,7 +120,7 @@ func (k *keeper) leastEnd(ctx context.Context) (least, latest uint64, _ error) {
 			least = max(least, sealed.EndBlock)
 		}
 	}
-	return least, head.Block, nil
+	return least, *head, nil
 }
 
 // awaitHistory asks history to seal a block at once, and follows it until it has. It goes on waiting for as long as history advances.
@@ -146,19 +146,21 @@ var errBehind = errors.New("history is too far behind the log")
 // Either way it saves the batches that history has not sealed by then.
 func (k *keeper) catchUp(ctx context.Context) error {
 	least, latest, err := k.leastEnd(ctx)
-	if err := errors.Join(err, k.follow(ctx)); err != nil {
-		return err
+	if failure := k.follow(ctx); err != nil {
+		return errors.Join(err, failure)
+	} else if failure != nil {
+		return errors.Join(failure, k.keepRest(ctx, latest.Seq))
 	}
 	if err := k.awaitHistory(ctx, least, slack); errors.Is(err, errBehind) {
-		return errors.Join(err, k.keepRest(ctx))
+		return errors.Join(err, k.keepRest(ctx, latest.Seq))
 	} else if err != nil {
 		return err
 	}
-	if err := k.awaitHistory(ctx, latest, newestPatience); !errors.Is(err, errBehind) {
+	if err := k.awaitHistory(ctx, latest.Block, newestPatience); !errors.Is(err, errBehind) {
 		return err
 	}
-	k.Log.Warn("history has not sealed the last blocks yet, so only a recovery can use them", "sealed", k.sealed.End().LastBlock, "latest", latest)
-	return k.keepRest(ctx)
+	k.Log.Warn("history has not sealed the last blocks yet, so only a recovery can use them", "sealed", k.sealed.End().LastBlock, "latest", latest.Block)
+	return k.keepRest(ctx, latest.Seq)
 }
 
 // check makes sure that the backup could bring the network back now. If history has yet to pass a snapshot for that, it waits.
@@ -168,7 +170,7 @@ func (k *keeper) check(ctx context.Context) error {
 	}
 	_, latest, err := k.leastEnd(ctx)
 	if err == nil {
-		err = k.awaitHistory(ctx, latest, patience)
+		err = k.awaitHistory(ctx, latest.Block, patience)
 	}
 	_, failure := k.checkStarts()
 	if failure == nil {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
@@ -64,4 +66,29 @@ func (f folder) readChecked(value any) error {
 		}
 		return decodeVersioned(content, value)
 	})
+}
+
+// spareSuffix names the second copy of a small file without which nothing can be recovered.
+const spareSuffix = ".spare"
+
+func (f folder) spare() folder { return folder{f.fs, f.path + spareSuffix} }
+
+// writeTwice writes a file and its spare. The old spare is removed first, so that it is never older than the file.
+func (f folder) writeTwice(write func(folder) error) error {
+	if err := f.spare().remove(); err != nil {
+		return err
+	}
+	if err := write(f); err != nil {
+		return err
+	}
+	return write(f.spare())
+}
+
+// readEither reads a file or, if that is damaged or missing, its spare. If both fail, the error is the first.
+func (f folder) readEither(read func(folder) error) error {
+	err := read(f)
+	if (database.IsDamage(err) || errors.Is(err, syscall.EIO)) && read(f.spare()) == nil {
+		return nil
+	}
+	return err
 }

@@ -11,6 +11,8 @@
 //	store-inside    history's store lies inside the network's own folder
 //	teams           the teams, with their quotas, their accounts and the digests of their keys
 //	history         a copy of the segments, unless the network keeps them in S3
+//	recent          if it does, the batches that history has not sealed
+//	*.spare         second copies of network and teams
 //	seeded          which sequencers have been restored since a recovery
 //	work            whatever is still changing, and the snapshots that history and the ledger have yet to pass
 //
@@ -30,6 +32,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/platform/snapshot"
+)
+
+const (
+	lockFile     = "lock"
+	recentFolder = "recent"
 )
 
 // A folder is a path on a disk.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"math"
 	"slices"
@@ -90,19 +89,15 @@ func (b *Backup) settings() common.Hash {
 // If the folder is no backup yet, the error is fs.ErrNotExist.
 func (b *Backup) identity() (id identity, _ error) {
 	stored := b.root().in(identityFile)
-	if err := stored.stat(); err != nil {
+	if err := stored.stat(); err != nil && stored.spare().stat() != nil {
 		return id, fmt.Errorf("%s is no backup: %w", b.Dir, err)
 	}
 	version, err := format.Of(b.FS, b.Dir)
 	if err := cmp.Or(err, compat.Backup.Check(version)); err != nil {
 		return id, fmt.Errorf("%s: %w", b.Dir, err)
 	}
-	var content storedIdentity
-	if err := stored.readJSON(&content); err != nil {
+	if err := stored.readEither(func(f folder) (err error) { id, err = f.readIdentity(); return err }); err != nil {
 		return id, err
-	}
-	if id = content.identity; id.checksum() != content.Checksum {
-		return id, fmt.Errorf("%s is damaged", stored.path)
 	}
 	if id.Settings != b.settings() {
 		return id, fmt.Errorf("%s is the backup of another network", b.Dir)
@@ -116,7 +111,20 @@ func (b *Backup) identity() (id identity, _ error) {
 }
 
 func (b *Backup) saveIdentity(id identity) error {
-	return b.root().in(identityFile).writeJSON(storedIdentity{id, id.checksum()})
+	return b.root().in(identityFile).writeTwice(func(f folder) error { return f.writeIdentity(id) })
+}
+
+func (f folder) writeIdentity(id identity) error {
+	return f.writeJSON(storedIdentity{id, id.checksum()})
+}
+
+func (f folder) readIdentity() (identity, error) {
+	var content storedIdentity
+	err := f.readJSON(&content)
+	if err == nil && content.checksum() != content.Checksum {
+		err = fmt.Errorf("%s is damaged", f.path)
+	}
+	return content.identity, err
 }
 
 // checkNotAnothers refuses a folder that is no backup, and holds anything. A backup replaces and deletes what has the names of its own parts.
@@ -124,7 +132,7 @@ func (b *Backup) saveIdentity(id identity) error {
 func (b *Backup) checkNotAnothers() error {
 	root := b.root()
 	names, err := root.list()
-	if err != nil || slices.Contains(names, identityFile) {
+	if err != nil || slices.Contains(names, identityFile) || slices.Contains(names, identityFile+spareSuffix) {
 		return err
 	}
 	slices.Sort(names)
@@ -167,14 +175,7 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 		}
 	}
 	net.SetLog(id.Log)
-	mark := b.root().numbered(markPrefix, id.Log)
-	if _, err := b.FS.Stat(mark.path); err == nil {
-		return id, nil
-	}
-	return id, mark.write(func(w io.Writer) error {
-		_, err := fmt.Fprintf(w, "%016x\n", id.Log) // some tools copy no empty file
-		return err
-	})
+	return id, nil
 }
 
 // lineageOf asks which log a network follows. History nodes can tell while the sequencers are down.

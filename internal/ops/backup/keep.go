@@ -54,7 +54,7 @@ func (b *Backup) root() folder { return folder{b.FS, b.Dir} }
 
 // lock keeps a second writer out of the folder.
 func (b *Backup) lock() (io.Closer, error) {
-	lock, err := b.FS.Lock(b.root().in("lock").path)
+	lock, err := b.FS.Lock(b.root().in(lockFile).path)
 	if err != nil {
 		return nil, fmt.Errorf("is another backup using %s? %w", b.Dir, err)
 	}
@@ -64,10 +64,18 @@ func (b *Backup) lock() (io.Closer, error) {
 // copiesHistory is false for a bucket, which is safer than the backup's folder and may be far larger.
 func (b *Backup) copiesHistory() bool { return !strings.HasPrefix(b.Cluster.History.Store, "s3://") }
 
+// localStore returns the store inside the folder. Beside a bucket, it has only the batches that history has not sealed.
+func (b *Backup) localStore() objects.Store {
+	if b.copiesHistory() {
+		return objects.Folder(b.FS, b.root().in("history").path)
+	}
+	return objects.Folder(b.FS, b.root().in(recentFolder).path)
+}
+
 // openStore returns the store that Restore reads, with the objects of any log.
 func (b *Backup) openStore() (objects.Store, error) {
 	if b.copiesHistory() {
-		return objects.Folder(b.FS, b.FS.PathJoin(b.Dir, "history")), nil
+		return b.localStore(), nil
 	}
 	bucket, err := objects.Open(b.Cluster.HistoryStore())
 	if err != nil {
@@ -96,6 +104,7 @@ type keeper struct {
 	*Backup
 	Schedule
 	net      *peers.Network
+	held     io.Closer // the folder's lock
 	id       identity
 	store    objects.Store
 	sealed   *catalog.Catalog
@@ -108,9 +117,9 @@ type keeper struct {
 	nodesVersion uint64        // of the newest list of nodes that saveSettings has seen
 	edited       *cluster.File // the last good content of ClusterFile
 
-	rest        history.Rest
-	lastSealed  segment.Ref // at the last round of keepRestIfStalled
-	sealedSince time.Time   // when that first was the last
+	rest       history.Rest
+	followed   atomic.Bool    // follow has had its first try, before which sealed says nothing of history's end
+	lastSealed [2]segment.Ref // at the last two rounds of keepRestIfDue, the later first
 
 	takingSnapshots atomic.Bool
 
@@ -143,24 +152,22 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	id, err := b.claim(ctx, net)
-	if err != nil {
-		return err
-	}
-	store, err := b.segments(id)
-	if err != nil {
-		return err
-	}
 	k := &keeper{
-		Backup: b, Schedule: schedule, id: id, net: net, store: store, sealed: catalog.New(store, b.Cluster),
+		Backup: b, Schedule: schedule, net: net, held: lock,
 		work: root.in(workFolder), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version, edited: b.Cluster,
 	}
-	if err := k.work.make(); err != nil {
+	defer k.unlock()
+	if k.id, err = b.claim(ctx, net); err != nil {
 		return err
 	}
-	if b.copiesHistory() {
-		if err := errors.Join(store.Create(ctx), history.AddLabel(ctx, store, id.Log), k.sealed.Refresh(ctx, true)); err != nil {
+	if k.store, err = b.segments(k.id); err != nil {
+		return err
+	}
+	if err := k.furnish(ctx); err != nil {
+		return err
+	}
+	if k.sealed = catalog.New(k.store, b.Cluster); b.copiesHistory() {
+		if err := k.sealed.Refresh(ctx, true); err != nil {
 			return err
 		}
 	}
@@ -169,6 +176,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	}
 	var tasks sync.WaitGroup
 	soon := k.Cluster.Retention() / 4
+	tasks.Go(func() { k.repeat(ctx, min(copyEvery, soon), k.keepFolder, "nothing can be recovered from the folder") })
 	tasks.Go(func() {
 		k.repeat(ctx, min(k.Every, settingsEvery, soon), k.snapshots, "some groups have no new snapshot")
 	})
@@ -177,7 +185,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	})
 	tasks.Go(func() { k.repeat(ctx, min(copyEvery, soon), k.follow, "the copy of history is falling behind") })
 	tasks.Go(func() {
-		k.repeat(ctx, min(copyEvery, soon), k.keepRestIfStalled, "the blocks that history has not sealed are not saved")
+		k.repeat(ctx, min(copyEvery, soon), k.keepRestIfDue, "the blocks that history has not sealed are not saved")
 	})
 	tasks.Go(func() {
 		k.repeat(ctx, min(k.Every, copyEvery, soon), k.keepLedgerIfDue, "the ledger is falling behind")
@@ -205,7 +213,7 @@ func (k *keeper) once(ctx context.Context) error {
 	if !k.copiesHistory() { // how much of it is needed depends on the ledger
 		err = errors.Join(err, k.scrubHistory(ctx))
 	}
-	return err
+	return errors.Join(err, k.keepFolder(ctx))
 }
 
 // repeat starts a task at an interval until the context ends. One that has failed is tried again soon.
@@ -224,6 +232,7 @@ func (k *keeper) repeat(ctx context.Context, every time.Duration, task func(cont
 func (k *keeper) follow(ctx context.Context) error {
 	k.changing.Lock()
 	defer k.changing.Unlock()
+	defer k.followed.Store(true)
 	var err error
 	if k.copiesHistory() {
 		err = k.copyHistory(ctx, k.sealed)
@@ -236,31 +245,6 @@ func (k *keeper) follow(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// keepRest saves the batches that history has not sealed, for a recovery. A bucket has them from history's writer.
-func (k *keeper) keepRest(ctx context.Context) (err error) {
-	if !k.copiesHistory() {
-		return nil
-	}
-	end := new(segment.Block)
-	if last := k.sealed.End(); last.LastBlock > 0 {
-		if end, err = k.sealed.EndOf(ctx, last); err != nil {
-			return err
-		}
-	}
-	return k.rest.Save(ctx, k.net, k.store, k.id.Log, end)
-}
-
-// keepRestIfStalled is keepRest once the next segment is overdue.
-func (k *keeper) keepRestIfStalled(ctx context.Context) error {
-	if end := k.sealed.End(); end != k.lastSealed || k.sealedSince.IsZero() {
-		k.lastSealed, k.sealedSince, k.rest = end, time.Now(), history.Rest{}
-	}
-	if time.Since(k.sealedSince) < history.SealInterval(k.Cluster)+newestPatience {
-		return nil
-	}
-	return k.keepRest(ctx)
 }
 
 // listBucket learns of the segments that history's writer has added, and of a drop.
@@ -282,7 +266,7 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	every := min(k.Every, ledgerEvery)
 	if k.ledgerRound.failed {
 		every = min(every, patience)
-	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
+	} else if k.ledgerHead.Block == 0 || !k.root().in(ledgerFile).exists() || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
 		every = 0
 	} else if !k.takingSnapshots.Load() && k.awaitsLedger() {
 		every = 0

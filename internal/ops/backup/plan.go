@@ -128,13 +128,14 @@ func (p *plan) gather(ctx context.Context) error {
 
 // readUnsealed returns the last batches that the stores have of a log. Those that are damaged are left out.
 func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entry.Batch, _ error) {
-	for _, store := range r.stores {
-		switch run, err := history.ReadUnsealed(ctx, store, log); {
-		case isDamage(err):
-			r.Log.Warn("going without the batches that history had not sealed", "store", store, "error", err)
-		case err != nil:
+	for _, store := range slices.Concat(r.stores, r.recent) {
+		run, err := history.ReadUnsealed(ctx, store, log)
+		if isDamage(err) {
+			r.Log.Warn("going without some batches that history had not sealed", "store", store, "error", err)
+		} else if err != nil {
 			return nil, fmt.Errorf("history's store, %v: %w", store, err)
-		case len(run) > 0:
+		}
+		if len(run) > 0 {
 			runs = append(runs, run)
 		}
 	}

@@ -86,6 +86,7 @@ type recovery struct {
 	own       objects.Store   // that a restore reads
 	takenOver []objects.Store // by the new log; own is the last
 	stores    []objects.Store // all that are read; own is the first
+	recent    []objects.Store // that have only unsealed batches
 	survivors remnants
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 	heard     []protocol.Proof          // of those hosts
@@ -163,6 +164,9 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 		if err := id.checkRelated(ctx, store); err != nil {
 			return err
 		}
+	}
+	if !r.copiesHistory() && r.root().in(recentFolder).in(history.UnsealedDirectory).exists() {
+		r.recent = append(r.recent, r.localStore())
 	}
 	for _, given := range r.Logs {
 		folders, err := nodeFolders(folder{given.FS, given.Dir})
@@ -368,7 +372,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	for _, survivor := range p.remnants {
 		r.Known = max(r.Known, survivor.archive.Head().Position)
 	}
-	if err := p.root().in(teamsFile).writeChecked(teams); err != nil {
+	if err := p.saveTeams(teams); err != nil {
 		return nil, err
 	}
 	next := identity{Settings: p.base.Settings, Log: p.newLog, FirstBlock: head.Block + 1, FirstSeq: head.Seq + 1, Past: p.next().Past, Former: &former, Tries: tries}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/objects"
@@ -221,8 +222,11 @@ func (all remnants) next(head protocol.Head, unsealed ...[]*entry.Batch) (_ []*e
 		return longest, true, nil
 	}
 	for _, run := range unsealed {
-		if i := slices.IndexFunc(run, func(b *entry.Batch) bool { return b.Seq == head.Seq+1 && b.Parent == head.Hash }); i >= 0 {
-			return run[i : i+1], false, nil // a survivor may have the one after it
+		i := sort.Search(len(run), func(i int) bool { return run[i].Seq > head.Seq })
+		for ; i < len(run) && run[i].Seq == head.Seq+1; i++ {
+			if run[i].Parent == head.Hash {
+				return run[i : i+1], false, nil // a survivor may have the one after it
+			}
 		}
 	}
 	var best *remnant

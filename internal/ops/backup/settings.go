@@ -66,7 +66,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	if before, err := k.loadTeams(); err == nil {
 		teams.Passed = lastUpTo(k.sealed.End().Last, before.Passed, before.Export)
 	}
-	return errors.Join(k.root().in(teamsFile).writeChecked(teams), stale)
+	return errors.Join(k.saveTeams(teams), stale)
 }
 
 // saveCluster writes the backup's own cluster file, and what vouches for it.
@@ -133,8 +133,12 @@ func (k *keeper) useNodes(roster *protocol.Roster) {
 	}
 }
 
+func (b *Backup) saveTeams(teams savedTeams) error {
+	return b.root().in(teamsFile).writeTwice(func(f folder) error { return f.writeChecked(teams) })
+}
+
 func (b *Backup) loadTeams() (teams savedTeams, _ error) {
-	if err := b.root().in(teamsFile).readChecked(&teams); err != nil {
+	if err := b.root().in(teamsFile).readEither(func(f folder) error { return f.readChecked(&teams) }); err != nil {
 		return teams, fmt.Errorf("the backup's teams: %w", err)
 	}
 	return teams, nil

@@ -66,6 +66,7 @@ func TestARecoveredAccountIsThatOfTheRecoveredLog(t *testing.T) {
 					n.Until("the teams are saved again", func() bool { return teams().After(before) })
 				}
 				stop()
+				n.Must(os.RemoveAll(filepath.Join(backup, "history", "unsealed"))) // which has the last 30
 			}
 			n.Stop()
 
