@@ -168,14 +168,18 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 }
 
 func (l *Log) flush() error {
+	if err := l.writeBuffer(); err != nil {
+		return err
+	}
+	return l.writeWatermark()
+}
+
+func (l *Log) writeBuffer() error {
 	if _, err := l.file.Write(l.buffer); err != nil {
 		return err
 	}
 	l.size += len(l.buffer)
-	if err := l.file.SyncData(); err != nil {
-		return err
-	}
-	return l.writeWatermark()
+	return l.file.SyncData()
 }
 
 // rotate begins the next segment.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -118,8 +119,7 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 
 // outlastsDamage reports whether a file stays when the whole log is set aside.
 func outlastsDamage(name string) bool {
-	_, isForgot := parseForgot(name)
-	return isForgot || name == watermarkFile || name == damagedFolder || format.Parse(name) != 0
+	return !strings.HasPrefix(name, "log-") && !strings.HasPrefix(name, "snapshot-")
 }
 
 // cutSegments gives up the segments from one on, and returns their names.
