@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
@@ -68,6 +69,9 @@ func certsCommand() *cobra.Command {
 		Short: "Make the certificates that a cluster file's nodes lack",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
+			if deploy.EditsAnonymous(clusterFile) {
+				fmt.Printf("%s.\n", cluster.AnonymousIsLogged)
+			}
 			if err := deploy.Refresh(clusterFile); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -295,6 +296,7 @@ func (s *sequencer) prepare() {
 	l.checking = true
 	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
 		named, seq, stamps, opening := s.applier.roster.Log != 0, m.Head().Seq, stampsOf(m), m.Opening()
+		anonymous := m.AnonymousQuota()
 		rules := max(cmp.Or(m.Head().Rules, compat.Rules.Newest), compat.Written) // a new log has none
 		s.post(func() {
 			switch l.checking = false; {
@@ -310,6 +312,9 @@ func (s *sequencer) prepare() {
 			case s.leadClock(stamps):
 				l.open, l.rules = true, rules
 				s.inbox.openWith(opening)
+				if filed := s.env.Cluster.AnonymousQuota(); filed != anonymous {
+					s.env.Log.Info(cluster.AnonymousIsLogged, "file", filed, "log", anonymous)
+				}
 			}
 		})
 	}}})

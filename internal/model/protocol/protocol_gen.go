@@ -4404,169 +4404,190 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 30
-	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x1e, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
-	o = msgp.AppendString(o, z.NotReady)
-	// string "Forked"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Forked)
-	// string "Progress"
-	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendFloat64(o, z.Progress)
-	// string "UptimeMs"
-	o = append(o, 0xa8, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.UptimeMs)
-	// string "MemoryBytes"
-	o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.MemoryBytes)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.DiskBytes)
-	// string "FreeBytes"
-	o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.FreeBytes)
-	// string "DiskWarning"
-	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.DiskWarning)
-	// string "Release"
-	o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendString(o, z.Release)
-	// string "Rules"
-	o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o, err = z.Rules.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Rules")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
+	_ = zb0001Mask
+	if z.Addrs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "Wire"
-	o = append(o, 0xa4, 0x57, 0x69, 0x72, 0x65)
-	o, err = z.Wire.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Wire")
-		return
-	}
-	// string "Position"
-	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	// string "Block"
-	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.Block)
-	// string "Leads"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x64, 0x73)
-	o = msgp.AppendBool(o, z.Leads)
-	// string "Log"
-	o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
-	if z.Log == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Log.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "NotReady"
+		o = append(o, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+		o = msgp.AppendString(o, z.NotReady)
+		// string "Forked"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Forked)
+		// string "Progress"
+		o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendFloat64(o, z.Progress)
+		// string "UptimeMs"
+		o = append(o, 0xa8, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.UptimeMs)
+		// string "MemoryBytes"
+		o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendUint64(o, z.MemoryBytes)
+		// string "DiskBytes"
+		o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendUint64(o, z.DiskBytes)
+		// string "FreeBytes"
+		o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendUint64(o, z.FreeBytes)
+		// string "DiskWarning"
+		o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.DiskWarning)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Addrs"
+			o = append(o, 0xa5, 0x41, 0x64, 0x64, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
+			for za0001 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0001])
+			}
+		}
+		// string "Release"
+		o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendString(o, z.Release)
+		// string "Rules"
+		o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
+		o, err = z.Rules.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Log")
+			err = msgp.WrapError(err, "Rules")
 			return
 		}
-	}
-	// string "Quarantined"
-	o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantined)))
-	for za0001 := range z.Quarantined {
-		o, err = z.Quarantined[za0001].MarshalMsg(o)
+		// string "Wire"
+		o = append(o, 0xa4, 0x57, 0x69, 0x72, 0x65)
+		o, err = z.Wire.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Quarantined", za0001)
+			err = msgp.WrapError(err, "Wire")
 			return
 		}
-	}
-	// string "Full"
-	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
-	o = msgp.AppendString(o, z.Full)
-	// string "UnsealedMs"
-	o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.UnsealedMs)
-	// string "OldestBlock"
-	o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.OldestBlock)
-	// string "Largest"
-	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-	for za0002 := range z.Largest {
-		// map header, size 2
-		// string "Address"
-		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBytes(o, (z.Largest[za0002].Address)[:])
-		// string "Bytes"
-		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendUint64(o, z.Largest[za0002].Bytes)
-	}
-	// string "Objections"
-	o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-	for za0004 := range z.Objections {
-		o, err = z.Objections[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Objections", za0004)
-			return
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Position))
+		// string "Block"
+		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.Block)
+		// string "Leads"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x64, 0x73)
+		o = msgp.AppendBool(o, z.Leads)
+		// string "Log"
+		o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+		if z.Log == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Log.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Log")
+				return
+			}
 		}
-	}
-	// string "Lane"
-	o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
-	if z.Lane == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Lane.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Lane")
-			return
+		// string "Quarantined"
+		o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantined)))
+		for za0002 := range z.Quarantined {
+			o, err = z.Quarantined[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Quarantined", za0002)
+				return
+			}
 		}
-	}
-	// string "ReachesHosts"
-	o = append(o, 0xac, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x48, 0x6f, 0x73, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.ReachesHosts)
-	// string "TeamsVersion"
-	o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.TeamsVersion)
-	// string "Waits"
-	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-	for za0005 := range z.Waits {
-		// map header, size 2
-		// string "UpToMs"
-		o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-		o = msgp.AppendFloat64(o, z.Waits[za0005].UpToMs)
-		// string "Count"
-		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendUint64(o, z.Waits[za0005].Count)
-	}
-	// string "InFlight"
-	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendInt(o, z.InFlight)
-	// string "States"
-	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-	for za0006, za0007 := range z.States {
-		o = msgp.AppendString(o, za0006)
-		o = msgp.AppendInt(o, za0007)
-	}
-	// string "Backlog"
-	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
-	o = msgp.AppendInt(o, z.Backlog)
-	// string "Waiting"
-	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0008 := range z.Waiting {
-		// map header, size 2
-		// string "Group"
-		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Waiting[za0008].Group))
-		// string "Count"
-		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendInt(o, z.Waiting[za0008].Count)
-	}
-	// string "HeldUp"
-	o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
-	o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-	for za0009, za0010 := range z.HeldUp {
-		o = msgp.AppendString(o, za0009)
-		o = msgp.AppendInt(o, za0010)
+		// string "Full"
+		o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
+		o = msgp.AppendString(o, z.Full)
+		// string "UnsealedMs"
+		o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.UnsealedMs)
+		// string "OldestBlock"
+		o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.OldestBlock)
+		// string "Largest"
+		o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
+		for za0003 := range z.Largest {
+			// map header, size 2
+			// string "Address"
+			o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+			o = msgp.AppendBytes(o, (z.Largest[za0003].Address)[:])
+			// string "Bytes"
+			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendUint64(o, z.Largest[za0003].Bytes)
+		}
+		// string "Objections"
+		o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
+		for za0005 := range z.Objections {
+			o, err = z.Objections[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Objections", za0005)
+				return
+			}
+		}
+		// string "Lane"
+		o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
+		if z.Lane == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Lane.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lane")
+				return
+			}
+		}
+		// string "ReachesHosts"
+		o = append(o, 0xac, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x48, 0x6f, 0x73, 0x74, 0x73)
+		o = msgp.AppendBool(o, z.ReachesHosts)
+		// string "TeamsVersion"
+		o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.TeamsVersion)
+		// string "Waits"
+		o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
+		for za0006 := range z.Waits {
+			// map header, size 2
+			// string "UpToMs"
+			o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
+			o = msgp.AppendFloat64(o, z.Waits[za0006].UpToMs)
+			// string "Count"
+			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendUint64(o, z.Waits[za0006].Count)
+		}
+		// string "InFlight"
+		o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendInt(o, z.InFlight)
+		// string "States"
+		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.States)))
+		for za0007, za0008 := range z.States {
+			o = msgp.AppendString(o, za0007)
+			o = msgp.AppendInt(o, za0008)
+		}
+		// string "Backlog"
+		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
+		o = msgp.AppendInt(o, z.Backlog)
+		// string "Waiting"
+		o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
+		for za0009 := range z.Waiting {
+			// map header, size 2
+			// string "Group"
+			o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+			o = msgp.AppendUint16(o, uint16(z.Waiting[za0009].Group))
+			// string "Count"
+			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt(o, z.Waiting[za0009].Count)
+		}
+		// string "HeldUp"
+		o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
+		o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
+		for za0010, za0011 := range z.HeldUp {
+			o = msgp.AppendString(o, za0010)
+			o = msgp.AppendInt(o, za0011)
+		}
 	}
 	return
 }
@@ -4637,6 +4658,25 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskWarning")
 				return
 			}
+		case "Addrs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addrs")
+				return
+			}
+			if cap(z.Addrs) >= int(zb0002) {
+				z.Addrs = (z.Addrs)[:zb0002]
+			} else {
+				z.Addrs = make([]string, zb0002)
+			}
+			for za0001 := range z.Addrs {
+				z.Addrs[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Addrs", za0001)
+					return
+				}
+			}
 		case "Release":
 			z.Release, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -4657,13 +4697,13 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Position":
 			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Position")
 					return
 				}
-				z.Position = entry.Position(zb0002)
+				z.Position = entry.Position(zb0003)
 			}
 		case "Block":
 			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4695,21 +4735,21 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quarantined":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quarantined")
 				return
 			}
-			if cap(z.Quarantined) >= int(zb0003) {
-				z.Quarantined = (z.Quarantined)[:zb0003]
+			if cap(z.Quarantined) >= int(zb0004) {
+				z.Quarantined = (z.Quarantined)[:zb0004]
 			} else {
-				z.Quarantined = make([]Quarantine, zb0003)
+				z.Quarantined = make([]Quarantine, zb0004)
 			}
-			for za0001 := range z.Quarantined {
-				bts, err = z.Quarantined[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Quarantined {
+				bts, err = z.Quarantined[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quarantined", za0001)
+					err = msgp.WrapError(err, "Quarantined", za0002)
 					return
 				}
 			}
@@ -4732,69 +4772,69 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Largest":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Largest")
 				return
 			}
-			if cap(z.Largest) >= int(zb0004) {
-				z.Largest = (z.Largest)[:zb0004]
+			if cap(z.Largest) >= int(zb0005) {
+				z.Largest = (z.Largest)[:zb0005]
 			} else {
-				z.Largest = make([]ContractSize, zb0004)
+				z.Largest = make([]ContractSize, zb0005)
 			}
-			for za0002 := range z.Largest {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0003 := range z.Largest {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Largest", za0002)
+					err = msgp.WrapError(err, "Largest", za0003)
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Largest", za0002)
+						err = msgp.WrapError(err, "Largest", za0003)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Address":
-						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0002].Address)[:])
+						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0003].Address)[:])
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0002, "Address")
+							err = msgp.WrapError(err, "Largest", za0003, "Address")
 							return
 						}
 					case "Bytes":
-						z.Largest[za0002].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Largest[za0003].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0002, "Bytes")
+							err = msgp.WrapError(err, "Largest", za0003, "Bytes")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0002)
+							err = msgp.WrapError(err, "Largest", za0003)
 							return
 						}
 					}
 				}
 			}
 		case "Objections":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Objections")
 				return
 			}
-			if cap(z.Objections) >= int(zb0006) {
-				z.Objections = (z.Objections)[:zb0006]
+			if cap(z.Objections) >= int(zb0007) {
+				z.Objections = (z.Objections)[:zb0007]
 			} else {
-				z.Objections = make([]Objection, zb0006)
+				z.Objections = make([]Objection, zb0007)
 			}
-			for za0004 := range z.Objections {
-				bts, err = z.Objections[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Objections {
+				bts, err = z.Objections[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Objections", za0004)
+					err = msgp.WrapError(err, "Objections", za0005)
 					return
 				}
 			}
@@ -4828,48 +4868,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0007) {
-				z.Waits = (z.Waits)[:zb0007]
+			if cap(z.Waits) >= int(zb0008) {
+				z.Waits = (z.Waits)[:zb0008]
 			} else {
-				z.Waits = make([]Bucket, zb0007)
+				z.Waits = make([]Bucket, zb0008)
 			}
-			for za0005 := range z.Waits {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.Waits {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0005)
+					err = msgp.WrapError(err, "Waits", za0006)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0005)
+						err = msgp.WrapError(err, "Waits", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0005].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0006].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0005, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0006, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0005].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0006].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0005, "Count")
+							err = msgp.WrapError(err, "Waits", za0006, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0005)
+							err = msgp.WrapError(err, "Waits", za0006)
 							return
 						}
 					}
@@ -4882,32 +4922,32 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0009)
+				z.States = make(map[string]int, zb0010)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0009 > 0 {
-				var za0007 int
-				zb0009--
-				var za0006 string
-				za0006, bts, err = msgp.ReadStringBytes(bts)
+			for zb0010 > 0 {
+				var za0008 int
+				zb0010--
+				var za0007 string
+				za0007, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "States")
 					return
 				}
-				za0007, bts, err = msgp.ReadIntBytes(bts)
+				za0008, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "States", za0006)
+					err = msgp.WrapError(err, "States", za0007)
 					return
 				}
-				z.States[za0006] = za0007
+				z.States[za0007] = za0008
 			}
 		case "Backlog":
 			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
@@ -4916,84 +4956,84 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0010) {
-				z.Waiting = (z.Waiting)[:zb0010]
+			if cap(z.Waiting) >= int(zb0011) {
+				z.Waiting = (z.Waiting)[:zb0011]
 			} else {
-				z.Waiting = make([]GroupCount, zb0010)
+				z.Waiting = make([]GroupCount, zb0011)
 			}
-			for za0008 := range z.Waiting {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0009 := range z.Waiting {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0008)
+					err = msgp.WrapError(err, "Waiting", za0009)
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0008)
+						err = msgp.WrapError(err, "Waiting", za0009)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0012 uint16
-							zb0012, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0013 uint16
+							zb0013, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0008, "Group")
+								err = msgp.WrapError(err, "Waiting", za0009, "Group")
 								return
 							}
-							z.Waiting[za0008].Group = entry.Group(zb0012)
+							z.Waiting[za0009].Group = entry.Group(zb0013)
 						}
 					case "Count":
-						z.Waiting[za0008].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0009].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0008, "Count")
+							err = msgp.WrapError(err, "Waiting", za0009, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0008)
+							err = msgp.WrapError(err, "Waiting", za0009)
 							return
 						}
 					}
 				}
 			}
 		case "HeldUp":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0013)
+				z.HeldUp = make(map[string]int, zb0014)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0013 > 0 {
-				var za0010 int
-				zb0013--
-				var za0009 string
-				za0009, bts, err = msgp.ReadStringBytes(bts)
+			for zb0014 > 0 {
+				var za0011 int
+				zb0014--
+				var za0010 string
+				za0010, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HeldUp")
 					return
 				}
-				za0010, bts, err = msgp.ReadIntBytes(bts)
+				za0011, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HeldUp", za0009)
+					err = msgp.WrapError(err, "HeldUp", za0010)
 					return
 				}
-				z.HeldUp[za0009] = za0010
+				z.HeldUp[za0010] = za0011
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -5009,19 +5049,23 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HealthReply) Msgsize() (s int) {
-	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
+	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0001])
+	}
+	s += 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
 	if z.Log == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Log.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0001 := range z.Quarantined {
-		s += z.Quarantined[za0001].Msgsize()
+	for za0002 := range z.Quarantined {
+		s += z.Quarantined[za0002].Msgsize()
 	}
 	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
-	for za0004 := range z.Objections {
-		s += z.Objections[za0004].Msgsize()
+	for za0005 := range z.Objections {
+		s += z.Objections[za0005].Msgsize()
 	}
 	s += 5
 	if z.Lane == nil {
@@ -5031,16 +5075,16 @@ func (z *HealthReply) Msgsize() (s int) {
 	}
 	s += 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
-		for za0006, za0007 := range z.States {
-			_ = za0007
-			s += msgp.StringPrefixSize + len(za0006) + msgp.IntSize
+		for za0007, za0008 := range z.States {
+			_ = za0008
+			s += msgp.StringPrefixSize + len(za0007) + msgp.IntSize
 		}
 	}
 	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
 	if z.HeldUp != nil {
-		for za0009, za0010 := range z.HeldUp {
-			_ = za0010
-			s += msgp.StringPrefixSize + len(za0009) + msgp.IntSize
+		for za0010, za0011 := range z.HeldUp {
+			_ = za0011
+			s += msgp.StringPrefixSize + len(za0010) + msgp.IntSize
 		}
 	}
 	return

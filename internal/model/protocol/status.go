@@ -1,10 +1,13 @@
 package protocol
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
@@ -36,6 +39,9 @@ type HealthReply struct {
 	// DiskBytes is the size of the file system that holds the node's folder, and FreeBytes what is left of it.
 	DiskBytes, FreeBytes uint64
 	DiskWarning          bool // it is fuller than the cluster file allows
+
+	// Addrs are those on which it listens, which its own cluster file names.
+	Addrs []string `msg:",omitempty"`
 
 	Release     string
 	Rules, Wire compat.Span // the versions that its binary knows
@@ -81,6 +87,14 @@ type LaneHealth struct {
 	SetAside     int    // transactions that can't run yet, such as those with an early nonce
 	Unfinished   int    // transactions that have run, and have no final outcome yet
 	QueuedMs     int64  // the wait in its queue
+}
+
+// Misplaced says how the node's addresses differ from those under which it is listed, or nothing. The second release does not tell.
+func (h *HealthReply) Misplaced(listed cluster.Node) string {
+	if h.Addrs == nil || slices.Equal(h.Addrs, listed.Addrs()) {
+		return ""
+	}
+	return fmt.Sprintf("it listens on %v, but is listed at %v: restart it, or else the sequencers, with the present cluster file", h.Addrs, listed.Addrs())
 }
 
 // DiskPercent says how full the disk is, or 0 if that is unknown.

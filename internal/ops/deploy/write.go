@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -82,12 +84,37 @@ func Refresh(path string) error {
 	if err := certs.Make(certs.Beside(path), file.Nodes); err != nil {
 		return err
 	}
-	for machine, nodes := range ByMachine(file.Nodes) {
+	machines := ByMachine(file.Nodes)
+	for _, machine := range written(dir) {
+		if machines[machine] == nil {
+			machines[machine] = []cluster.Node{} // its units must not start its last node again
+		}
+	}
+	for machine, nodes := range machines {
 		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
 			return err
 		}
 	}
 	return writeTargets(filepath.Join(dir, "prometheus.json"), file.Nodes)
+}
+
+// written returns the machines that a folder has files for.
+func written(dir string) (machines []string) {
+	copies, _ := fs.Glob(os.DirFS(filepath.Join(dir, "machines")), "*/"+cluster.FileName) // the pattern is valid
+	for _, path := range copies {
+		machines = append(machines, filepath.Dir(path))
+	}
+	return machines
+}
+
+// EditsAnonymous reports whether a cluster file gives clients without a key another quota than it did at the last Refresh.
+func EditsAnonymous(path string) bool {
+	dir := filepath.Dir(path)
+	file, err := cluster.Load(path)
+	return err == nil && slices.ContainsFunc(written(dir), func(machine string) bool {
+		before, err := cluster.Load(filepath.Join(dir, "machines", machine, cluster.FileName))
+		return err == nil && before.AnonymousQuota() != file.AnonymousQuota()
+	})
 }
 
 // ByMachine sorts nodes by the machine that they run on.

@@ -1,9 +1,12 @@
 package membership
 
 import (
+	"strings"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/launch"
 )
 
 func (o *operator) savedFile() *cluster.File {
@@ -41,4 +44,22 @@ func TestACommandUndoesNoEditOfANode(t *testing.T) {
 		o.must(original.Save(o.path))
 	}
 	o.must(o.Remove(o.ctx, "gateway-1", false))
+}
+
+func TestAGatewayIsReadyAtANewPortOnlyOnceItServesThat(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1})
+	moved := o.File.WithRole(cluster.Gateway)[0]
+	var err error
+	moved.RPC, err = o.reserved.Next()
+	o.must(err)
+	o.dev = nil // so that nobody restarts it
+	o.must(o.change(o.ctx, &protocol.ChangeRequest{Remove: moved.Name, Add: []cluster.Node{moved}}))
+	for why := "unknown"; !strings.Contains(why, moved.RPC); why = o.notReady(o.ctx, moved.Name) {
+		if why == "" || o.ctx.Err() != nil {
+			t.Fatalf("nothing serves %s, and the command would say %q", moved.RPC, why)
+		}
+	}
+	o.do(launch.Kill, moved.Name)
+	o.do(launch.Start, moved.Name)
+	o.must(o.awaitReady(o.ctx, moved.Name))
 }

@@ -270,7 +270,7 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 	}
 	if e.dev != nil && saved.Version < roster.Version {
 		for _, n := range saved.Nodes { // while the launcher still knows them
-			if !slices.ContainsFunc(roster.Nodes, func(m cluster.Node) bool { return m.Name == n.Name && m.Addr == n.Addr }) {
+			if !slices.ContainsFunc(roster.Nodes, func(m cluster.Node) bool { return m.Name == n.Name && slices.Equal(m.Addrs(), n.Addrs()) }) {
 				if _, err := e.dev.Do(ctx, launch.Kill, n.Name); err != nil {
 					return err
 				}
@@ -347,6 +347,8 @@ func (e *Editor) notReady(ctx context.Context, name string) string {
 	switch {
 	case err != nil:
 		return err.Error()
+	case reply.Misplaced(m.Node) != "":
+		return reply.Misplaced(m.Node)
 	case reply.NotReady == "" && m.Role == cluster.Sequencer && reply.Block < head.Block:
 		return fmt.Sprintf("its relay is at block %d of %d", reply.Block, head.Block)
 	}

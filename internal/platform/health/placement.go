@@ -2,11 +2,14 @@ package health
 
 import "weft.dev/weft/internal/model/cluster"
 
-// judgePlacement names the replicas that one machine's failure would take together.
+// judgePlacement names the nodes that are not where they are listed, and the replicas that one machine's failure would take together.
 func (s *survey) judgePlacement(r *Report) {
 	nodes := make([]cluster.Node, len(s.members))
 	for i, m := range s.members {
 		nodes[i] = m.Node
+		if reply := s.replies[m.Name]; reply != nil && reply.Misplaced(m.Node) != "" {
+			r.add(false, "%s runs, but %s", m.Name, reply.Misplaced(m.Node))
+		}
 	}
 	for _, crowd := range cluster.Crowds(nodes) {
 		r.add(false, "%v: move one with \"weft node replace\"", crowd)

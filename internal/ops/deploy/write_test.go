@@ -1,0 +1,32 @@
+package deploy
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+func TestRefreshFollowsAnEdit(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, cluster.FileName)
+	file, err := place("a sequencer gateway host\nb relay", cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 1, Groups: 1, Replicas: 1})
+	if err := errors.Join(err, Write(dir, file)); err != nil || EditsAnonymous(path) {
+		t.Fatalf("a new network counts as edited, or: %v", err)
+	}
+	file.Nodes = slices.DeleteFunc(file.Nodes, func(n cluster.Node) bool { return n.Machine() == "b" })
+	file.Anonymous = new(cluster.Quota)
+	if err := file.Save(path); err != nil || !EditsAnonymous(path) {
+		t.Errorf("the edit of the anonymous quota is not noticed (%v)", err)
+	}
+	if err := Refresh(path); err != nil {
+		t.Fatal(err)
+	}
+	if target, err := os.ReadFile(filepath.Join(dir, "machines/b/systemd/weft.target")); err != nil || strings.Contains(string(target), "relay-0") {
+		t.Errorf("a machine without nodes has this target (%v):\n%s", err, target)
+	}
+}
