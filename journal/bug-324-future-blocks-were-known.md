@@ -106,3 +106,12 @@ Without an API key, 9 of 28 such probes gave 26 to 31 of the 32 bytes of a mix. 
 The section above says "the very next block", which is too kind. Any transaction with a slow run is predicted twice that time ahead, and after each miss twice as far as its last try took, up to 30 s. The lane's reservation aims further still.
 Such a run leaves its keys in the cache. Other transactions can each find out by their delay whether one key is there, so 256 of them can spell a whole mix, and a mix gives all the earlier mixes of its epoch. That was reasoned, and not tried.
 To stop it, no run could have a value before its block begins, and a slow transaction whose keys follow that value could then never end. The manual now says that a determined client can do this.
+
+## A removed node knew the seed for good
+A tester kept the seed that a gateway was sent, removed that gateway, and restarted the sequencer. The seed still gave a block's mix 5 s early, since the rules kept the log's first seed.
+
+Under rules 3 each block takes the seed of the record that begins it. A leader draws one when it steps up, and again when the revision of its list of nodes changes, as at a removal or a quarantine.
+A server looks at its list again before a reply leaves, so a request that was under way does not bring a removed gateway the new seed.
+
+The seed is not announced ahead, since an attempt that has read its block is placed only under the ancestry that it saw. So each change costs such attempts one more prediction, and every entry 34 bytes for 256 blocks.
+`TestARemovedGatewaysSeedGivesNoLaterMix` and `TestEachBlockHasTheNewestSeed` fail without the fix.

@@ -266,6 +266,7 @@ type leadership struct {
 	rules     compat.Version // for its proposals
 	tenure    uint64         // likewise
 	seed      entry.MixSeed  // likewise
+	seededAt  uint64         // the revision of the roster when the seed was drawn
 	proposed  time.Time
 	stamped   time.Duration // on that proposal
 	buffer    []byte
@@ -281,7 +282,7 @@ type confirmation struct {
 }
 
 func (s *sequencer) stepUp() {
-	s.lead = &leadership{tenure: rand.Uint64() | 1, seed: entry.NewMixSeed()}
+	s.lead = &leadership{tenure: rand.Uint64() | 1, seed: entry.NewMixSeed(), seededAt: s.env.Network.Revision()}
 	s.metrics.leader.Set(1)
 	s.prepare()
 }
@@ -356,7 +357,7 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		r, more = s.inbox.takeRound()
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
 		r.proposal.Rules, r.proposal.Tenure, r.proposal.Derived = l.rules, l.tenure, *s.applier.chain.last.Load()
-		r.proposal.Seed = l.seed
+		r.proposal.Seed = l.seedAt(s.env.Network.Revision())
 		r.proposal.Full, r.proposal.Crowded = s.full() != "", s.applier.crowded.Load()
 		var err error
 		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
@@ -369,6 +370,14 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		}
 	}
 	return untilBlock
+}
+
+// seedAt returns a seed that no node has been told which was removed or quarantined by that revision of the roster.
+func (l *leadership) seedAt(revision uint64) entry.MixSeed {
+	if revision != l.seededAt {
+		l.seed, l.seededAt = entry.NewMixSeed(), revision
+	}
+	return l.seed
 }
 
 // take returns the round that has become the record, if this node proposed it.

@@ -136,7 +136,9 @@ func (l *Log) ageHeads(now time.Duration) {
 
 func (l *Log) hearClock(news News) {
 	head := &news.Reply.Head
-	l.seed = news.Reply.Seed
+	if l.seed != news.Reply.Seed {
+		l.seed, l.envs = news.Reply.Seed, nil
+	}
 	l.wall = time.Duration(news.Reply.WallMs) * time.Millisecond
 	// The leader's clock may jump either way, but it read this time before the answer came.
 	l.offset = max(l.offsets.add(l.wall-news.SentAt, news.AnsweredAt), l.wall-news.AnsweredAt)

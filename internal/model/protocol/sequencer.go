@@ -177,7 +177,7 @@ type Proposal struct {
 	Derived  Checkpoint     // the leader's newest batch
 	WallMs   int64          // the leader's clock, in Unix milliseconds. It may jump either way
 	Tenure   uint64         // for the batch
-	Seed     entry.MixSeed  // which the leader has drawn. It counts only if the log has none yet
+	Seed     entry.MixSeed  // which the leader has drawn. Under rules 2 it counts only if the log has none yet
 	Full     bool           // the leader wants no new transactions
 	Crowded  bool           // or only those whose attempts can't be void
 	Requests []*SubmitRequest

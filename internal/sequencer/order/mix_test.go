@@ -12,20 +12,30 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-func proposeWith(m *Machine, seed entry.MixSeed, wallMs int64) (*entry.Batch, *protocol.SubmitReply) {
-	batch, replies := m.Apply(&protocol.Proposal{Rules: compat.Rules.Newest, WallMs: wallMs, Seed: seed, Requests: []*protocol.SubmitRequest{{Gateway: "gateway-0"}}})
+func proposeWith(m *Machine, rules compat.Version, seed entry.MixSeed, wallMs int64) (*entry.Batch, *protocol.SubmitReply) {
+	batch, replies := m.Apply(&protocol.Proposal{Rules: rules, WallMs: wallMs, Seed: seed, Requests: []*protocol.SubmitRequest{{Gateway: "gateway-0"}}})
 	return batch, replies[0]
 }
 
-func TestTheFirstSeedOutlivesLeadersAndSnapshotsAndStaysOutOfTheLog(t *testing.T) {
-	m, first, restores := New(goldenCluster), entry.NewMixSeed(), 0
-	for n, seed := int64(1), first; n <= 100; n, seed = n+1, entry.NewMixSeed() {
-		batch, reply := proposeWith(m, seed, 1.8e12+100*n)
-		if batch.Ancestry.Mix() != first.Mix(batch.Block) || reply.Seed != first {
-			t.Fatalf("block %d is not of the first seed", batch.Block)
+func TestUnderRules2TheFirstSeedOutlivesLeadersAndSnapshots(t *testing.T) {
+	checkSeeds(t, compat.Version2)
+}
+
+func TestEachBlockHasTheNewestSeed(t *testing.T) { checkSeeds(t, compat.Rules.Newest) }
+
+// checkSeeds also makes sure that the seed stays out of the log.
+func checkSeeds(t *testing.T, rules compat.Version) {
+	m, want, restores := New(goldenCluster), entry.NewMixSeed(), 0
+	for n, seed := int64(1), want; n <= 100; n, seed = n+1, entry.NewMixSeed() {
+		batch, reply := proposeWith(m, rules, seed, 1.8e12+100*n)
+		if rules > compat.Version2 {
+			want = seed
+		}
+		if batch.Ancestry.Mix() != want.Mix(batch.Block) || reply.Seed != want {
+			t.Fatalf("block %d is of another seed", batch.Block)
 		}
 		for _, public := range []msgp.Marshaler{batch, new(m.Head()), m.ExportLedger(nil)} {
-			if data, _ := public.MarshalMsg(nil); bytes.Contains(data, first[:]) {
+			if data, _ := public.MarshalMsg(nil); bytes.Contains(data, want[:]) {
 				t.Fatalf("a %T has the seed", public)
 			}
 		}
@@ -44,12 +54,12 @@ func TestTheFirstSeedOutlivesLeadersAndSnapshotsAndStaysOutOfTheLog(t *testing.T
 
 func TestARecoveredLogHasANewSeed(t *testing.T) {
 	lost, seed := New(goldenCluster), entry.NewMixSeed()
-	last, _ := proposeWith(lost, entry.NewMixSeed(), 1.8e12)
+	last, _ := proposeWith(lost, compat.Version2, entry.NewMixSeed(), 1.8e12)
 	m, err := Resume(goldenCluster, &ledger.Ledger{Head: lost.Head()}, lost.ExportTeams()())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if batch, _ := proposeWith(m, seed, 1.8e12); batch.Ancestry.Mix() != seed.Mix(2) || batch.Ancestry.Header().ParentHash != last.Ancestry.Hash() {
+	if batch, _ := proposeWith(m, compat.Version2, seed, 1.8e12); batch.Ancestry.Mix() != seed.Mix(2) || batch.Ancestry.Header().ParentHash != last.Ancestry.Hash() {
 		t.Errorf("the recovered log goes on with %+v", batch.Ancestry.Header())
 	}
 }

@@ -42,7 +42,8 @@ type Machine struct {
 	// switched makes the first proposal under new rules begin a block, so that no block has two versions. It is false between proposals.
 	switched bool
 
-	// seed is that of the log's first proposal, or of the first after a recovery. Only snapshots and replies to submissions have it.
+	// seed is that of the last proposal. Under rules 2 it is that of the log's first, or of the first after a recovery.
+	// Only snapshots and replies to submissions have it.
 	seed entry.MixSeed
 
 	placement *placement.Map
@@ -93,7 +94,7 @@ func (m *Machine) Apply(p *protocol.Proposal) (*entry.Batch, []*protocol.SubmitR
 	if rules := max(p.Rules, compat.Written); rules > m.head.Rules {
 		m.head.Rules, m.head.RulesFrom, m.switched = rules, m.head.Position+1, true
 	}
-	if m.seed == (entry.MixSeed{}) {
+	if m.seed == (entry.MixSeed{}) || m.head.Rules >= compat.Version3 {
 		m.seed = p.Seed
 	}
 	m.tick(p.WallMs)
