@@ -91,3 +91,13 @@ That a recovery begins a new block, and so a new sum, was only read.
 
 The changed tests of filters' pages and of the bench's subscribers are stricter than before, since they compare whole indices.
 The simulation's test on 1, 3 and 16 groups takes the first seed with a chain of voids, fails if there is none, and skips no seed that fails. So it is as strict.
+
+## A bound for each block
+
+A tester sent three calls of 35,000 logs each, and `logIndex` reached 105,000. The option above was turned down because one client could delay all others, but submissions now name their payer.
+
+Under rules 3 an attempt whose claim does not fit the block is turned down as `BlockFull`, and its gateway tries again a block later. A payer may take four times what it leaves free, which admits the largest transaction.
+The last 8,192 indices are only for claims of up to 8 logs. The lane gives such a transaction back, and blames its client for what it has spoiled.
+
+This caps the network at 655,000 logs a second. A few payers who together emit about 570,000 a second, which takes over 200M gas, can delay transactions with more than 8 logs. One with over 40,000 logs must come early in a block.
+`TestNoLogsIndexPasses16Bits` and `TestAPayerThatFillsABlockWithLogsLeavesRoomForOthers` fail without the rule. The marked test of bug 91 now fills its block with fewer and larger logs.

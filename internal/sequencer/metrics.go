@@ -16,6 +16,7 @@ var statusNames = map[protocol.Status]string{
 	protocol.Placed: "placed", protocol.Duplicate: "duplicate", protocol.NonceUsed: "nonce_used", protocol.NonceGap: "nonce_gap",
 	protocol.Stale: "stale", protocol.UnknownCode: "unknown_code", protocol.Spoiled: "spoiled",
 	protocol.OtherBlock: "other_block", protocol.Inexact: "inexact", protocol.Dependent: "dependent", protocol.Full: "full", protocol.Revoked: "revoked",
+	protocol.BlockFull: "block_full",
 }
 
 // Every sequencer counts all the records that it applies, so take the largest, not the sum.

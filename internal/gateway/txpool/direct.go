@@ -192,6 +192,8 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 		}
 	case protocol.Revoked:
 		p.keyRevoked(j)
+	case protocol.BlockFull:
+		p.restFor(j, forBlock, entry.BlockInterval)
 	case protocol.Full:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.UnknownCode:

@@ -237,6 +237,7 @@ const (
 	forLaneGroup cause = "too many transactions are waiting, and a group that this one needs is not answering the lane in time"
 	forBusyLane  cause = "too many transactions are waiting, and the lane could not take this one"
 	forDryRun    cause = "too many transactions are waiting, and what this one would do has yet to be found out"
+	forBlock     cause = "too many transactions are waiting, and the blocks have no room for this one's logs"
 )
 
 // rest has a job try again later, each time after twice as long.

@@ -348,6 +348,8 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.rest(j, forLaneGroup)
 	case protocol.KeyRevoked:
 		p.keyRevoked(j)
+	case protocol.NextBlock:
+		p.restFor(j, forBlock, entry.BlockInterval)
 	case protocol.LogFull:
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.KeysMove:

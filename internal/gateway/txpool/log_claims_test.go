@@ -2,6 +2,7 @@ package txpool_test
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 )
@@ -128,4 +130,34 @@ func TestTransactionsWithManyLogsRunOnAHotKey(t *testing.T) {
 		s.runs(promptly)
 	}
 	n.isLeftEmpty()
+}
+
+func TestNoLogsIndexPasses16Bits(t *testing.T) {
+	for name, isHot := range map[string]bool{"direct": false, "lane": true} {
+		t.Run(name, func(t *testing.T) {
+			loud := addressIn(0, "loud")
+			p := program.New()
+			if isHot {
+				p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE)
+			}
+			emit(p, 35_000)
+			n := start(t, setup{gateways: 2, version: compat.Version3, contracts: map[common.Address]cluster.Account{loud: {Code: p.Bytes()}}})
+			if n.perGas = 0; isHot {
+				n.heat(entry.Key{Address: loud})
+			}
+			var all []*submission
+			for i := range 12 {
+				all = append(all, n.gateways[i%2].take(n.newAccount().withGas(limits.TxGas, &loud, nil)))
+			}
+			for _, s := range all {
+				s.runs(5 * time.Second)
+			}
+			for _, e := range n.log {
+				if last := e.FirstLog + uint64(e.LogClaim) - 1; last > math.MaxUint16 {
+					t.Errorf("a log of block %d has the index %d", e.Block, last)
+				}
+			}
+			n.isLeftEmpty()
+		})
+	}
 }

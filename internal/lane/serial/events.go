@@ -80,7 +80,7 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 	l.chain.wrong = true
 
 	switch status {
-	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode: // a client can arrange these
+	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode, protocol.BlockFull: // a client can arrange these
 		if isOwnFault {
 			l.chain.blame(j, false)
 		}
@@ -92,6 +92,8 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 		l.giveBack(j, protocol.NonceTaken, nil)
 	case protocol.Revoked:
 		l.giveBack(j, protocol.KeyRevoked, nil)
+	case protocol.BlockFull:
+		l.giveBack(j, protocol.NextBlock, nil)
 	case protocol.Full:
 		l.giveBack(j, protocol.LogFull, nil)
 	case protocol.UnknownCode:

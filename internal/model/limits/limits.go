@@ -27,6 +27,8 @@ const (
 	// An exact attempt emits all that it claims, so these two bound the gaps that wrong predictions leave among the indices of a block's logs.
 	OrdinaryLogs = 8
 	InexactLogs  = 16384
+	// BlockLogs bounds what all the attempts of a block claim, from rules 3 on. Some indexers keep only 16 bits of a log's index.
+	BlockLogs = 1<<16 - 1
 )
 
 // What those limits imply. No transaction can reach any of these.

@@ -106,6 +106,7 @@ const (
 	LogFull                    // the log takes no new transactions
 	NotAdmitted                // its run adds more than was Admitted
 	KeyRevoked                 // the log has turned it down as Revoked
+	NextBlock                  // the log has turned it down as BlockFull
 )
 
 // Returned says that the lane will make no further attempt at an offer.

@@ -191,6 +191,8 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 		answer.Status = protocol.Dependent
 	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry || s.NotBefore > m.head.Block:
 		answer.Status = protocol.OtherBlock
+	case m.head.Rules >= compat.Version3 && !m.logs.hasRoom(&s.Payer, a.LogClaim):
+		answer.Status = protocol.BlockFull
 	default:
 		answer = m.checkWitnesses(a.Claims)
 	}
@@ -222,7 +224,7 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	added := &attempt{Entry: e, PlacedMs: m.clockMs, SavedMs: m.clockMs, Tag: s.Tag, Node: node, Payer: s.Payer}
 	m.senders.add(added)
 	e.Payer = m.teams.NumberOf(added.Payer.Team) // which is now that of the first attempt
-	m.logs.taken += uint64(e.LogRoom())          // which follows NoDeploy, likewise
+	m.logs.take(&s.Payer, e)                     // which follows NoDeploy, likewise
 	m.senders.barCreated(e.Claims)
 	batch.Entries = append(batch.Entries, e)
 	return placed(e)

@@ -29,6 +29,7 @@ type image struct {
 	WallMs, ClockMs int64
 	Floor           entry.Position
 	TakenLogs       uint64
+	TakenLogsBy     map[string]int `msg:",omitempty"`
 	RiskedLogs      map[string]int
 	Writers         []writerImage
 	Table           []valueImage // empty once the table has been moved

@@ -176,124 +176,146 @@ func (z *gatewayImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
-	// string "Head"
-	o = append(o, 0xde, 0x0, 0x11, 0xa4, 0x48, 0x65, 0x61, 0x64)
-	o, err = z.Head.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Head")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
+	_ = zb0001Mask
+	if z.TakenLogsBy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Seed"
-	o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x64)
-	o = msgp.AppendBytes(o, (z.Seed)[:])
-	// string "WallMs"
-	o = append(o, 0xa6, 0x57, 0x61, 0x6c, 0x6c, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.WallMs)
-	// string "ClockMs"
-	o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.ClockMs)
-	// string "Floor"
-	o = append(o, 0xa5, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
-	o = msgp.AppendUint64(o, uint64(z.Floor))
-	// string "TakenLogs"
-	o = append(o, 0xa9, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x4c, 0x6f, 0x67, 0x73)
-	o = msgp.AppendUint64(o, z.TakenLogs)
-	// string "RiskedLogs"
-	o = append(o, 0xaa, 0x52, 0x69, 0x73, 0x6b, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.RiskedLogs)))
-	for za0002, za0003 := range z.RiskedLogs {
-		o = msgp.AppendString(o, za0002)
-		o = msgp.AppendInt(o, za0003)
-	}
-	// string "Writers"
-	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-	for za0004 := range z.Writers {
-		o, err = z.Writers[za0004].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Head"
+		o = append(o, 0xa4, 0x48, 0x65, 0x61, 0x64)
+		o, err = z.Head.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0004)
+			err = msgp.WrapError(err, "Head")
 			return
 		}
-	}
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-	for za0005 := range z.Table {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Table[za0005].Key)[:])
-		o = msgp.AppendUint64(o, z.Table[za0005].Value)
-	}
-	// string "Pending"
-	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0007 := range z.Pending {
-		o, err = z.Pending[za0007].MarshalMsg(o)
+		// string "Seed"
+		o = append(o, 0xa4, 0x53, 0x65, 0x65, 0x64)
+		o = msgp.AppendBytes(o, (z.Seed)[:])
+		// string "WallMs"
+		o = append(o, 0xa6, 0x57, 0x61, 0x6c, 0x6c, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.WallMs)
+		// string "ClockMs"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x6f, 0x63, 0x6b, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.ClockMs)
+		// string "Floor"
+		o = append(o, 0xa5, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
+		o = msgp.AppendUint64(o, uint64(z.Floor))
+		// string "TakenLogs"
+		o = append(o, 0xa9, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x4c, 0x6f, 0x67, 0x73)
+		o = msgp.AppendUint64(o, z.TakenLogs)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "TakenLogsBy"
+			o = append(o, 0xab, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x4c, 0x6f, 0x67, 0x73, 0x42, 0x79)
+			o = msgp.AppendMapHeader(o, uint32(len(z.TakenLogsBy)))
+			for za0002, za0003 := range z.TakenLogsBy {
+				o = msgp.AppendString(o, za0002)
+				o = msgp.AppendInt(o, za0003)
+			}
+		}
+		// string "RiskedLogs"
+		o = append(o, 0xaa, 0x52, 0x69, 0x73, 0x6b, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.RiskedLogs)))
+		for za0004, za0005 := range z.RiskedLogs {
+			o = msgp.AppendString(o, za0004)
+			o = msgp.AppendInt(o, za0005)
+		}
+		// string "Writers"
+		o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
+		for za0006 := range z.Writers {
+			o, err = z.Writers[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Writers", za0006)
+				return
+			}
+		}
+		// string "Table"
+		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
+		for za0007 := range z.Table {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendBytes(o, (z.Table[za0007].Key)[:])
+			o = msgp.AppendUint64(o, z.Table[za0007].Value)
+		}
+		// string "Pending"
+		o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+		for za0009 := range z.Pending {
+			o, err = z.Pending[za0009].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending", za0009)
+				return
+			}
+		}
+		// string "Lane"
+		o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
+		o, err = z.Lane.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0007)
+			err = msgp.WrapError(err, "Lane")
 			return
 		}
-	}
-	// string "Lane"
-	o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
-	o, err = z.Lane.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane")
-		return
-	}
-	// string "Gateways"
-	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0008, za0009 := range z.Gateways {
-		o = msgp.AppendString(o, za0008)
-		o, err = za0009.MarshalMsg(o)
+		// string "Gateways"
+		o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
+		for za0010, za0011 := range z.Gateways {
+			o = msgp.AppendString(o, za0010)
+			o, err = za0011.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Gateways", za0010)
+				return
+			}
+		}
+		// string "Placements"
+		o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
+		for za0012 := range z.Placements {
+			o, err = z.Placements[za0012].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Placements", za0012)
+				return
+			}
+		}
+		// string "Moves"
+		o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+		for za0013 := range z.Moves {
+			o, err = z.Moves[za0013].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves", za0013)
+				return
+			}
+		}
+		// string "Teams"
+		o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
+		o, err = z.Teams.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Gateways", za0008)
+			err = msgp.WrapError(err, "Teams")
 			return
 		}
-	}
-	// string "Placements"
-	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0010 := range z.Placements {
-		o, err = z.Placements[za0010].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0010)
-			return
+		// string "Filters"
+		o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
+		for za0014, za0015 := range z.Filters {
+			o = msgp.AppendString(o, za0014)
+			o, err = za0015.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Filters", za0014)
+				return
+			}
 		}
+		// string "FiltersSweptAt"
+		o = append(o, 0xae, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
+		o = msgp.AppendUint64(o, z.FiltersSweptAt)
 	}
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0011 := range z.Moves {
-		o, err = z.Moves[za0011].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0011)
-			return
-		}
-	}
-	// string "Teams"
-	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
-	o, err = z.Teams.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Teams")
-		return
-	}
-	// string "Filters"
-	o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
-	for za0012, za0013 := range z.Filters {
-		o = msgp.AppendString(o, za0012)
-		o, err = za0013.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Filters", za0012)
-			return
-		}
-	}
-	// string "FiltersSweptAt"
-	o = append(o, 0xae, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
-	o = msgp.AppendUint64(o, z.FiltersSweptAt)
 	return
 }
 
@@ -355,17 +377,17 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TakenLogs")
 				return
 			}
-		case "RiskedLogs":
+		case "TakenLogsBy":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RiskedLogs")
+				err = msgp.WrapError(err, "TakenLogsBy")
 				return
 			}
-			if z.RiskedLogs == nil {
-				z.RiskedLogs = make(map[string]int, zb0003)
-			} else if len(z.RiskedLogs) > 0 {
-				clear(z.RiskedLogs)
+			if z.TakenLogsBy == nil {
+				z.TakenLogsBy = make(map[string]int, zb0003)
+			} else if len(z.TakenLogsBy) > 0 {
+				clear(z.TakenLogsBy)
 			}
 			for zb0003 > 0 {
 				var za0003 int
@@ -373,85 +395,113 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var za0002 string
 				za0002, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RiskedLogs")
+					err = msgp.WrapError(err, "TakenLogsBy")
 					return
 				}
 				za0003, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RiskedLogs", za0002)
+					err = msgp.WrapError(err, "TakenLogsBy", za0002)
 					return
 				}
-				z.RiskedLogs[za0002] = za0003
+				z.TakenLogsBy[za0002] = za0003
+			}
+		case "RiskedLogs":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RiskedLogs")
+				return
+			}
+			if z.RiskedLogs == nil {
+				z.RiskedLogs = make(map[string]int, zb0004)
+			} else if len(z.RiskedLogs) > 0 {
+				clear(z.RiskedLogs)
+			}
+			for zb0004 > 0 {
+				var za0005 int
+				zb0004--
+				var za0004 string
+				za0004, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RiskedLogs")
+					return
+				}
+				za0005, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RiskedLogs", za0004)
+					return
+				}
+				z.RiskedLogs[za0004] = za0005
 			}
 		case "Writers":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Writers")
 				return
 			}
-			if cap(z.Writers) >= int(zb0004) {
-				z.Writers = (z.Writers)[:zb0004]
+			if cap(z.Writers) >= int(zb0005) {
+				z.Writers = (z.Writers)[:zb0005]
 			} else {
-				z.Writers = make([]writerImage, zb0004)
+				z.Writers = make([]writerImage, zb0005)
 			}
-			for za0004 := range z.Writers {
-				bts, err = z.Writers[za0004].UnmarshalMsg(bts)
+			for za0006 := range z.Writers {
+				bts, err = z.Writers[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0004)
+					err = msgp.WrapError(err, "Writers", za0006)
 					return
 				}
 			}
 		case "Table":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
-			if cap(z.Table) >= int(zb0005) {
-				z.Table = (z.Table)[:zb0005]
+			if cap(z.Table) >= int(zb0006) {
+				z.Table = (z.Table)[:zb0006]
 			} else {
-				z.Table = make([]valueImage, zb0005)
+				z.Table = make([]valueImage, zb0006)
 			}
-			for za0005 := range z.Table {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0007 := range z.Table {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0005)
+					err = msgp.WrapError(err, "Table", za0007)
 					return
 				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 					return
 				}
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0005].Key)[:])
+				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0007].Key)[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0005, "Key")
+					err = msgp.WrapError(err, "Table", za0007, "Key")
 					return
 				}
-				z.Table[za0005].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Table[za0007].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0005, "Value")
+					err = msgp.WrapError(err, "Table", za0007, "Value")
 					return
 				}
 			}
 		case "Pending":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0007) {
-				z.Pending = (z.Pending)[:zb0007]
+			if cap(z.Pending) >= int(zb0008) {
+				z.Pending = (z.Pending)[:zb0008]
 			} else {
-				z.Pending = make([]attemptImage, zb0007)
+				z.Pending = make([]attemptImage, zb0008)
 			}
-			for za0007 := range z.Pending {
-				bts, err = z.Pending[za0007].UnmarshalMsg(bts)
+			for za0009 := range z.Pending {
+				bts, err = z.Pending[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0007)
+					err = msgp.WrapError(err, "Pending", za0009)
 					return
 				}
 			}
@@ -462,68 +512,68 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Gateways":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]gatewayImage, zb0008)
+				z.Gateways = make(map[string]gatewayImage, zb0009)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0008 > 0 {
-				var za0009 gatewayImage
-				zb0008--
-				var za0008 string
-				za0008, bts, err = msgp.ReadStringBytes(bts)
+			for zb0009 > 0 {
+				var za0011 gatewayImage
+				zb0009--
+				var za0010 string
+				za0010, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				bts, err = za0009.UnmarshalMsg(bts)
+				bts, err = za0011.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0008)
+					err = msgp.WrapError(err, "Gateways", za0010)
 					return
 				}
-				z.Gateways[za0008] = za0009
+				z.Gateways[za0010] = za0011
 			}
 		case "Placements":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0009) {
-				z.Placements = (z.Placements)[:zb0009]
+			if cap(z.Placements) >= int(zb0010) {
+				z.Placements = (z.Placements)[:zb0010]
 			} else {
-				z.Placements = make([]entry.Placement, zb0009)
+				z.Placements = make([]entry.Placement, zb0010)
 			}
-			for za0010 := range z.Placements {
-				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
+			for za0012 := range z.Placements {
+				bts, err = z.Placements[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Placements", za0010)
+					err = msgp.WrapError(err, "Placements", za0012)
 					return
 				}
 			}
 		case "Moves":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0010) {
-				z.Moves = (z.Moves)[:zb0010]
+			if cap(z.Moves) >= int(zb0011) {
+				z.Moves = (z.Moves)[:zb0011]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0010)
+				z.Moves = make([]protocol.MoveState, zb0011)
 			}
-			for za0011 := range z.Moves {
-				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
+			for za0013 := range z.Moves {
+				bts, err = z.Moves[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0011)
+					err = msgp.WrapError(err, "Moves", za0013)
 					return
 				}
 			}
@@ -534,32 +584,32 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Filters":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Filters")
 				return
 			}
 			if z.Filters == nil {
-				z.Filters = make(map[string]protocol.InstalledFilter, zb0011)
+				z.Filters = make(map[string]protocol.InstalledFilter, zb0012)
 			} else if len(z.Filters) > 0 {
 				clear(z.Filters)
 			}
-			for zb0011 > 0 {
-				var za0013 protocol.InstalledFilter
-				zb0011--
-				var za0012 string
-				za0012, bts, err = msgp.ReadStringBytes(bts)
+			for zb0012 > 0 {
+				var za0015 protocol.InstalledFilter
+				zb0012--
+				var za0014 string
+				za0014, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Filters")
 					return
 				}
-				bts, err = za0013.UnmarshalMsg(bts)
+				bts, err = za0015.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Filters", za0012)
+					err = msgp.WrapError(err, "Filters", za0014)
 					return
 				}
-				z.Filters[za0012] = za0013
+				z.Filters[za0014] = za0015
 			}
 		case "FiltersSweptAt":
 			z.FiltersSweptAt, bts, err = msgp.ReadUint64Bytes(bts)
@@ -581,41 +631,48 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *image) Msgsize() (s int) {
-	s = 3 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 10 + msgp.Uint64Size + 11 + msgp.MapHeaderSize
-	if z.RiskedLogs != nil {
-		for za0002, za0003 := range z.RiskedLogs {
+	s = 3 + 5 + z.Head.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.MapHeaderSize
+	if z.TakenLogsBy != nil {
+		for za0002, za0003 := range z.TakenLogsBy {
 			_ = za0003
 			s += msgp.StringPrefixSize + len(za0002) + msgp.IntSize
 		}
 	}
+	s += 11 + msgp.MapHeaderSize
+	if z.RiskedLogs != nil {
+		for za0004, za0005 := range z.RiskedLogs {
+			_ = za0005
+			s += msgp.StringPrefixSize + len(za0004) + msgp.IntSize
+		}
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Writers {
-		s += z.Writers[za0004].Msgsize()
+	for za0006 := range z.Writers {
+		s += z.Writers[za0006].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Pending {
-		s += z.Pending[za0007].Msgsize()
+	for za0009 := range z.Pending {
+		s += z.Pending[za0009].Msgsize()
 	}
 	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-		for za0008, za0009 := range z.Gateways {
-			_ = za0009
-			s += msgp.StringPrefixSize + len(za0008) + za0009.Msgsize()
+		for za0010, za0011 := range z.Gateways {
+			_ = za0011
+			s += msgp.StringPrefixSize + len(za0010) + za0011.Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0010 := range z.Placements {
-		s += z.Placements[za0010].Msgsize()
+	for za0012 := range z.Placements {
+		s += z.Placements[za0012].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0011 := range z.Moves {
-		s += z.Moves[za0011].Msgsize()
+	for za0013 := range z.Moves {
+		s += z.Moves[za0013].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
 	if z.Filters != nil {
-		for za0012, za0013 := range z.Filters {
-			_ = za0013
-			s += msgp.StringPrefixSize + len(za0012) + za0013.Msgsize()
+		for za0014, za0015 := range z.Filters {
+			_ = za0015
+			s += msgp.StringPrefixSize + len(za0014) + za0015.Msgsize()
 		}
 	}
 	s += 15 + msgp.Uint64Size

@@ -17,12 +17,15 @@ import (
 
 const logsEach = 2000 // of a transaction that is not heavy
 
-// fillBlock sends bursts of transactions until a block has more than least logs, and most at most. It returns that block, and how many it has.
-func (c *client) fillBlock(least, most int) (block string, logs int) {
+// fillBlock sends bursts of transactions until a block has more than least logs, and most at most. Each log has so many bytes.
+// It returns that block, and how many it has.
+func (c *client) fillBlock(least, most, bytes int) (block string, logs int) {
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
 		sends := make([]rpc.BatchElem, most/logsEach)
 		for i := range sends {
-			sends[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{newAccount().Sign(nil, hostile.Log(logsEach, 0))}, Result: new(string)}
+			sender := newAccount()
+			sender.Gas += uint64(logsEach * 8 * bytes)
+			sends[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{sender.Sign(nil, hostile.Log(logsEach, bytes))}, Result: new(string)}
 		}
 		first := testnet.Quantity(c.Call("eth_getBlockByNumber", "pending", false).Get("number"))
 		if err := c.RPC.BatchCall(sends); err != nil {
@@ -42,7 +45,7 @@ func (c *client) fillBlock(least, most int) (block string, logs int) {
 // A block is the least that Ethereum's tools can ask for.
 func TestOneBlocksLogsAreNotBoundAsARangesAre(t *testing.T) {
 	c := start(t, devnet.Config{Shape: smallest}).client(0)
-	block, logs := c.fillBlock(limits.Events, 2*limits.Events)
+	block, logs := c.fillBlock(limits.Events, 2*limits.Events, 0)
 	if found, err := c.Try("eth_getLogs", object{"fromBlock": block, "toBlock": block}); found.Get("#").Int() != int64(1+logs) {
 		t.Errorf("the block has its opening log and %d more, and its client got %d: %v", logs, found.Get("#").Int(), err)
 	}
@@ -51,7 +54,7 @@ func TestOneBlocksLogsAreNotBoundAsARangesAre(t *testing.T) {
 func TestEveryBlockFitsInAReply(t *testing.T) {
 	known.Bug(t, 91).MayFailWith("response too large")
 	c := start(t, devnet.Config{Shape: smallest}).client(0)
-	block, logs := c.fillBlock(140_000, 1_000_000)
+	block, logs := c.fillBlock(36_000, 100_000, 768)
 	if _, err := c.Try("eth_getBlockReceipts", block); err != nil {
 		t.Errorf("a block with %d logs: %v", logs, err)
 	}
