@@ -82,3 +82,16 @@ Only read:
 - A healthy network sends nothing for the list's lease, and a node that starts has it with its first answer from the leader, which readiness needs too.
   In an outage each node asks one relay ten times a second, beside the four questions a second to each sequencer that it asked before. Large networks were not tried.
 - `weft team revoke` need not wait for a gateway whose removal has returned: by then no node gives that gateway any data, or saves what it sends.
+
+## Two cases that were left
+A tester showed both on real processes.
+
+**A gateway that had just been removed, and was cut off, honoured a key for 5 s after `weft team revoke` had succeeded.** The command waited only for listed gateways.
+The leader now says how long it has had its list, and the command waits until that is a whole lease. So a revocation takes up to 10 s just after a change of nodes, or after the leader's start if the nodes have ever changed.
+`TestARevocationWaitsForAGatewayThatHasJustBeenRemoved` fails without that.
+
+**A host that was cut off from the other nodes answered an old certificate of the operator.** `weft operator replace` now tells each node itself. Unlike a list of nodes, that gives no rights:
+the new certificate is the proof, and it shuts out only older ones. `TestAHostThatHearsOnlyTheOperatorRefusesAnOldCertificate` fails without that.
+
+**Still open:** a node that neither the other nodes nor the command reach, but a thief does. `TestAHostThatHearsNobodyRefusesAnOldCertificate` is expected to fail.
+To put the operator's calls under the lease would close it. That was not built, since a node can't tell a cut from the loss of all sequencers, and `weft backup` must then still copy state and history for the recovery.

@@ -22,3 +22,9 @@ If a log has gone back unheard, and has then changed its list of nodes, a machin
 The tester who found it made the fix.
 A second tester ran that case again on real processes, and the log went on. Then all disks of a network were put back to before a transaction, with a relay added before the copy, between the copy and the transaction, or after both.
 The memo stopped the log each time, and did not when no transaction was lost. The test passed five times, and fails without the fix.
+
+## A lost revocation went unnoticed
+A tester revoked a key, and put every node's folder back to an earlier copy. The log went on, and the key worked again: a sequencer's memo noted only batches with transactions.
+
+It now also notes a batch that changes a team, and the first batch after a change of the nodes or of the operator's certificate. So such a log stops, as one that has lost a transaction does.
+That batch follows the change by up to a block, and a memo does not outlast its machine's restart. `TestALogThatHasLostARevocationStops` fails without the fix.

@@ -47,3 +47,9 @@ But now that batches carry the settings, a survivor's teams need not go beyond i
 Only a survivor under rules 1 still gives its uncommitted changes, since nothing else has them. Test: `TestTheRemainsTeamsLackAChangeThatWasNeverCommitted`.
 
 Only read: `Batch.Teams` and a footer's teams have no reader in a gateway, so no client gets them.
+
+## A revocation that history had not sealed
+A tester revoked a key, and lost all nodes' disks 5 s later. History's store survived, but its next segment was up to a minute away, so the key worked again after the recovery.
+
+`weft team revoke` now has history seal the block, and waits for that. It costs one small segment. If history is down, or takes over 10 s, the command still succeeds, since the key is dead, and says what a recovery would do.
+If history's store is lost too, the revocation survives only once a backup has copied that segment. `TestARecoveryKeepsARevocationThatHasJustBeenMade` fails without the fix.

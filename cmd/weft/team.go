@@ -165,6 +165,9 @@ func teamRevokeCommand() *cobra.Command {
 		if len(lapsed) > 0 {
 			cmd.PrintErrf("No confirmation from %s, whose lease has run out. Such a gateway takes no key until it reaches the leader.\n", strings.Join(lapsed, ", "))
 		}
+		if err := teamadmin.Seal(ctx, n); err != nil { // the keys are dead all the same
+			cmd.PrintErrf("Until history has sealed this, a recovery after the loss of all disks would bring the keys back: %v.\n", err)
+		}
 		return nil
 	})
 }

@@ -107,10 +107,12 @@ type applier struct {
 	moving    atomic.Bool  // a move is under way
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
-	index      uint64 // of the last record. The next must follow it, or be a snapshot
-	roster     protocol.Roster
-	snapshotAt time.Time
-	bytes      int // applied since then
+	index         uint64 // of the last record. The next must follow it, or be a snapshot
+	roster        protocol.Roster
+	rosterAt      time.Time // when this node had put it in force
+	rosterChanged bool      // since the last batch
+	snapshotAt    time.Time
+	bytes         int // applied since then
 }
 
 func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
@@ -155,6 +157,7 @@ func (a *applier) do(t task) error {
 		return a.restore(t.record.Data)
 	case len(t.record.Data) == 0:
 	case t.record.Kind == consensus.Changed:
+		a.rosterChanged = true
 		return a.applyRoster(t.record.Data)
 	default:
 		return a.apply(t.record, t.round)
@@ -208,6 +211,7 @@ func (a *applier) applyRoster(data []byte) error {
 	if err := a.s.env.Learn(&roster); err != nil || roster.Log == 0 {
 		return err
 	}
+	a.rosterAt = time.Now()
 	a.s.proofs.named.Store(&namedRoster{roster, a.head().Time})
 	a.s.notes.change(func(n *notes) { n.MayFound = false })
 	return nil
@@ -219,7 +223,8 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 		return err
 	}
 	a.advance()
-	if len(batch.Entries) > 0 {
+	if len(batch.Entries) > 0 || len(batch.Teams) > 0 || a.rosterChanged {
+		a.rosterChanged = false
 		proof := protocol.ProofOf(batch)
 		proof.Log, proof.Roster = a.roster.Log, a.roster.Revision()
 		if err := a.s.witness.check(proof); err != nil {

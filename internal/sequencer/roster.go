@@ -104,8 +104,9 @@ func inTurn[Request, Reply any](turn chan struct{}, handle func(context.Context,
 
 // A view is the ordered state at a moment when this node led.
 type view struct {
-	roster protocol.Roster
-	head   protocol.Head
+	roster    protocol.Roster
+	head      protocol.Head
+	rosterAge time.Duration
 }
 
 func (s *sequencer) look(ctx context.Context) (*view, error) {
@@ -117,7 +118,7 @@ func (s *sequencer) look(ctx context.Context) (*view, error) {
 			}
 			r, _ := s.env.Roster()
 			r.Retired = s.applier.roster.Retired
-			done(&view{r, m.Head()}, nil)
+			done(&view{r, m.Head(), time.Since(s.applier.rosterAt)}, nil)
 		})
 	})
 }
@@ -147,6 +148,7 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 		c, err = plan(s.env.Cluster, now.roster, request)
 	}
 	if err == nil && c == nil {
+		now.roster.AgeMs = now.rosterAge.Milliseconds()
 		return &now.roster, nil
 	}
 	if err == nil && c.leaving != nil {

@@ -9,7 +9,8 @@ import (
 	"weft.dev/weft/internal/platform/node"
 )
 
-// A witness keeps, in the machine's memory, the proof of the newest batch with a transaction that a sequencer has applied there.
+// A witness keeps, in the machine's memory, the proof of the newest batch that a sequencer has applied there, of those that
+// have a transaction or a change of a team, or follow a change of the roster.
 // So a log whose disks have all gone back is stopped though no other node can be heard, unless the machines have restarted too.
 //
 // It is shown only when a leader canvasses, and is judged like any other node's proof. Consensus knows nothing of it.

@@ -11416,8 +11416,8 @@ func (z *Returned) Msgsize() (s int) {
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Past == nil {
 		zb0001Len--
@@ -11426,6 +11426,10 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Names == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.AgeMs == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -11491,6 +11495,11 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Names"
 			o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Names)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "AgeMs"
+			o = append(o, 0xa5, 0x41, 0x67, 0x65, 0x4d, 0x73)
+			o = msgp.AppendInt64(o, z.AgeMs)
 		}
 	}
 	return
@@ -11672,6 +11681,12 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Names")
 				return
 			}
+		case "AgeMs":
+			z.AgeMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AgeMs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11698,7 +11713,7 @@ func (z *Roster) Msgsize() (s int) {
 	for za0004 := range z.Quarantines.List {
 		s += z.Quarantines.List[za0004].Msgsize()
 	}
-	s += 6 + msgp.Uint64Size
+	s += 6 + msgp.Uint64Size + 6 + msgp.Int64Size
 	return
 }
 

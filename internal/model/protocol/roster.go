@@ -17,6 +17,7 @@ var (
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
 	// A host that does not know its log yet lists itself, and is refused if the node has it in another group.
+	// An operator who gives the serial number of its own certificate as OldestOperator has the node refuse all older ones.
 	// It is the only call that is left to a removed node, which finds out by it.
 	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, history, operator).ForAnyCertificate()
 )
@@ -37,6 +38,8 @@ type Roster struct {
 	Quarantines Quarantines
 	// Names is a hash of the nodes' names. It is set only where WatchRoster leaves out Nodes.
 	Names uint64 `msg:",omitempty" json:"-"`
+	// AgeMs is how long the leader has gone by this roster. It is set only in the answer to ChangeNodes, and not by the second release.
+	AgeMs int64 `msg:",omitempty" json:"-"`
 }
 
 // A PastLog is one that a recovery has ended. Its blocks up to LastBlock are those of the later log too.

@@ -101,7 +101,7 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 	if leaving.Role == cluster.Gateway || leaving.Role == cluster.Lane { // whose calls are taken only under a lease
 		patience, meanwhile = protocol.Lease+protocol.LeaseMargin, "give no data to any gateway or lane"
 	}
-	if late := e.unaware(ctx, patience, func(r *protocol.Roster) bool { return r.Version >= e.File.Version }); len(late) > 0 {
+	if late := e.unaware(ctx, patience, protocol.Roster{Version: e.File.Version}); len(late) > 0 {
 		if ctx.Err() != nil {
 			meanwhile = "may accept its certificate"
 		}

@@ -50,7 +50,7 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 		next = certs.NextSerial(roster.Log, roster.OldestOperator)
 	}
 	fmt.Fprintf(out, "%s has the operator's new certificate, and all earlier ones are revoked. Restart any tool that keeps running, such as \"weft backup\".\n", dir)
-	if late := e.unaware(ctx, confirmTime, func(r *protocol.Roster) bool { return r.OldestOperator >= roster.OldestOperator }); len(late) > 0 {
+	if late := e.unaware(ctx, confirmTime, protocol.Roster{OldestOperator: roster.OldestOperator}); len(late) > 0 {
 		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
 	}
 	return nil
@@ -71,14 +71,17 @@ func rosterAsAuthority(ctx context.Context, path string, out io.Writer) (*protoc
 	return ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{})
 }
 
-// unaware returns the nodes that do not confirm in time that their roster has a change.
-func (e *Editor) unaware(ctx context.Context, patience time.Duration, has func(*protocol.Roster) bool) (names []string) {
+// unaware returns the nodes that do not confirm in time that their roster is as new as that given. It tells them of a new operator.
+func (e *Editor) unaware(ctx context.Context, patience time.Duration, least protocol.Roster) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	late := slices.Clone(e.network.Members())
 	for len(late) > 0 && wait.For(ctx, pollInterval) {
-		known := health.AskAll(late, protocol.WatchRoster, &protocol.Roster{Version: math.MaxUint64})
-		late = slices.DeleteFunc(late, func(m *peers.Member) bool { return known[m.Name] != nil && has(known[m.Name]) })
+		known := health.AskAll(late, protocol.WatchRoster, &protocol.Roster{Version: math.MaxUint64, OldestOperator: least.OldestOperator})
+		late = slices.DeleteFunc(late, func(m *peers.Member) bool {
+			r := known[m.Name]
+			return r != nil && r.Version >= least.Version && r.OldestOperator >= least.OldestOperator
+		})
 	}
 	for _, m := range late {
 		names = append(names, m.Name)

@@ -12,13 +12,18 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 // confirmWait is how long gateways get to learn of a change. They ask twice a second.
 const confirmWait = 3 * time.Second
+
+// sealWait is how long history gets to seal a change.
+const sealWait = 10 * time.Second
 
 // NewKey returns an API key. The network keeps only its digest, so it can't be shown again.
 func NewKey() string { return "weft_" + rand.Text() }
@@ -77,14 +82,49 @@ func Revoke(ctx context.Context, n *peers.Network, team string, keys []common.Ha
 	// A lease that rests on an earlier reading of the teams began before now.
 	leases, cancel := context.WithTimeout(ctx, protocol.Lease+protocol.LeaseMargin)
 	defer cancel()
-	knowsAll := n.UpdateNodes(leases) == nil
-	if lapsed = awaitGateways(leases, n, changed.Version); knowsAll && lapsed == nil {
+	roster, _, err := peers.AskLeader(leases, n, protocol.ChangeNodes, &protocol.ChangeRequest{})
+	if err == nil {
+		n.SetNodes(roster.Nodes)
+	}
+	if lapsed = awaitGateways(leases, n, changed.Version); err == nil && lapsed == nil && wait.For(leases, unlistedLease(roster)) {
 		return nil, nil
 	}
 	if <-leases.Done(); ctx.Err() != nil {
 		return nil, ErrLeaseLeft
 	}
 	return lapsed, nil
+}
+
+// unlistedLease returns how much may be left of the lease of a gateway that has been removed, or given another address.
+func unlistedLease(r *protocol.Roster) time.Duration {
+	if r.Version == 0 {
+		return 0
+	}
+	return protocol.Lease + protocol.LeaseMargin - time.Duration(r.AgeMs)*time.Millisecond
+}
+
+// Seal returns once history has all changes so far, where a recovery finds them. A network without history can't be recovered.
+func Seal(ctx context.Context, n *peers.Network) error {
+	ctx, cancel := context.WithTimeout(ctx, sealWait)
+	defer cancel()
+	if len(n.History()) == 0 {
+		return nil
+	}
+	head, err := n.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	for answered := true; answered && wait.For(ctx, entry.BlockInterval); {
+		health.AskAll(n.History(), protocol.SealThrough, &protocol.BlockRequest{Number: head.Block})
+		stores := health.AskAll(n.History(), protocol.Sealed, &protocol.None{})
+		for _, store := range stores {
+			if store.Confirmed && store.EndBlock >= head.Block {
+				return nil
+			}
+		}
+		answered = len(stores) > 0
+	}
+	return fmt.Errorf("no history node has sealed block %d yet", head.Block)
 }
 
 // awaitGateways returns those that have not reached a version of the teams when the context ends.

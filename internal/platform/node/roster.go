@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
@@ -161,6 +162,9 @@ func (e *Env) AwaitLog(ctx context.Context) error {
 
 func serveRoster(e *Env) {
 	protocol.WatchRoster.Handle(e.Server, func(ctx context.Context, known *protocol.Roster) (*protocol.Roster, error) {
+		if err := e.revokeOlderOperators(rpc.OperatorSerial(ctx), known); err != nil {
+			return nil, err
+		}
 		r, changed := e.Roster()
 		if err := checkGroups(known.Nodes, r.Nodes); err != nil {
 			return nil, err
@@ -178,6 +182,17 @@ func serveRoster(e *Env) {
 		}
 		return &r, nil
 	})
+}
+
+// revokeOlderOperators lets a node that can't hear the log learn of a revocation from the operator. As at the leader, the
+// caller's own certificate is the proof, so a thief can't shut out a newer one. The serial number of a node's is 0.
+func (e *Env) revokeOlderOperators(serial uint64, told *protocol.Roster) error {
+	own, _ := e.Roster()
+	isNews := told.OldestOperator == serial && serial > own.OldestOperator
+	if !isNews || own.Log == 0 || !certs.MayRevoke(serial, own.Log, own.OldestOperator) {
+		return nil
+	}
+	return e.learn(&protocol.Roster{OldestOperator: serial}, false)
 }
 
 // checkGroups refuses a caller who has a host in another group than this node has.
