@@ -266,3 +266,17 @@ These were only read, and are left as they are:
 - An IP address that clears other teams' slots takes a share of its own quota's credits, up to what it has cleared. That moves room between addresses, and never takes the team past its quota.
 - A lost team's number is reused only after a gap in history. Whatever was charged in that gap is missing from every account, and the recovery warns of that.
 - A new network without teams needs no records of owners, except for the genesis. An upgraded one pays the 15 µs for slots that it fills in the release's contracts, and for new balances: under 2% of the hosts' time. Avoiding it takes a record for each old key, or inexact accounts.
+
+## Another team's state made room
+
+A tester's team had a quota of 10,000 bytes. It cleared another team's slots as it filled its own, and came to 99,600. The gateway counted all predicted clearing as room, though only the owner is credited.
+
+| Option | |
+|---|---|
+| Count no clearing until it is credited | A team at its quota could no longer replace its own state, which the manual promises |
+| Count no more than the team holds | Mends that run, and not a team that is at its quota |
+| Owners in every witness | Every transaction would pay for what few need |
+| **Ask the hosts, only if a transaction needs the room** | Chosen (`gateway/quota/owners.go`) |
+
+Such a transaction now waits for two round trips, the host's store and a tick of the pool. After a second, or at a host of the second release, the state counts as the team's own, as does state without an owner.
+So no transaction waits long for a group that it does not touch. The old bound, a tenth and 1 MiB past the quota, still holds for those cases. `TestAtItsQuotaATeamGetsRoomOnlyFromItsOwnState` fails without the fix.

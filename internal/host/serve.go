@@ -20,6 +20,7 @@ func (h *host) serve() {
 	handle(h, protocol.Code, (*engine).ownCode)
 	handle(h, protocol.Logs, (*engine).logs)
 	handle(h, protocol.Scan, (*engine).scan)
+	handle(h, protocol.Owners, (*engine).owners)
 	handle(h, protocol.Slots, (*engine).slots)
 	handle(h, protocol.Digest, (*engine).digest)
 	// Inline, since a goroutine would queue behind the very runs that it is to tell of.
@@ -256,6 +257,14 @@ func (e *engine) scan(ctx context.Context, request *protocol.ScanRequest) (*prot
 	workers.Spare()
 	defer workers.EndSpare()
 	return e.store.Scan(request)
+}
+
+func (e *engine) owners(ctx context.Context, request *protocol.ReadRequest) (*protocol.OwnersReply, error) {
+	if err := e.stored(ctx, request.At); err != nil {
+		return nil, err
+	}
+	owners, err := e.store.Owners(request.Keys)
+	return &protocol.OwnersReply{Owners: owners}, err
 }
 
 func (e *engine) digest(ctx context.Context, request *protocol.DigestRequest) (*protocol.DigestReply, error) {

@@ -64,6 +64,7 @@ func (m *Meter) removeCharge(c *charge) {
 func (m *Meter) adoptAccounts(reply *protocol.TeamsReply) {
 	now, changed := m.now(), map[*team]bool{}
 	m.credits.forget(now)
+	m.forgetInquiries(now)
 	for _, account := range reply.Accounts {
 		t := m.teams[account.Team]
 		t.account, t.accountAt, changed[t] = account, now, true

@@ -48,15 +48,16 @@ type Meter struct {
 	uptime   func() time.Duration // counts suspension
 	leaseEnd atomic.Int64         // an uptime
 
-	mu       sync.Mutex
-	version  uint64
-	gateways int64 // in the network
-	teams    map[string]*team
-	keys     map[common.Hash]key
-	sponsors map[common.Address]*team // by contract
-	charges  []*charge                // that the accounts do not include
-	refusals map[*team]int64          // that have yet to be reported
-	credits  creditWaits
+	mu        sync.Mutex
+	version   uint64
+	gateways  int64 // in the network
+	teams     map[string]*team
+	keys      map[common.Hash]key
+	sponsors  map[common.Address]*team // by contract
+	charges   []*charge                // that the accounts do not include
+	refusals  map[*team]int64          // that have yet to be reported
+	credits   creditWaits
+	askOwners func([]entry.Key) []uint16 // nil until the meter is Run
 	// renewed is nil while the lease on the keys is known to hold. See lease.go.
 	renewed chan struct{}
 	// fellBack has the transactions whose latest admission the anonymous team gave, in place of a tentative sponsor.
@@ -65,6 +66,7 @@ type Meter struct {
 
 type team struct {
 	protocol.Team
+	number  uint16 // as in entry.Entry.Payer, if the sequencers have said it
 	calls   *rate.Limiter
 	changes *rate.Limiter // of what it sponsors; nil until the first
 
@@ -78,7 +80,8 @@ type team struct {
 	stateByIP map[string]int64
 	gas       bucket
 
-	stakes map[string]*stake // by payer.ip
+	stakes    map[string]*stake        // by payer.ip
+	inquiries map[common.Hash]*inquiry // of its transactions
 }
 
 // A payer is the team that a transaction is charged to, and who sent it.
@@ -244,7 +247,11 @@ func (p payer) sharingIP() string {
 }
 
 func (m *Meter) check(p payer, expected use) *protocol.Refusal {
-	if refusal := m.checkAddition(p, expected.tx, expected.growth.Bytes(), len(expected.growth.Created) > 0 || expected.mayDeploy); refusal != nil {
+	others, known := m.othersBytes(p, &expected)
+	if !known {
+		return protocol.Postponed
+	}
+	if refusal := m.checkAddition(p, expected.tx, expected.growth.Bytes()+others, len(expected.growth.Created) > 0 || expected.mayDeploy); refusal != nil {
 		return refusal
 	}
 	return p.checkGas()

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
@@ -23,6 +24,9 @@ const (
 func (m *Meter) Run(ctx context.Context, env *node.Env) {
 	env.OnHealth(func(health *protocol.HealthReply) { health.TeamsVersion = m.knownVersion() })
 	go m.watchLease(ctx)
+	m.mu.Lock()
+	m.askOwners = func(keys []entry.Key) []uint16 { return ownersAtHosts(ctx, env.Network, keys) }
+	m.mu.Unlock()
 	r := reporter{meter: m, report: protocol.RefusalReport{Gateway: env.Self.Name, Life: m.life}}
 	r.deliver = func(ctx context.Context, report *protocol.RefusalReport) error {
 		_, _, err := peers.AskLeader(ctx, env.Network, protocol.ReportRefusals, report)
@@ -76,8 +80,8 @@ func (m *Meter) knownVersion() uint64 {
 func (m *Meter) update(reply *protocol.TeamsReply) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, settings := range reply.Teams {
-		m.configure(settings)
+	for i, settings := range reply.Teams {
+		m.configure(settings).number = entry.OwnerAt(reply.Numbers, i)
 	}
 	m.adoptAccounts(reply)
 	if m.version == 0 {

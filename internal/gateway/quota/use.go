@@ -1,14 +1,17 @@
 package quota
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 )
 
 // A use is what one transaction is predicted to take.
 type use struct {
-	gas    int64
-	growth entry.Growth
+	gas     int64
+	growth  entry.Growth
+	cleared []entry.Key
 
 	// These hold whatever the state.
 	signedGas int64
@@ -17,5 +20,11 @@ type use struct {
 }
 
 func predictedUse(tx *evm.Tx, r *evm.Result) use {
-	return use{gas: int64(r.GasUsed), growth: r.Growth(), signedGas: int64(tx.Gas), mayDeploy: tx.To == nil && evm.MayDeploy(tx.Data), tx: tx}
+	var cleared []entry.Key
+	for i := range r.Accesses {
+		if a := &r.Accesses[i]; a.Key.IsClearable() && a.Before != (common.Hash{}) && a.After == (common.Hash{}) {
+			cleared = append(cleared, a.Key)
+		}
+	}
+	return use{gas: int64(r.GasUsed), growth: r.Growth(), cleared: cleared, signedGas: int64(tx.Gas), mayDeploy: tx.To == nil && evm.MayDeploy(tx.Data), tx: tx}
 }

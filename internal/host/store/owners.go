@@ -177,9 +177,37 @@ func (s *Store) chooseUsual(address common.Address, first uint16) (usual uint16,
 
 // takeOwner returns a key's owner, and removes its record.
 func (s *Store) takeOwner(key *entry.Key) (uint16, error) {
+	record, err := s.ownerOf(key)
+	if record.recorded {
+		s.owners.applying.keys[*key] = keyOwner{}
+	}
+	return record.owner, err
+}
+
+// Owners returns the present owner of each key. That of a key which is zero means nothing.
+func (s *Store) Owners(keys []entry.Key) ([]uint16, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	owners := make([]uint16, len(keys))
+	for i := range keys {
+		s.writing.Lock() // for one key at a time, since it may have to be read from the disk
+		record, err := s.ownerOf(&keys[i])
+		s.writing.Unlock()
+		if err != nil {
+			return nil, err
+		}
+		owners[i] = record.owner
+	}
+	return owners, nil
+}
+
+// ownerOf returns a key's record, or else one that is not recorded, and has the usual owner.
+func (s *Store) ownerOf(key *entry.Key) (keyOwner, error) {
 	contract, _, err := s.contractOwners(key.Contract())
 	if err != nil || !contract.mixed {
-		return contract.usual, err
+		return keyOwner{owner: contract.usual}, err
 	}
 	record, changed := s.owners.applying.keys[*key]
 	if !changed {
@@ -189,10 +217,9 @@ func (s *Store) takeOwner(key *entry.Key) (uint16, error) {
 		record, err = s.storedKeyOwner(key)
 	}
 	if err != nil || !record.recorded {
-		return contract.usual, err
+		return keyOwner{owner: contract.usual}, err
 	}
-	s.owners.applying.keys[*key] = keyOwner{}
-	return record.owner, nil
+	return record, nil
 }
 
 func (s *Store) contractOwners(address common.Address) (contract contractOwners, found bool, err error) {

@@ -33,6 +33,8 @@ var (
 	// Slots returns a page of one contract's storage at once. Its values are recent, but of no one position, so they
 	// are only good as guesses. A host has little time for this, and beyond that says rpc.NotReady.
 	Slots = rpc.Define[SlotsRequest, SlotsReply](67, "Slots", gateway, lane, operator)
+	// Owners says who has paid for some keys, once the host has stored a position.
+	Owners = rpc.Define[ReadRequest, OwnersReply](77, "Owners", gateway)
 	// Progress says at once how far a host has got with running its entries, also while it is behind the log.
 	Progress = rpc.Define[None, ProgressReply](74, "Progress", gateway, operator)
 	// Stall says at once whether a host has stopped for want of its disk or a relay.
@@ -79,6 +81,11 @@ type ReadRequest struct {
 // A ReadReply has a value for each key, in order.
 type ReadReply struct {
 	Values []common.Hash
+}
+
+// An OwnersReply has each key's owner, as of the request's At or later. That of a key which is zero means nothing.
+type OwnersReply struct {
+	Owners []uint16
 }
 
 // A Part is what a caller wants of an outcome, besides its verdict, gas, state bytes and digest.

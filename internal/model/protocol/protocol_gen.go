@@ -8926,6 +8926,74 @@ func (z *OutputsRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *OwnersReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Owners"
+	o = append(o, 0x81, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
+	for za0001 := range z.Owners {
+		o = msgp.AppendUint16(o, z.Owners[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OwnersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Owners":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owners")
+				return
+			}
+			if cap(z.Owners) >= int(zb0002) {
+				z.Owners = (z.Owners)[:zb0002]
+			} else {
+				z.Owners = make([]uint16, zb0002)
+			}
+			for za0001 := range z.Owners {
+				z.Owners[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owners", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OwnersReply) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Owners) * (msgp.Uint16Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Part) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -16407,41 +16475,62 @@ func (z *TeamsExport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Version"
-	o = append(o, 0x86, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Count"
-	o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.Count)
-	// string "Teams"
-	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
-	for za0001 := range z.Teams {
-		o, err = z.Teams[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Teams", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Numbers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Accounts"
-	o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
-	for za0002 := range z.Accounts {
-		o, err = z.Accounts[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "Count"
+		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.Count)
+		// string "Teams"
+		o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+		for za0001 := range z.Teams {
+			o, err = z.Teams[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Teams", za0001)
+				return
+			}
 		}
-	}
-	// string "Position"
-	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	// string "Unsettled"
-	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
-	for za0003 := range z.Unsettled {
-		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0003]))
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Numbers"
+			o = append(o, 0xa7, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Numbers)))
+			for za0002 := range z.Numbers {
+				o = msgp.AppendUint16(o, z.Numbers[za0002])
+			}
+		}
+		// string "Accounts"
+		o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
+		for za0003 := range z.Accounts {
+			o, err = z.Accounts[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts", za0003)
+				return
+			}
+		}
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Position))
+		// string "Unsettled"
+		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
+		for za0004 := range z.Unsettled {
+			o = msgp.AppendUint64(o, uint64(z.Unsettled[za0004]))
+		}
 	}
 	return
 }
@@ -16495,56 +16584,75 @@ func (z *TeamsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Accounts":
+		case "Numbers":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Numbers")
+				return
+			}
+			if cap(z.Numbers) >= int(zb0003) {
+				z.Numbers = (z.Numbers)[:zb0003]
+			} else {
+				z.Numbers = make([]uint16, zb0003)
+			}
+			for za0002 := range z.Numbers {
+				z.Numbers[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Numbers", za0002)
+					return
+				}
+			}
+		case "Accounts":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Accounts")
 				return
 			}
-			if cap(z.Accounts) >= int(zb0003) {
-				z.Accounts = (z.Accounts)[:zb0003]
+			if cap(z.Accounts) >= int(zb0004) {
+				z.Accounts = (z.Accounts)[:zb0004]
 			} else {
-				z.Accounts = make([]Account, zb0003)
+				z.Accounts = make([]Account, zb0004)
 			}
-			for za0002 := range z.Accounts {
-				bts, err = z.Accounts[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Accounts {
+				bts, err = z.Accounts[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Accounts", za0002)
+					err = msgp.WrapError(err, "Accounts", za0003)
 					return
 				}
 			}
 		case "Position":
 			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Position")
 					return
 				}
-				z.Position = entry.Position(zb0004)
+				z.Position = entry.Position(zb0005)
 			}
 		case "Unsettled":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unsettled")
 				return
 			}
-			if cap(z.Unsettled) >= int(zb0005) {
-				z.Unsettled = (z.Unsettled)[:zb0005]
+			if cap(z.Unsettled) >= int(zb0006) {
+				z.Unsettled = (z.Unsettled)[:zb0006]
 			} else {
-				z.Unsettled = make([]entry.Position, zb0005)
+				z.Unsettled = make([]entry.Position, zb0006)
 			}
-			for za0003 := range z.Unsettled {
+			for za0004 := range z.Unsettled {
 				{
-					var zb0006 uint64
-					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0007 uint64
+					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Unsettled", za0003)
+						err = msgp.WrapError(err, "Unsettled", za0004)
 						return
 					}
-					z.Unsettled[za0003] = entry.Position(zb0006)
+					z.Unsettled[za0004] = entry.Position(zb0007)
 				}
 			}
 		default:
@@ -16565,9 +16673,9 @@ func (z *TeamsReply) Msgsize() (s int) {
 	for za0001 := range z.Teams {
 		s += z.Teams[za0001].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.Accounts {
-		s += z.Accounts[za0002].Msgsize()
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint16Size)) + 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Accounts {
+		s += z.Accounts[za0003].Msgsize()
 	}
 	s += 9 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
 	return

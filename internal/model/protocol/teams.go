@@ -165,6 +165,7 @@ type TeamsReply struct {
 	Version  uint64
 	Count    int // of all teams, the anonymous one included
 	Teams    []Team
+	Numbers  []uint16 `msg:",omitempty"` // of Teams, as in entry.Entry.Payer. The Top has none, and neither has the second release
 	Accounts []Account
 	// The accounts have the charge for each entry up to Position, but for those in Unsettled. A request for the Top gets neither.
 	Position  entry.Position

@@ -176,7 +176,7 @@ func (r *Registry) Read(request *protocol.TeamsRequest, clockMs int64) *protocol
 	for i := range r.state.Teams {
 		t := &r.state.Teams[i]
 		if t.Changed > request.After {
-			reply.Teams = append(reply.Teams, t.Team)
+			reply.Teams, reply.Numbers = append(reply.Teams, t.Team), append(reply.Numbers, r.NumberOf(t.Team.Name))
 		}
 		if t.Charged <= request.After {
 			continue

@@ -1,0 +1,88 @@
+package quota
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// A transaction may need the room that it clears for what it adds. But to clear another team's state frees none of its own
+// team's quota. So such a transaction waits while the hosts are asked whose state it is. No other transaction does.
+
+const (
+	// After ownersPatience the state counts as the team's own. A host's store may be waiting for a group that this transaction does not need.
+	ownersPatience = time.Second
+	mostInquiries  = 1 << 16 // of one team
+)
+
+// An inquiry finds out how much of what one transaction clears is other teams'. A later prediction of that transaction gets the same answer.
+type inquiry struct {
+	askedAt     time.Time
+	answered    bool
+	othersBytes int64
+}
+
+// othersBytes returns the part of a transaction's predicted clearing that makes no room for it. The caller holds the lock.
+func (m *Meter) othersBytes(p payer, expected *use) (bytes int64, known bool) {
+	needsRoom := expected.cleared != nil && p.checkState(expected.growth.Added()) != nil && p.checkState(expected.growth.Bytes()) == nil
+	if !needsRoom || m.askOwners == nil || p.number == entry.NoPayer {
+		return 0, true
+	}
+	if asked := p.inquiries[expected.tx.Hash]; asked != nil {
+		return asked.othersBytes, asked.answered
+	}
+	if p.inquiries == nil {
+		p.inquiries = map[common.Hash]*inquiry{}
+	}
+	if len(p.inquiries) < mostInquiries {
+		asked := &inquiry{askedAt: m.now()}
+		p.inquiries[expected.tx.Hash] = asked
+		go m.inquire(asked, p.number, expected.cleared)
+	}
+	return 0, false
+}
+
+func (m *Meter) inquire(asked *inquiry, team uint16, cleared []entry.Key) {
+	owners := m.askOwners(cleared)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	asked.answered = true
+	for _, owner := range owners {
+		if owner != team && owner != entry.NoPayer { // the first release's state has no owner, and may be the team's
+			asked.othersBytes += entry.KeyBytes
+		}
+	}
+}
+
+func (m *Meter) forgetInquiries(now time.Time) {
+	for _, t := range m.teams {
+		maps.DeleteFunc(t.inquiries, func(_ common.Hash, asked *inquiry) bool { return now.Sub(asked.askedAt) >= forgetWaitsAfter })
+	}
+}
+
+// ownersAtHosts returns the owners of those keys whose hosts answer in time, in any order.
+func ownersAtHosts(ctx context.Context, n *peers.Network, keys []entry.Key) (owners []uint16) {
+	ctx, cancel := context.WithTimeout(ctx, ownersPatience)
+	defer cancel()
+	head, err := n.Latest(ctx)
+	if err != nil {
+		return nil
+	}
+	byGroup := map[entry.Group][]entry.Key{}
+	for _, key := range keys {
+		g := n.Placement().GroupOf(key.Address)
+		byGroup[g] = append(byGroup[g], key)
+	}
+	for g, keys := range byGroup {
+		if reply, err := peers.Ask(ctx, n.Hosts(g), protocol.Owners, &protocol.ReadRequest{At: head.Position, Keys: keys}, peers.Patience); err == nil {
+			owners = append(owners, reply.Owners...)
+		}
+	}
+	return owners
+}
