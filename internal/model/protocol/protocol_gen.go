@@ -4405,12 +4405,16 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Life == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4537,6 +4541,11 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lane")
 				return
 			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Life"
+			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+			o = msgp.AppendUint64(o, z.Life)
 		}
 		// string "ReachesHosts"
 		o = append(o, 0xac, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x48, 0x6f, 0x73, 0x74, 0x73)
@@ -4855,6 +4864,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Life":
+			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Life")
+				return
+			}
 		case "ReachesHosts":
 			z.ReachesHosts, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -5073,7 +5088,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	} else {
 		s += z.Lane.Msgsize()
 	}
-	s += 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
+	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
 		for za0007, za0008 := range z.States {
 			_ = za0008

@@ -62,6 +62,7 @@ type HealthReply struct {
 	Lane *LaneHealth // lanes, and gateways for their standby
 
 	// Gateways only.
+	Life         uint64   `msg:",omitempty"` // drawn anew at each start
 	ReachesHosts bool     // one answered when it last asked
 	TeamsVersion uint64   // see TeamChanged
 	Waits        []Bucket // of all its receipts so far, shortest first

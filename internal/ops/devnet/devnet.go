@@ -131,6 +131,8 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		file.History.Store = cmp.Or(config.HistoryStore, file.History.Store)
 	case err != nil:
 		return nil, err
+	case isDeployed(config.Dir, file):
+		return nil, fmt.Errorf("%s has the cluster file of a network that \"weft dev\" did not make, and was left as it is: choose another --dir", config.Dir)
 	default:
 		catchUp(config.Dir, file)
 		before := *file
@@ -184,6 +186,16 @@ func catchUp(dir string, file *cluster.File) {
 		file.Version, file.Nodes = newest.Version, newest.Nodes
 		catchUp(dir, file) // that list may have other sequencers
 	}
+}
+
+// isDeployed reports whether a file is that of a real network. To resume it would overwrite its addresses, and run a second network with its keys.
+func isDeployed(dir string, file *cluster.File) bool {
+	if slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return n.Machine() != "127.0.0.1" && n.Machine() != "localhost" }) {
+		return true
+	}
+	// Only "weft init" gives a machine tokens. A recovered dev network has a folder for its machine too.
+	tokens, _ := fs.Glob(os.DirFS(dir), "machines/*/"+cluster.FoundingFolder) // the pattern is valid
+	return tokens != nil
 }
 
 // isUnused reports whether a network has never run, whoever wrote its cluster file. No node runs without a certificate.

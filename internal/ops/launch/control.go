@@ -41,14 +41,14 @@ const Leader = "leader"
 // contactFile tells those who may read it how to reach the launcher.
 const contactFile = "launcher.json"
 
-type contact struct{ URL, Token, ClusterFile string }
+type contact struct{ URL, Token, ClusterFile, Machine string }
 
 func (l *Launcher) serveControl() error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	c := contact{URL: "http://" + listener.Addr().String(), Token: rand.Text(), ClusterFile: l.config.ClusterFile}
+	c := contact{URL: "http://" + listener.Addr().String(), Token: rand.Text(), ClusterFile: l.config.ClusterFile, Machine: l.config.Machine}
 	l.control = &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.FormValue("token")), []byte(c.Token)) != 1 {
 			http.Error(w, "wrong token", http.StatusForbidden)
@@ -84,6 +84,9 @@ func Attach(dir string) (*Control, error) {
 	c.ClusterFile = c.contact.ClusterFile
 	return c, nil
 }
+
+// RunsAll reports whether the launcher runs the whole network, and not one machine's part.
+func (c *Control) RunsAll() bool { return c.contact.Machine == "" }
 
 func (c *Control) notRunning(cause error) error {
 	return fmt.Errorf("no network is running in %s (%w)", c.dir, cause)

@@ -64,7 +64,9 @@ func Open(ctx context.Context, path string, out io.Writer) (*Editor, error) {
 	}
 	n := peers.NewStrict(file, certs.Operator, identity) // the file's settings are written out for every machine
 	e := &Editor{File: file, path: path, out: out, network: n}
-	e.dev, _ = launch.Attach(filepath.Dir(path)) // most networks have no launcher
+	if launcher, err := launch.Attach(filepath.Dir(path)); err == nil && launcher.RunsAll() { // most networks have no launcher
+		e.dev = launcher
+	}
 	if err := e.change(ctx, &protocol.ChangeRequest{}); err != nil {
 		n.Close()
 		return nil, err
@@ -128,6 +130,9 @@ func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, ma
 		request.Remove, request.Force = name, force
 		return e.add(ctx, request, name, machine, true)
 	}
+	if _, err := e.File.Node(heir.Name); err == nil && e.File.Version == 0 { // later, the command may be being repeated
+		return fmt.Errorf("%s is on the list already, so that would only remove %s: give the new node a new name, or use \"weft node remove\"", heir.Name, name)
+	}
 	if err := e.add(ctx, request, name, machine, true); err != nil {
 		return err
 	}
@@ -147,12 +152,17 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil {
 		return fmt.Errorf("adding a node needs the authority's key: %w", err)
 	}
+	before := e.File.Nodes
 	if err := e.change(ctx, request); err != nil {
 		return err
 	}
 	e.reserved.Release() // the launcher takes over, since it outlives this command
 	for _, n := range request.Add {
-		fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
+		if slices.Contains(before, n) {
+			fmt.Fprintf(e.out, "%s was on the list already, at %s, so the network has no more nodes than before.\n", n.Name, n.Addr)
+		} else {
+			fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
+		}
 		if e.dev == nil {
 			fmt.Fprintf(e.out, "  Give %s its new files from %s, and start it there.\n", n.Machine(), filepath.Dir(e.path))
 		} else if _, err := e.dev.Do(ctx, launch.Start, n.Name); err != nil {

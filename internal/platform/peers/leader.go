@@ -39,12 +39,14 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
 		switch rpc.CodeOf(err) {
 		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
+			n.search.over.Store(true)
 			return reply, ambiguous, err
 		case rpc.NotLeader:
 		default:
 			if ambiguous = true; sequencers[i].endsTool(err) {
 				return nil, ambiguous, err
 			}
+			n.seekSequencers()
 		}
 		n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
 		if !wait.For(ctx, leaderPause) {
@@ -73,6 +75,7 @@ func askWhileLeader[Request, Reply any](ctx context.Context, n *Network, m *Memb
 			return nil, rpc.Errorf(rpc.Unreachable, "%s is silent", m.Name)
 		}
 		n.seekLeader(m)
+		n.seekSequencers()
 		timer.Reset(seekInterval)
 	}
 }

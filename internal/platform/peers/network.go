@@ -64,6 +64,7 @@ type Network struct {
 	heads        heads
 	furthest     furthest
 	roster       rosterLink
+	search       listSearch
 	covered      atomic.Uint64 // see Cover
 	healthChecks healthChecks
 	stallChecks  healthChecks
@@ -101,6 +102,7 @@ func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool
 	}
 	n.directory.Store(&directory{})
 	n.placement.Store(placement.New(file.Groups))
+	n.search.version = file.Version
 	n.SetNodes(file.Nodes)
 	return n
 }
@@ -114,9 +116,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	for _, node := range nodes {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
-			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
-			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
-			m.Peer.SetTerms(n.Terms(node))
+			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: n.newPeer(node, n.tls)}
 			if node.Role == cluster.Sequencer || node.Role == cluster.Relay {
 				m.Peer.Proof = &n.furthest.encoded
 			}
@@ -148,6 +148,13 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 			m.Peer.Close()
 		}
 	}
+}
+
+func (n *Network) newPeer(node cluster.Node, config *tls.Config) *rpc.Peer {
+	peer := rpc.NewPeer(node.Name, node.Addr, config)
+	peer.Log, peer.Delay = &n.log, n.delay
+	peer.SetTerms(n.Terms(node))
+	return peer
 }
 
 // Terms returns what this node takes for granted in all calls to a server, which may be itself.
