@@ -372,6 +372,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |
+| [438](bug-438-an-old-file-names-live-nodes.md) | A node never found the network, though its file named nodes that were left | fixed |
 | [445](bug-445-refusals-end-all-keys.md) | One team's refusals ended all teams' keys while the log saved nothing | fixed |
 | [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |

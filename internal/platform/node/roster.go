@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,7 @@ const (
 	// A node that has not been ready for seekAfter asks one more node for the roster in each seekEvery.
 	seekAfter     = 3 * time.Second
 	seekEvery     = 500 * time.Millisecond
+	farEvery      = 4 // of those turns
 	firstPatience = 300 * time.Millisecond
 )
 
@@ -256,7 +258,7 @@ func (e *Env) crossCheckRoster(ctx context.Context) {
 }
 
 // SeekRoster looks beyond the node's usual sources while it is not ready: all that it knows of those may have been removed.
-// It asks the relays, history, and one group's hosts. Those that clients reach have no say in who is a member.
+// It asks the relays, history and one group's hosts in turn, and now and then any other node.
 // It gives each newer roster to learn, without the log's name, and returns when the context ends.
 func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
 	for turn, readyAt := 0, time.Now(); wait.For(ctx, seekEvery); {
@@ -266,9 +268,10 @@ func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
 		if time.Since(readyAt) < seekAfter {
 			continue
 		}
-		others := e.Network.Others(slices.DeleteFunc(slices.Clone(e.Network.Members()), func(m *peers.Member) bool {
-			return m.Role != cluster.Relay && m.Role != cluster.History && (m.Role != cluster.Host || m.Group != e.Self.Group)
-		}))
+		others := e.Network.Others(slices.DeleteFunc(slices.Clone(e.Network.Members()), e.isFar))
+		if len(others) == 0 || turn%farEvery == farEvery-1 {
+			e.seekFar(ctx, learn)
+		}
 		if len(others) == 0 {
 			continue
 		}
@@ -280,6 +283,28 @@ func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
 			learn(r)
 		}
 		turn++
+	}
+}
+
+// isFar reports whether SeekRoster should keep no connection to a node. In an outage all nodes seek, and each would hold one to every host.
+func (e *Env) isFar(m *peers.Member) bool {
+	return m.Role != cluster.Relay && m.Role != cluster.History && (m.Role != cluster.Host || m.Group != e.Self.Group)
+}
+
+// seekFar asks one such node whether there are new sequencers, on a connection that it closes again.
+func (e *Env) seekFar(ctx context.Context, learn func(*protocol.Roster)) {
+	far := e.Network.Others(slices.DeleteFunc(slices.Clone(e.Network.Members()), func(m *peers.Member) bool { return !e.isFar(m) || m.Role == cluster.Sequencer }))
+	if len(far) == 0 {
+		return
+	}
+	known, _ := e.Roster()
+	call, cancel := context.WithTimeout(ctx, 2*seekEvery)
+	defer cancel()
+	r, err := e.Network.RosterKnownTo(call, far[rand.IntN(len(far))].Node, known.Version)
+	isNewSequencer := func(n cluster.Node) bool { return n.Role == cluster.Sequencer && !slices.Contains(known.Nodes, n) }
+	if err == nil && slices.ContainsFunc(r.Nodes, isNewSequencer) {
+		r.Log = 0
+		learn(r)
 	}
 }
 
