@@ -150,7 +150,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [142](bug-142-a-damaged-cluster-file.md) | One flipped bit in a node's cluster file gave wrong answers | fixed |
 | [143](bug-143-a-compaction-meets-a-last-stores-damage.md) | A last store whose damage a compaction met was opened again for ever | fixed |
 | [144](bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
-| [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed |
+| [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed, but for a team that a recovery loses |
 | [146](bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
 | [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [148](bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../docs/known-issues.md) |
@@ -177,7 +177,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
 | [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
-| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed |
+| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed, but for an old certificate at a node that hears nobody |
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 // settingsOf makes a change, and returns what its batch would hold.
@@ -51,4 +52,15 @@ func TestLostChangesLeaveOneSponsorAndNoTeamUnderAnothersNumber(t *testing.T) {
 	if a, b := backup.state.Teams[1].Team, backup.state.Teams[2].Team; len(a.Sponsored) != 0 || !slices.Equal(b.Sponsored, contract) {
 		t.Errorf("the teams are %+v and %+v", a, b)
 	}
+}
+
+// A snapshot from beyond a gap in history has slots of a team that was added in that gap.
+func TestANewTeamGetsNoCreditForALostTeamsState(t *testing.T) {
+	known.Bug(t, 145).FailsWith(`the teams have \[200\] bytes`)
+	lost, recovered := withTeams(1), withTeams(0)
+	recovered.Update(nil, 0)
+	recovered.Change(&protocol.TeamChange{Name: "new", Add: true}, 0)
+	recovered.Count(&entry.Entry{Payer: recovered.NumberOf("new")}, 1, &entry.Growth{Permanent: 300})
+	recovered.Credit(&protocol.CreditReport{Through: 1, Teams: []protocol.TeamBytes{{Team: lost.NumberOf("t2"), Bytes: entry.KeyBytes}}})
+	expectState(t, recovered, "once a lost team's slot is cleared,", 300)
 }
