@@ -95,3 +95,5 @@ the new certificate is the proof, and it shuts out only older ones. `TestAHostTh
 
 **Still open:** a node that neither the other nodes nor the command reach, but a thief does. `TestAHostThatHearsNobodyRefusesAnOldCertificate` is expected to fail.
 To put the operator's calls under the lease would close it. That was not built, since a node can't tell a cut from the loss of all sequencers, and `weft backup` must then still copy state and history for the recovery.
+
+`weft init` also took over a `certs` folder whose cluster file had been deleted, so the new network admitted all that the old one had revoked. It now refuses that folder (`TestANewNetworkTakesNoOtherNetworksCertificates`). One that is copied in later is not noticed.

@@ -30,6 +30,9 @@ func Write(dir string, file *cluster.File) error {
 		return err
 	}
 	path := filepath.Join(dir, cluster.FileName)
+	if certs.LastSerial(certs.Beside(path)) > 0 {
+		return fmt.Errorf("%s is another network's, so the new one would admit certificates that were revoked there: choose another folder", certs.Beside(path))
+	}
 	if err := file.Save(path); err != nil {
 		return err
 	}

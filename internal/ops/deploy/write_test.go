@@ -30,3 +30,14 @@ func TestRefreshFollowsAnEdit(t *testing.T) {
 		t.Errorf("a machine without nodes has this target (%v):\n%s", err, target)
 	}
 }
+
+func TestANewNetworkTakesNoOtherNetworksCertificates(t *testing.T) {
+	dir := t.TempDir()
+	file, err := place("a", cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1})
+	if err := errors.Join(err, Write(dir, file), os.Remove(filepath.Join(dir, cluster.FileName))); err != nil {
+		t.Fatal(err)
+	}
+	if err := Write(dir, file); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a second network in the folder: %v", err)
+	}
+}
