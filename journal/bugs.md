@@ -384,6 +384,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
+| [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |
 
 ## Earlier bugs
 

@@ -57,6 +57,8 @@ type API struct {
 	Pages http.Handler
 	// Keys may be nil, and then every client is known by its address.
 	Keys Keys
+	// KeysIgnored, if set, ends once Keys ignores no key any more. A WebSocket whose key was ignored is then closed.
+	KeysIgnored context.Context
 	// NotReady says why GET /readyz is to fail, or returns nothing. It may be nil.
 	NotReady func() string
 }

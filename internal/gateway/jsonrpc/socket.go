@@ -74,6 +74,8 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	context.AfterFunc(ctx, k.events.removeAll)
 	if from.grant != nil {
 		defer context.AfterFunc(from.grant.Valid, func() { k.endGrant(context.Cause(from.grant.Valid)) })()
+	} else if s.api.KeysIgnored != nil && identity.Key(r) != "" {
+		defer context.AfterFunc(s.api.KeysIgnored, func() { k.endGrant(identity.ErrKeysUnconfirmed) })()
 	}
 	defer context.AfterFunc(s.closing, k.leave)()
 	k.pinger = time.AfterFunc(pingInterval, k.ping)

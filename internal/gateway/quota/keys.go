@@ -42,11 +42,14 @@ func (m *Meter) Grant(ctx context.Context, apiKey string) (*identity.Grant, erro
 	return grant, err
 }
 
+// KeysIgnored returns a context that ends when the meter hears of the network's first team.
+func (m *Meter) KeysIgnored() context.Context { return m.keysIgnored }
+
 // lookUp is Grant without the wait. If it fails for want of a lease, it returns the channel of checkLease.
 func (m *Meter) lookUp(digest common.Hash) (_ *identity.Grant, renewed <-chan struct{}, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.Loaded() && len(m.teams) == 1 {
+	if m.Loaded() && m.keysIgnored.Err() == nil {
 		return nil, nil, nil
 	}
 	if renewed := m.checkLease(); renewed != nil {
@@ -73,7 +76,9 @@ func (m *Meter) configure(settings protocol.Team) *team {
 	t := m.teams[settings.Name]
 	if t == nil {
 		t = &team{calls: rate.NewLimiter(rate.Inf, 1<<30), gas: bucket{drainedAt: m.now()}}
-		m.teams[settings.Name] = t
+		if m.teams[settings.Name] = t; len(m.teams) > 1 {
+			m.heedKeys()
+		}
 	}
 	for _, digest := range t.Keys {
 		if k, known := m.keys[digest]; known && !slices.Contains(settings.Keys, digest) {

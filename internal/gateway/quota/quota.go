@@ -22,6 +22,7 @@
 package quota
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -44,6 +45,9 @@ type Meter struct {
 	now    func() time.Time
 	life   uint64        // of its reports
 	loaded chan struct{} // closed once the teams are known
+
+	keysIgnored context.Context // ends with the first team
+	heedKeys    context.CancelFunc
 
 	uptime   func() time.Duration // counts suspension
 	leaseEnd atomic.Int64         // an uptime
@@ -98,6 +102,7 @@ func NewMeter(anonymous cluster.Quota) *Meter {
 		fellBack: map[*evm.Tx]bool{}, refusals: map[*team]int64{},
 		credits: creditWaits{map[payer]time.Time{}, map[common.Hash]time.Time{}},
 	}
+	m.keysIgnored, m.heedKeys = context.WithCancel(context.Background())
 	m.configure(protocol.Team{Name: cluster.Anonymous, Quota: anonymous})
 	return m
 }
