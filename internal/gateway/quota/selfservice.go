@@ -72,7 +72,7 @@ func (m *Meter) Sponsor(ctx context.Context, n *peers.Network, client string, co
 	}
 	ctx, cancel := context.WithTimeout(ctx, sponsorWait)
 	defer cancel()
-	request := &protocol.Sponsorship{Team: client, Contract: contract, Stop: stop}
+	request := &protocol.Sponsorship{Team: client, Contract: contract, Stop: stop, Key: identity.KeyOf(ctx)}
 	changed, _, err := peers.AskLeader(ctx, n, protocol.ChangeSponsorship, request)
 	// The contract may have been deployed a moment ago, through any gateway, and the accounts not know of it yet.
 	for try := 0; try < 3 && rpc.CodeOf(err) == rpc.Invalid; try++ {

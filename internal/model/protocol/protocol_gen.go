@@ -13923,16 +13923,34 @@ func (z *Source) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sponsorship) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Team"
-	o = append(o, 0x83, 0xa4, 0x54, 0x65, 0x61, 0x6d)
-	o = msgp.AppendString(o, z.Team)
-	// string "Contract"
-	o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74)
-	o = msgp.AppendBytes(o, (z.Contract)[:])
-	// string "Stop"
-	o = append(o, 0xa4, 0x53, 0x74, 0x6f, 0x70)
-	o = msgp.AppendBool(o, z.Stop)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Key == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Team"
+		o = append(o, 0xa4, 0x54, 0x65, 0x61, 0x6d)
+		o = msgp.AppendString(o, z.Team)
+		// string "Contract"
+		o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74)
+		o = msgp.AppendBytes(o, (z.Contract)[:])
+		// string "Stop"
+		o = append(o, 0xa4, 0x53, 0x74, 0x6f, 0x70)
+		o = msgp.AppendBool(o, z.Stop)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Key"
+			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+			o = msgp.AppendUint64(o, uint64(z.Key))
+		}
+	}
 	return
 }
 
@@ -13972,6 +13990,16 @@ func (z *Sponsorship) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stop")
 				return
 			}
+		case "Key":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+				z.Key = APIKeyID(zb0002)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13986,7 +14014,7 @@ func (z *Sponsorship) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sponsorship) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Team) + 9 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 5 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Team) + 9 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 5 + msgp.BoolSize + 4 + msgp.Uint64Size
 	return
 }
 
@@ -16000,68 +16028,86 @@ func (z TeamBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TeamChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
-	// string "Name"
-	o = append(o, 0x8b, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Add"
-	o = append(o, 0xa3, 0x41, 0x64, 0x64)
-	o = msgp.AppendBool(o, z.Add)
-	// string "GasPerSecond"
-	o = append(o, 0xac, 0x47, 0x61, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
-	if z.GasPerSecond == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt64(o, *z.GasPerSecond)
+	// check for omitted fields
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
+	_ = zb0001Mask
+	if z.ByKey == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
-	// string "StateBytes"
-	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	if z.StateBytes == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt64(o, *z.StateBytes)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Add"
+		o = append(o, 0xa3, 0x41, 0x64, 0x64)
+		o = msgp.AppendBool(o, z.Add)
+		// string "GasPerSecond"
+		o = append(o, 0xac, 0x47, 0x61, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+		if z.GasPerSecond == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendInt64(o, *z.GasPerSecond)
+		}
+		// string "StateBytes"
+		o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		if z.StateBytes == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendInt64(o, *z.StateBytes)
+		}
+		// string "CallsPerSecond"
+		o = append(o, 0xae, 0x43, 0x61, 0x6c, 0x6c, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+		if z.CallsPerSecond == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendInt64(o, *z.CallsPerSecond)
+		}
+		// string "Deploy"
+		o = append(o, 0xa6, 0x44, 0x65, 0x70, 0x6c, 0x6f, 0x79)
+		if z.Deploy == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendBool(o, *z.Deploy)
+		}
+		// string "NewKeys"
+		o = append(o, 0xa7, 0x4e, 0x65, 0x77, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.NewKeys)))
+		for za0001 := range z.NewKeys {
+			o = msgp.AppendBytes(o, (z.NewKeys[za0001])[:])
+		}
+		// string "RevokedKeys"
+		o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedKeys)))
+		for za0003 := range z.RevokedKeys {
+			o = msgp.AppendBytes(o, (z.RevokedKeys[za0003])[:])
+		}
+		// string "Sponsor"
+		o = append(o, 0xa7, 0x53, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Sponsor)))
+		for za0005 := range z.Sponsor {
+			o = msgp.AppendBytes(o, (z.Sponsor[za0005])[:])
+		}
+		// string "Unsponsor"
+		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsponsor)))
+		for za0007 := range z.Unsponsor {
+			o = msgp.AppendBytes(o, (z.Unsponsor[za0007])[:])
+		}
+		// string "ByTeam"
+		o = append(o, 0xa6, 0x42, 0x79, 0x54, 0x65, 0x61, 0x6d)
+		o = msgp.AppendBool(o, z.ByTeam)
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "ByKey"
+			o = append(o, 0xa5, 0x42, 0x79, 0x4b, 0x65, 0x79)
+			o = msgp.AppendUint64(o, uint64(z.ByKey))
+		}
 	}
-	// string "CallsPerSecond"
-	o = append(o, 0xae, 0x43, 0x61, 0x6c, 0x6c, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
-	if z.CallsPerSecond == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt64(o, *z.CallsPerSecond)
-	}
-	// string "Deploy"
-	o = append(o, 0xa6, 0x44, 0x65, 0x70, 0x6c, 0x6f, 0x79)
-	if z.Deploy == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendBool(o, *z.Deploy)
-	}
-	// string "NewKeys"
-	o = append(o, 0xa7, 0x4e, 0x65, 0x77, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.NewKeys)))
-	for za0001 := range z.NewKeys {
-		o = msgp.AppendBytes(o, (z.NewKeys[za0001])[:])
-	}
-	// string "RevokedKeys"
-	o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedKeys)))
-	for za0003 := range z.RevokedKeys {
-		o = msgp.AppendBytes(o, (z.RevokedKeys[za0003])[:])
-	}
-	// string "Sponsor"
-	o = append(o, 0xa7, 0x53, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sponsor)))
-	for za0005 := range z.Sponsor {
-		o = msgp.AppendBytes(o, (z.Sponsor[za0005])[:])
-	}
-	// string "Unsponsor"
-	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsponsor)))
-	for za0007 := range z.Unsponsor {
-		o = msgp.AppendBytes(o, (z.Unsponsor[za0007])[:])
-	}
-	// string "ByTeam"
-	o = append(o, 0xa6, 0x42, 0x79, 0x54, 0x65, 0x61, 0x6d)
-	o = msgp.AppendBool(o, z.ByTeam)
 	return
 }
 
@@ -16245,6 +16291,16 @@ func (z *TeamChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ByTeam")
 				return
 			}
+		case "ByKey":
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ByKey")
+					return
+				}
+				z.ByKey = APIKeyID(zb0006)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16283,7 +16339,7 @@ func (z *TeamChange) Msgsize() (s int) {
 	} else {
 		s += msgp.BoolSize
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.NewKeys) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize + (len(z.RevokedKeys) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Sponsor) * (20 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Unsponsor) * (20 * (msgp.ByteSize))) + 7 + msgp.BoolSize
+	s += 8 + msgp.ArrayHeaderSize + (len(z.NewKeys) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize + (len(z.RevokedKeys) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Sponsor) * (20 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Unsponsor) * (20 * (msgp.ByteSize))) + 7 + msgp.BoolSize + 6 + msgp.Uint64Size
 	return
 }
 

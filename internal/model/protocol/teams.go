@@ -64,6 +64,8 @@ type TeamChange struct {
 	Unsponsor      []common.Address
 	// ByTeam means that the team asks, and not the operator. It may sponsor only contracts that it has deployed.
 	ByTeam bool
+	// ByKey is the key that the team has shown. From rules 3 on, the change is refused if that has been revoked.
+	ByKey APIKeyID `msg:",omitempty"`
 }
 
 // A Sponsorship is a team's request to begin or to stop sponsoring a contract.
@@ -71,11 +73,12 @@ type Sponsorship struct {
 	Team     string
 	Contract common.Address
 	Stop     bool
+	Key      APIKeyID `msg:",omitempty"`
 }
 
 // Change returns the request in the form that the log has.
 func (s *Sponsorship) Change() *TeamChange {
-	change := &TeamChange{Name: s.Team, ByTeam: true}
+	change := &TeamChange{Name: s.Team, ByTeam: true, ByKey: s.Key}
 	if s.Stop {
 		change.Unsponsor = []common.Address{s.Contract}
 	} else {

@@ -2,11 +2,16 @@ package teamadmin_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/quota"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/teamadmin"
 )
@@ -21,5 +26,21 @@ func TestASocketWhoseKeyWasIgnoredEndsWithTheFirstTeam(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		return socket.CallContext(ctx, nil, "weft_quota") == nil
+	})
+}
+
+func TestASponsorshipThatArrivesAfterItsKeysRevocationIsRefused(t *testing.T) {
+	n, contract := start(t), common.Address{1}
+	digest := protocol.KeyDigest(n.addTeam(protocol.TeamChange{Name: "a", Sponsor: []common.Address{contract}}))
+	n.change(protocol.TeamChange{Name: "a", RevokedKeys: []common.Hash{digest}})
+	request := identity.WithGrant(t.Context(), &identity.Grant{Key: protocol.APIKeyIDOf(digest)})
+	meter := quota.NewMeter(cluster.NoQuota) // of a gateway that knows the team, and not the revocation
+	meter.Charged("a", new(evm.Tx))
+	n.eventually("the log answers", func() bool {
+		err := meter.Sponsor(request, n.Dial("gateway-0"), "a", contract, true)
+		if err == nil {
+			t.Fatal("the revoked key has ended a sponsorship")
+		}
+		return strings.Contains(err.Error(), "revoked")
 	})
 }

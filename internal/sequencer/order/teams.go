@@ -124,6 +124,8 @@ func (r *Recount) Export(end entry.Position) *protocol.TeamsExport {
 // serveTeams returns nil unless the request is about teams.
 func (m *Machine) serveTeams(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
 	switch {
+	case request.Team != nil && m.head.Rules >= compat.Version3 && m.teams.Revoked(&protocol.Payer{Team: request.Team.Name, Key: request.Team.ByKey}):
+		return &protocol.SubmitReply{Team: &protocol.TeamChanged{Refusal: "the API key has been revoked"}}
 	case request.Team != nil:
 		changed := m.teams.Change(request.Team, m.clockMs)
 		if changed.Refusal == "" {
