@@ -384,6 +384,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
+| [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
+| [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |
 | [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |
 | [468](bug-468-a-revoked-key-sponsors.md) | `weft_sponsor` was saved after its key had been revoked | fixed |
 

@@ -49,7 +49,11 @@ func (m *Meter) endCharge(c *charge, o *entry.Outcome) {
 		return
 	}
 	if c.hasEnded, c.position, c.at = true, o.Position, m.now(); o.Verdict != 0 {
+		expected := c.usage.StateBytes
 		c.set(protocol.Usage{Transactions: int64(min(o.GasUsed, 1)), Gas: int64(o.GasUsed), StateBytes: o.Growth.Added()})
+		if c.usage.StateBytes > expected {
+			payer{c.team, c.ip}.noteMisled()
+		}
 	}
 }
 

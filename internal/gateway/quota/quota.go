@@ -84,6 +84,8 @@ type team struct {
 	stateByIP map[string]int64
 	gas       bucket
 
+	misled map[string]bool // the IP addresses that have added more than was expected, while well past their share
+
 	stakes    map[string]*stake        // by payer.ip
 	inquiries map[common.Hash]*inquiry // of its transactions
 }
@@ -255,6 +257,9 @@ func (m *Meter) check(p payer, expected use) *protocol.Refusal {
 	others, known := m.othersBytes(p, &expected)
 	if !known {
 		return protocol.Postponed
+	}
+	if p.isWellPastShare() { // no host knows which address has filled a slot
+		others = expected.growth.Cleared()
 	}
 	if refusal := m.checkAddition(p, expected.tx, expected.growth.Bytes()+others, len(expected.growth.Created) > 0 || expected.mayDeploy); refusal != nil {
 		return refusal

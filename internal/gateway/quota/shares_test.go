@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 // wallet returns one of many IP addresses.
@@ -153,5 +154,35 @@ func TestClearingOnAnotherQuotaEarnsAnAddressNothing(t *testing.T) {
 	}
 	if !n.runs(wallet(1), &other, use{gas: 1, growth: entry.Growth{Permanent: quota / 10}}) {
 		t.Errorf("the stranger has left no room: the account is %+v", n.total(t, cluster.Anonymous))
+	}
+}
+
+func TestAnAddressWhoseShareOthersHaveShrunkMayStillUseAndClearItsState(t *testing.T) {
+	sharedQuotas(t, 1, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 1 << 20}, func(t *testing.T, n *network) {
+		for i, bytes := range []int64{500_000, 250_000, 100_000} {
+			if n.syncAll(); !n.runs(wallet(i), &dapp, storing(bytes)) {
+				t.Fatalf("wallet %d is refused its share", i)
+			}
+		}
+		n.syncAll()
+		for _, bytes := range []int64{100, 0, -10_000} {
+			if got := n.runs(wallet(0), &dapp, storing(bytes)); got != (bytes <= 0) {
+				t.Errorf("a transaction that adds %d bytes was admitted: %v", bytes, got)
+			}
+		}
+	})
+}
+
+func TestAnAddressGetsItsShareBackBesideItsSponsorsOwnState(t *testing.T) {
+	known.Bug(t, 466).FailsWith("has had its share of the state")
+	n := newNetwork(1, cluster.Quota{})
+	n.change(t, protocol.TeamChange{Name: "a", Add: true, StateBytes: new(int64(100_000)), Sponsor: []common.Address{dapp}})
+	n.runs("a", &dapp, storing(55_000))
+	for round := range 100 {
+		if refusal := n.send(stranger, &dapp, storing(1000), storing(1000)); refusal != "" {
+			t.Fatalf("in round %d, a wallet that holds nothing got %q", round, refusal)
+		}
+		n.runs("a", &dapp, storing(-1000))
+		n.syncAll()
 	}
 }

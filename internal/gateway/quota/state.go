@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"maps"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -9,27 +11,40 @@ import (
 //
 // A team that is at its quota may go on using and clearing the state that it has. But a transaction
 // can be made to add more than was expected, so a team that has got well past its quota may send nothing.
-// The same goes for an IP address and its share, which is as much as is free.
+// An IP address's share is as much as is free, and so shrinks as others add state. One that is well past
+// it is therefore stopped only once it has added more than was expected there.
 func (p payer) checkState(bytes int64) *protocol.Refusal {
 	quota := p.Quota.StateBytes
 	if quota == cluster.Unlimited {
 		return nil
 	}
-	exceeds := func(excessAfter, excessBefore, tolerated int64) bool {
-		return bytes > 0 && excessAfter > 0 || excessBefore > tolerated
-	}
 	used := max(p.total.StateBytes, 0)
 	free, held := quota-used, p.stateByIP[p.ip]
-	quotaIsFull := exceeds(bytes-free, -free, toleranceOf(quota))
+	quotaIsFull := bytes > 0 && bytes > free || -free > toleranceOf(quota)
+	shareIsFull := bytes > 0 && held+bytes > free-bytes || p.misled[p.ip] && p.isWellPastShare()
 	switch {
 	case quotaIsFull && p.ip == "":
 		return p.refusal("has added %d bytes of state, and its quota of %d has no room for this transaction", used, quota)
 	case quotaIsFull:
 		return p.refusal("has no room in its quota of state for this transaction")
-	case p.ip != "" && exceeds((held+bytes)-(free-bytes), held-max(free, 0), min(toleranceOf(quota), quota/4)):
+	case p.ip != "" && shareIsFull:
 		return p.overShare("the state that clients without a key may add, and no room is left in it for this transaction")
 	}
 	return nil
+}
+
+func (p payer) isWellPastShare() bool {
+	quota := p.Quota.StateBytes
+	free := max(quota-max(p.total.StateBytes, 0), 0)
+	return quota != cluster.Unlimited && p.stateByIP[p.ip]-free > min(toleranceOf(quota), quota/4)
+}
+
+// noteMisled follows a transaction that has added more than was expected.
+func (p payer) noteMisled() {
+	maps.DeleteFunc(p.misled, func(ip string, _ bool) bool { return !payer{p.team, ip}.isWellPastShare() })
+	if p.isWellPastShare() {
+		p.misled[p.ip] = true
+	}
 }
 
 // toleranceOf returns how far past a quota of state is well past it.
