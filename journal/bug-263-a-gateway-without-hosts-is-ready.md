@@ -21,3 +21,9 @@ With all hosts paused they failed the check, and passed it again within a second
 Both tests fail with the fix taken out. A mix of releases was only read: an older gateway never says that it reaches a host, which can only keep another ready.
 
 What is left breaks no promise, and the guide says it. The only gateway of a network with one group stays ready, but a load balancer has no other to turn to. A gateway that starts while it is cut off is ready for up to 6 s.
+
+## The residue: the only gateway of a network with one group
+A tester of suspected bugs cut that gateway off from the host, and it was still ready 15 s later. So were several gateways, by the code, if all were cut off.
+
+In a network with one group the sequencers now ping the hosts too (`Env.WatchHosts`), and a gateway asks them as well as the other gateways. `TestTheOnlyGatewayTellsThatItIsCutOffFromTheOnlyGroup` fails without that. It costs each such sequencer a ping a second.
+Hosts that neither a gateway nor a sequencer reaches still count as down. A gateway that starts while it is cut off is still ready for the 6 s that the manual gives it.

@@ -69,3 +69,11 @@ have waited in a paused gateway's socket, but not those in a proxy or behind a c
 ## A limit, and no bug
 The argument was checked once more. It needs only that the same bytes may be sent again after a refusal, and that they carry no time. Both are fixed by Ethereum's API, so any node that refuses for load has this limit.
 P4 speaks of a *submission*, and holds. The test now asserts that: the refused submission runs nothing, the earlier copy runs once, and a resend gets that receipt.
+
+## The case of a paused gateway, narrowed
+Each of two ways above fails alone, but together they close the case that was first seen. If a request has lain unread for over 2 s, and the kernel says that its client has hung up meanwhile, its sends are not submitted (`arriveOn`, in `jsonrpc/watch.go`).
+Nobody waits for those, so no client loses an answer. To drop every send that lay through a pause would also fail the clients that still wait, and was not built.
+
+`TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits` fails without it. A client that sends and hangs up without an answer can no longer count on a gateway that is 2 s behind.
+
+The rest stays open, by the argument above: a copy in a proxy, on a WebSocket that stays open, or in a pool that had read it already. `TestNoCopyOfARefusedTransactionRuns` shows that, and is expected to fail.

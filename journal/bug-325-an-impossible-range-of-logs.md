@@ -15,3 +15,10 @@ viem, ethers and `ethclient` ran behind a proxy that gave each request to the ne
 ethers with `polling: true` gave 2,826, since it starts a search for each new block at once, all from the same block. The manual now says so.
 But a range from the latest block + 1 mostly failed under load: that is [bug 344](bug-344-the-block-after-the-latest.md).
 The test fails if a range that runs backwards is let through.
+
+## What is open: watchers that miss or repeat events
+ethers 5 asks every 4 s for the last ten blocks, which are one second here. ethers 6 with `polling: true` asks for ranges that overlap. Each answer is right for the range that was asked, and to give any other would be wrong for every other client.
+So only slower blocks would help. `TestAWatcherThatLooksBackTenBlocksMissesNothing` shows the first, and is expected to fail.
+
+viem misses events if its filter was deleted, after five idle minutes and for want of room. It is told "filter not found", and installs another without reading the gap.
+To delete idle filters only for a client that holds fewer was worked through, and not built. Closed browser tabs leave one filter each, and those would then shut out for good any client that needs two.

@@ -57,3 +57,7 @@ Four runs with `-strict`, with 21 blackouts among their faults, had no repeat. S
 With a sleep of 150 ms, 18 replies came again and the run passed. With 700 ms, it failed on 17 of 30.
 
 The new tests of limits [29](bug-29-a-refusal-after-unknown.md), 86, [147](bug-147-saved-does-not-fix-the-position.md) and [177](bug-177-a-node-that-computes-wrongly.md) were read beside the old tests and the arguments. Each sets up the same case as before, and asserts what the promises now state.
+
+## Listed as open
+A developer of the gateway went through the argument again, and built nothing: each way above either trades skips for repeats, or needs an argument that no library sends.
+But a reader does miss events, so this is now among the known issues. `TestAFilterGivesTheEventsOfALostReplyAgain` shows it, and is expected to fail.

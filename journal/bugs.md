@@ -34,7 +34,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [26](bug-26-arguments-that-were-ignored.md) | Calls ignored arguments, gave overridden code a wrong nonce, and mixed two blocks | fixed |
 | [27](bug-27-status-and-verify-pass-unchecked.md) | `weft status` and `weft verify` passed for what they had not checked | fixed |
 | [28](bug-28-a-spared-entry-raises-an-alarm.md) | A host with an old disk raised the alarm that a settlement differs | fixed |
-| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | open; closed for a client that has hung up on a paused gateway |
 | [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | fixed |
 | [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
 | [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
@@ -91,7 +91,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [83](bug-83-a-scrub-misses-files.md) | A scrub could miss files, and so forget known damage | fixed |
 | [84](bug-84-a-slow-reply-repeats-events.md) | A filter's events came twice if a gateway failed while its reply was slow | fixed |
 | [85](bug-85-subscriptions-that-end-together.md) | Subscriptions that ended together stopped everybody's events | fixed |
-| [86](bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [86](bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | open; no fix is possible for the standard call |
 | [87](bug-87-a-stake-taken-out-of-turn.md) | Under a quota, a burst that signed much gas crawled | fixed |
 | [88](bug-88-a-removed-gateways-witness.md) | A lane used a removed gateway's false witness for others' transactions | fixed |
 | [89](bug-89-history-ready-on-an-empty-disk.md) | A history node on an empty disk was ready before it had a copy | fixed |
@@ -329,7 +329,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [322](bug-322-log-indices.md) | logIndex overflows what indexers take | fixed |
 | [323](bug-323-numbers-that-outgrow-tools.md) | A void's nonce is its position; other numbers that outgrow tools | fixed |
 | [324](bug-324-future-blocks-were-known.md) | Future blocks' hashes and PREVRANDAO are known in advance | fixed |
-| [325](bug-325-an-impossible-range-of-logs.md) | eth_getLogs answers an impossible range with an empty list | fixed |
+| [325](bug-325-an-impossible-range-of-logs.md) | eth_getLogs answers an impossible range with an empty list | fixed; some libraries' watchers still miss or repeat events |
 | [326](bug-326-a-recovery-revives-keys.md) | A recovery revives revoked keys | fixed |
 | [327](bug-327-away-is-not-damaged.md) | A store that is away is taken for damaged | fixed |
 | [328](bug-327-away-is-not-damaged.md) | Buckets failed with scoped keys, at Google's endpoint and with a role, and kept abandoned uploads | fixed |
@@ -381,13 +381,22 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
 | [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed |
+| [434](bug-434-filters-never-caught-up.md) | Filters that fell behind together never caught up | fixed |
+| [439](bug-439-a-backfill-dropped-sockets.md) | A client's backfill got its prompt sockets dropped | fixed |
+| [440](bug-440-a-slow-reader-ended-a-prompt-one.md) | A slow reader got a prompt reader's connection closed | fixed |
+| [441](bug-441-a-backfill-shut-out-recent-blocks.md) | While history was away, a backfill shut out its client's recent blocks | fixed |
+| [442](bug-442-traces-waited-for-another-group.md) | Traces that waited for a group shut out their client's other traces | fixed |
+| [443](bug-443-a-filter-failed-for-ever.md) | A filter whose events were gone failed for ever with "try again" | fixed |
 | [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
+| [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
 | [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
 | [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |
 | [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |
 | [468](bug-468-a-revoked-key-sponsors.md) | `weft_sponsor` was saved after its key had been revoked | fixed |
+| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed |
+| [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
 
 ## Earlier bugs
 

@@ -56,21 +56,34 @@ func TestAGatewayTellsBeingCutOffFromTheOnlyGroupBeingDown(t *testing.T) {
 	c.StartAll(cluster.Sequencer, roles.Run)
 	c.StartAll(cluster.Host, roles.Run)
 	other := c.Start("gateway-0", roles.Run)
-	cutOff := c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
-		if err := env.AwaitLog(ctx); err != nil {
-			return err
-		}
-		nodes := slices.Clone(env.Cluster.Nodes)
-		for i := range nodes {
-			if nodes[i].Role == cluster.Host {
-				nodes[i].Addr = "127.0.0.1:1"
-			}
-		}
-		env.Network.SetNodes(nodes)
-		return roles.Run(ctx, env)
-	})
+	cutOff := c.Start("gateway-1", runWithoutHosts)
 	awaitReason(t, cutOff, "no host answers")
 	c.Stop("host-0-0")
 	awaitReason(t, cutOff, "")
 	staysReady(t, other)
+}
+
+func runWithoutHosts(ctx context.Context, env *node.Env) error {
+	if err := env.AwaitLog(ctx); err != nil {
+		return err
+	}
+	nodes := slices.Clone(env.Cluster.Nodes)
+	for i := range nodes {
+		if nodes[i].Role == cluster.Host {
+			nodes[i].Addr = "127.0.0.1:1"
+		}
+	}
+	env.Network.SetNodes(nodes)
+	return roles.Run(ctx, env)
+}
+
+func TestTheOnlyGatewayTellsThatItIsCutOffFromTheOnlyGroup(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, cluster.Shape{Groups: 1, Gateways: 1})
+	c.StartAll(cluster.Sequencer, roles.Run)
+	c.StartAll(cluster.Host, roles.Run)
+	cutOff := c.Start("gateway-0", runWithoutHosts)
+	awaitReason(t, cutOff, "no host answers")
+	c.Stop("host-0-0")
+	awaitReason(t, cutOff, "")
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/lab/known"
 )
 
 func TestAStateDiffHasTheNonceThatTheStateHas(t *testing.T) {
@@ -51,4 +53,26 @@ func TestASnapshotAtFinalizedIsOfAWholeBlock(t *testing.T) {
 			u.equal("the snapshot at "+tag, snapshot, u.call("eth_call", call, hexutil.Uint64(block)).Str)
 		}
 	}
+}
+
+func TestAFilterGivesTheEventsOfALostReplyAgain(t *testing.T) {
+	known.Bug(t, 86).FailsWith("the events of the next poll: got 0")
+	u := newUser(t)
+	coin := u.deployToken()
+	filter := u.call("eth_newFilter", object{"address": coin}).Str
+	u.send(coin, transfer(1))
+	u.call("eth_getFilterChanges", filter) // a proxy drops this one
+	u.equal("the events of the next poll", u.call("eth_getFilterChanges", filter).Get("#"), 1)
+}
+
+// This is how ethers 5 watches a contract: every 4 s, which is 40 blocks, it asks for the last ten.
+func TestAWatcherThatLooksBackTenBlocksMissesNothing(t *testing.T) {
+	known.Bug(t, 325).FailsWith("the events that it finds: got 0")
+	u := newUser(t)
+	coin := u.deployToken()
+	block := number(u.send(coin, transfer(1)).Get("blockNumber"))
+	for next := block; next <= block+40; next++ {
+		u.call("eth_getLogs", object{"address": coin, "fromBlock": hexutil.Uint64(next)}) // which waits for that block's end
+	}
+	u.equal("the events that it finds", u.call("eth_getLogs", object{"address": coin, "fromBlock": hexutil.Uint64(block + 30)}).Get("#"), 1)
 }

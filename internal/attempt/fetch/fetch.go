@@ -63,6 +63,11 @@ type Fetcher struct {
 	code      map[common.Hash]*Fetch
 	sent      step.FIFO[*Fetch] // not yet answered or given up on, oldest first, or not yet seen to be
 	loads     loads
+
+	// The clock stands still during a step, and a lane's step may take as long as a slow run. That must not pass for a group's silence.
+	// So a fetch is timed from the step after the one that sent it, and only up to the step before: later answers may not have been heard yet.
+	sending, leaving []*Fetch // sent in this step, and in the last
+	flushedAt        time.Duration
 }
 
 type group struct {
@@ -215,23 +220,30 @@ func (fetch *Fetch) end() {
 
 // Flush sends the questions that have gathered, and returns when the next step is due.
 func (f *Fetcher) Flush() time.Duration {
+	now := f.clock.Now()
+	for _, fetch := range f.leaving {
+		fetch.sentAt = now
+		f.sent.Push(fetch)
+	}
 	due := min(f.flushLoads(), f.watch())
 	for _, g := range f.wanted {
 		for _, fetch := range [...]*Fetch{g.prompt, g.patient} {
 			if fetch != nil {
 				f.send(fetch)
-				due = min(due, fetch.sentAt+suspectAfter)
 			}
 		}
 		g.prompt, g.patient = nil, nil
 	}
-	f.wanted = f.wanted[:0]
+	clear(f.leaving)
+	f.wanted, f.sending, f.leaving, f.flushedAt = f.wanted[:0], f.leaving[:0], f.sending, now
+	if len(f.leaving) > 0 {
+		return now
+	}
 	return due
 }
 
 func (f *Fetcher) send(fetch *Fetch) {
-	fetch.sentAt = f.clock.Now()
-	f.sent.Push(fetch)
+	f.sending = append(f.sending, fetch)
 	f.hosts.Witness(fetch.group.id, fetch.wants, func(reply *protocol.WitnessReply, err error) {
 		if err != nil {
 			f.clock.After(retryAfter, func() { f.answered(fetch, nil) })
@@ -245,8 +257,8 @@ func (f *Fetcher) send(fetch *Fetch) {
 func (f *Fetcher) watch() time.Duration {
 	for f.sent.Len() > 0 {
 		fetch := f.sent.Peek()
-		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > f.clock.Now() {
-			return due
+		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > f.flushedAt {
+			return max(due, f.clock.Now())
 		}
 		f.sent.Pop()
 		switch g := fetch.group; {

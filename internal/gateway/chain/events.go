@@ -3,8 +3,10 @@ package chain
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -57,7 +59,13 @@ func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.
 	if len(filter.Addresses) > 0 && !slices.ContainsFunc(filter.Addresses, isGrouped) {
 		return nil, nil
 	}
-	for next := first; next != 0 && next <= g.last; {
+	g.searched = map[entry.Group]searched{}
+	defer c.keepProgress(ctx, g, time.Now())
+	next, err := c.resume(ctx, g, inHistory, first)
+	if err != nil {
+		return nil, err
+	}
+	for next != 0 && next <= g.last {
 		if !c.network.Pruned(next) {
 			if err := c.gatherRecent(ctx, filter, next, g); err == nil {
 				break
@@ -67,11 +75,12 @@ func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.
 			c.network.NotePruned(next)
 			g.forget(next)
 		}
-		page, err := c.searchHistory(ctx, &protocol.LogsRequest{First: next, Last: max(g.last, next), Filter: filter})
+		request := &protocol.LogsRequest{First: next, Last: max(g.last, next), Filter: filter}
+		page, err := c.searchHistory(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		if err := g.add(ctx, page.Events); err != nil {
+		if err := g.addFrom(ctx, page.Events, inHistory, searched{first - 1, endOf(request, page)}); err != nil {
 			return nil, err
 		}
 		next = page.Next
@@ -83,13 +92,17 @@ func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.
 func (c *Chain) gatherRecent(ctx context.Context, filter protocol.Filter, first entry.Position, g *gathering) error {
 	groups := c.GroupsOf(filter, first, g.last)
 	return each(ctx, len(groups), func(ctx context.Context, i int) error {
-		for next := first; next != 0 && next <= g.end(); {
+		next, err := c.resume(ctx, g, groups[i], first)
+		if err != nil {
+			return err
+		}
+		for next != 0 && next <= g.end() {
 			request := &protocol.LogsRequest{First: next, Last: g.end(), Filter: filter}
 			page, err := c.eventsOf(ctx, groups[i], request)
 			if err != nil {
 				return err
 			}
-			if err := g.add(ctx, page.Events); err != nil {
+			if err := g.addFrom(ctx, page.Events, groups[i], searched{first - 1, endOf(request, page)}); err != nil {
 				return err
 			}
 			next = page.Next
@@ -112,6 +125,7 @@ type gathering struct {
 	events   []protocol.Event
 	bytes    int
 	reserved int
+	searched map[entry.Group]searched // by source. events has all that each has there, up to last
 }
 
 func (g *gathering) end() entry.Position {
@@ -142,8 +156,9 @@ func (g *gathering) add(ctx context.Context, page []protocol.Event) error {
 	return share.Reserve(ctx, 2*more)
 }
 
-// forget drops the events from a position on.
+// forget drops what the groups have given, which begins at a position.
 func (g *gathering) forget(from entry.Position) {
+	maps.DeleteFunc(g.searched, func(source entry.Group, _ searched) bool { return source != inHistory })
 	g.events = slices.DeleteFunc(g.events, func(e protocol.Event) bool {
 		if e.Record.Position >= from {
 			g.bytes -= e.Log.Size()

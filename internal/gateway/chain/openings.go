@@ -55,7 +55,7 @@ func openingEvent(b *entry.Ancestor, first entry.Position) protocol.Event {
 // blockStarts asks where the blocks from first on begin, at the client's turn. The reply may end before last.
 func (c *Chain) blockStarts(ctx context.Context, head Head, first, last uint64) (*protocol.BlockReply, error) {
 	request := &protocol.BlockRequest{Seq: head.Seq, Number: first, Through: last, Open: true}
-	reply, _, err := askLogInTurn(ctx, c, protocol.Block, request, slowPatience, func(reply *protocol.BlockReply) time.Duration {
+	reply, _, err := askLogInTurn(ctx, c, c.lookups, protocol.Block, protocol.Block, request, slowPatience, func(reply *protocol.BlockReply) time.Duration {
 		return RequestCost + time.Duration(len(reply.Firsts))*openingCost
 	})
 	return reply, err

@@ -89,7 +89,7 @@ func (c *Chain) rebuild(ctx context.Context, g entry.Group, request *protocol.Lo
 			page.Next = after + 1
 			return page, nil
 		}
-		key := stretchKey{id, g, after}
+		key := stretchKey{filter: id, group: g, after: after}
 		s, isKept := c.stretches.get(key)
 		var err error
 		if !isKept || s.through > request.Last {

@@ -35,14 +35,15 @@ func (s stretch) size() int {
 }
 
 type stretchKey struct {
-	filter string // its ID. Nothing is kept for a read without one
-	group  entry.Group
-	after  entry.Position
+	filter        string // its ID. Nothing is kept for a read without one
+	group         entry.Group
+	after         entry.Position
+	isWholeSearch bool // and not one page of a rebuild
 }
 
 type filterKey struct{}
 
-// ForFilter returns the context for a poll of an installed filter. What it rebuilds is kept, so that if it is too late for its client, the next
+// ForFilter returns the context for a poll of an installed filter. What it rebuilds, or is slow to find, is kept, so that if it is too late for its client, the next
 // goes on from there. Every read with one ID must have the same criteria.
 func ForFilter(ctx context.Context, id string) context.Context {
 	return context.WithValue(ctx, filterKey{}, id)
@@ -82,8 +83,10 @@ func (ss *stretches) keep(key stretchKey, s stretch) {
 	}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if ss.kept.Contains(key) {
+	if old, isKept := ss.kept.Peek(key); isKept && old.through >= s.through {
 		return
+	} else if isKept {
+		ss.bytes -= old.size()
 	}
 	ss.kept.Add(key, own)
 	for ss.bytes += size; ss.bytes > keptBytes; {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/evm"
@@ -38,10 +39,15 @@ const (
 	groupsPerCore = 32
 )
 
-// These name the sources of work, besides groups. Only old blocks may have to wait for history.
+// These name the sources of work, besides groups. Only recent blocks may have to wait for their end.
 type (
 	oldEvents struct{}
 	blocks    struct{ old bool }
+	// Once a relay has called something pruned, the question may wait for history, or for another relay that is down. So each of those has turns of its own.
+	logSource struct {
+		kind                any
+		isPruned, isHistory bool
+	}
 )
 
 // FilterCost returns what it takes to send a filter to another node.
@@ -90,28 +96,22 @@ func (c *Chain) searchHistory(ctx context.Context, request *protocol.LogsRequest
 
 // loadInTurn loads a block for one client, at its turn.
 func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.BlockRequest, mostRawBytes int) (*Block, error) {
-	end, err := c.work.Begin(ctx, identity.Of(ctx), blocks{isOld(head, request.Number)})
+	if request.Number == 0 { // nobody is asked for the genesis
+		return c.load(ctx, request)
+	}
+	reply, err := c.describeInTurn(ctx, c.work, blocks{isOld(head, request.Number)}, request)
 	if err != nil {
 		return nil, err
 	}
-	// As with a search, the work goes on if the client leaves.
-	listing, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
-	defer cancel()
-	reply, err := c.describe(listing, request)
-	if err != nil {
-		end(RequestCost)
-		return nil, err
-	}
-	end(RequestCost + time.Duration(len(reply.Entries))*entryCost + time.Duration(rawBytesOf(reply))*byteCost)
 	if rawBytesOf(reply) > mostRawBytes {
 		return nil, ErrLargeBlock
 	}
 	return c.complete(ctx, request.Seq, reply)
 }
 
-// countSent asks for a sender's nonce, at the client's turn.
+// countSent asks for a sender's nonce, at the client's turn. That counts as a lookup, so that its sends don't wait for its searches.
 func (c *Chain) countSent(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
-	reply, _, err := askLogInTurn(ctx, c, protocol.Sender, request, peers.Patience, func(reply *protocol.SenderReply) time.Duration {
+	reply, _, err := askLogInTurn(ctx, c, c.lookups, protocol.Sender, protocol.Sender, request, peers.Patience, func(reply *protocol.SenderReply) time.Duration {
 		return time.Duration(reply.WorkMicros) * time.Microsecond
 	})
 	return reply, err
@@ -119,24 +119,30 @@ func (c *Chain) countSent(ctx context.Context, request *protocol.SenderRequest) 
 
 // blockAt asks for the block that holds a position, at the client's turn.
 func (c *Chain) blockAt(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
-	reply, old, err := askLogInTurn(ctx, c, protocol.Block, request, slowPatience, func(*protocol.BlockReply) time.Duration { return RequestCost })
+	return c.describeInTurn(ctx, c.lookups, protocol.Block, request)
+}
+
+func (c *Chain) describeInTurn(ctx context.Context, ofRelays *share.Work, kind any, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
+	reply, old, err := askLogInTurn(ctx, c, ofRelays, kind, protocol.Block, request, slowPatience, func(reply *protocol.BlockReply) time.Duration {
+		return RequestCost + time.Duration(len(reply.Entries))*entryCost + time.Duration(rawBytesOf(reply))*byteCost
+	})
 	if old && err == nil {
 		c.network.NotePruned(reply.Last)
 	}
 	return reply, err
 }
 
-// askLogInTurn is peers.AskLog for a client. A relay's reply is charged as a lookup, so that a client's
-// sends, which need its nonce, don't wait for its searches. History's is charged as a search.
+// askLogInTurn is peers.AskLog for a client. A relay's reply is charged to the account that is given, and history's as a search.
 // Neither is charged by the gateway's clock, which would also count the wait for a node that is paused.
-func askLogInTurn[Request, Reply any](ctx context.Context, c *Chain, method *rpc.Method[Request, Reply], request *Request,
+func askLogInTurn[Request, Reply any](ctx context.Context, c *Chain, ofRelays *share.Work, kind any, method *rpc.Method[Request, Reply], request *Request,
 	patience time.Duration, costOf func(*Reply) time.Duration) (reply *Reply, old bool, err error) {
+	var hasAsked atomic.Bool
 	return peers.AskLogVia(ctx, c.network, method, request, patience, func(ctx context.Context, old bool, ask func(context.Context) (*Reply, error)) (*Reply, error) {
-		work, leastCost := c.lookups, time.Duration(0)
+		work, leastCost := ofRelays, time.Duration(0)
 		if old {
 			work, leastCost = c.work, oldLookupCost
 		}
-		return inTurn(ctx, work, method, func(ctx context.Context) (*Reply, time.Duration, error) {
+		return inTurn(ctx, work, logSource{kind, hasAsked.Swap(true), old}, func(ctx context.Context) (*Reply, time.Duration, error) {
 			reply, err := ask(ctx)
 			if err != nil { // history may be down, and then has done no work
 				return nil, RequestCost, err

@@ -1,6 +1,7 @@
 package ethapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -88,6 +89,9 @@ func (e eth) GetFilterLogs(ctx context.Context, id filterID) (events, error) {
 // GetFilterChanges gives logs or block hashes.
 func (e eth) GetFilterChanges(ctx context.Context, id filterID) (any, error) {
 	changes, err := e.poll(ctx, string(id))
+	if protocol.IsGoneForGood(err) { // no later poll could succeed, so its client must begin anew
+		err = cmp.Or(e.filters.Remove(ctx, string(id)), filters.ErrNotFound)
+	}
 	return changes, filterError(err)
 }
 

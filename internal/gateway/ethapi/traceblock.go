@@ -81,17 +81,12 @@ func (d debug) traceAll(ctx context.Context, transactions []protocol.Summary, co
 	return traces, nil
 }
 
-// blockState names the fetching of whole blocks' state as a source of work.
-type blockState struct{}
-
-// replaysOf fetches the state for each of a block's transactions, at the client's turn.
+// replaysOf fetches the state for each of a block's transactions. That may wait for any group, so the client pays first, and holds no turn meanwhile.
 func (b *backend) replaysOf(ctx context.Context, transactions []protocol.Summary, config *traceConfig) ([]*replay, error) {
-	end, err := b.work.Begin(ctx, identity.Of(ctx), blockState{})
-	if err != nil {
+	if err := b.work.Pay(ctx, identity.Of(ctx), time.Duration(len(transactions))*replayRequests*chain.RequestCost); err != nil {
 		return nil, err
 	}
 	replays := make([]*replay, len(transactions))
-	defer end(time.Duration(len(replays)) * replayRequests * chain.RequestCost)
 	return replays, inParallel(ctx, len(replays), fetchedAtOnce, func(ctx context.Context, i int) (err error) {
 		replays[i], err = b.replayOf(ctx, &transactions[i], config)
 		return err

@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	errOwedTooMuch = errors.New("the client does not take its replies")
+	errOwedTooMuch = errors.New("too much is waiting to be sent to this client")
 	errStopped     = errors.New("a reply may not be finished")
 )
 
@@ -43,7 +43,9 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return newCoalescer(conn, w.server.heldReplyBytes, w.client, w.server.stall), buffers, nil
+	c := newCoalescer(conn, w.server.heldReplyBytes, w.client, w.server.stall)
+	c.reserve = w.server.socketReserve
+	return c, buffers, nil
 }
 
 // A coalescer is a connection on which everything written during one system
@@ -51,9 +53,10 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 // It has a goroutine only while something is waiting or leaving.
 type coalescer struct {
 	net.Conn
-	memory *share.Pool
-	client string
-	stall  time.Duration
+	// What is owed is taken from memory. Reads may have all of the client's share of that, and then it comes from reserve.
+	memory, reserve *share.Pool
+	client          string
+	stall           time.Duration
 	// messageDue is when the message being read must be complete; zero between messages. Only the reader uses it.
 	messageDue time.Time
 	// lastWrite is when the last system call ended. Only drain uses it.
@@ -62,8 +65,10 @@ type coalescer struct {
 	mu       sync.Mutex
 	changed  sync.Cond
 	waiting  *[]byte // nil if there is nothing
-	owed     int     // bytes that are waiting or leaving
+	owed     int     // bytes that are admitted, waiting or leaving
+	admitted int     // of those, what Write has yet to be given
 	taken    int     // of memory
+	borrowed int     // of reserve
 	queued   int64   // bytes that Write has taken
 	written  int64   // bytes that have left
 	failed   bool    // a system call has, so nothing more will leave
@@ -73,7 +78,7 @@ type coalescer struct {
 }
 
 func newCoalescer(conn net.Conn, memory *share.Pool, client string, stall time.Duration) *coalescer {
-	c := &coalescer{Conn: conn, memory: memory, client: client, stall: stall}
+	c := &coalescer{Conn: conn, memory: memory, reserve: share.NewPool(0), client: client, stall: stall}
 	c.changed.L = &c.mu
 	return c
 }
@@ -135,6 +140,30 @@ func (c *coalescer) Read(b []byte) (int, error) {
 	return c.Conn.Read(b)
 }
 
+// admit makes room for the next message as a whole, so that a close frame can still follow if there is none.
+// A reply that is counted in memory already always has room, since its exchange is about to give that back.
+func (c *coalescer) admit(messageBytes int, isCounted bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed { // Write will say so
+		return true
+	}
+	bytes := messageBytes + longestFrameHeader
+	if !c.owe(c.owed-c.admitted+bytes, isCounted) {
+		return false
+	}
+	c.admitted = bytes
+	return true
+}
+
+// endMessage gives back what admit took, and Write did not use.
+func (c *coalescer) endMessage() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.owe(c.owed-c.admitted, false)
+	c.admitted = 0
+}
+
 // Write does not wait. It fails once the client is owed more than its share of memory.
 func (c *coalescer) Write(b []byte) (int, error) {
 	c.mu.Lock()
@@ -142,9 +171,11 @@ func (c *coalescer) Write(b []byte) (int, error) {
 	if c.closed {
 		return 0, net.ErrClosed
 	}
-	if !c.owe(c.owed + len(b)) {
+	admitted := min(len(b), c.admitted)
+	if !c.owe(c.owed+len(b)-admitted, false) {
 		return 0, errOwedTooMuch
 	}
+	c.admitted -= admitted
 	if c.waiting == nil {
 		c.waiting = writeBuffers.Get().(*[]byte)
 	}
@@ -154,15 +185,26 @@ func (c *coalescer) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-func (c *coalescer) owe(bytes int) bool {
-	need := bytes - bytes%owedStepBytes
-	if need > c.taken && !c.memory.Take(c.client, need-c.taken) {
+// owe changes how much is owed. It can't fail to lower that.
+func (c *coalescer) owe(bytes int, mayOverdraw bool) bool {
+	switch more := bytes - bytes%owedStepBytes - c.taken - c.borrowed; {
+	case more == 0:
+	case more < 0:
+		repaid := min(-more, c.borrowed)
+		c.reserve.Return(c.client, repaid)
+		c.memory.Return(c.client, -more-repaid)
+		c.borrowed, c.taken = c.borrowed-repaid, c.taken+more+repaid
+	case mayOverdraw:
+		c.memory.Overdraw(c.client, more)
+		c.taken += more
+	case c.memory.Take(c.client, more):
+		c.taken += more
+	case c.reserve.Take(c.client, more):
+		c.borrowed += more
+	default:
 		return false
 	}
-	if need < c.taken {
-		c.memory.Return(c.client, c.taken-need)
-	}
-	c.owed, c.taken = bytes, need
+	c.owed = bytes
 	return true
 }
 
@@ -260,9 +302,9 @@ func (c *coalescer) next() (leaving *[]byte) {
 func (c *coalescer) left(buffer *[]byte, failure error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.owe(c.owed - len(*buffer)); failure != nil {
-		c.closed, c.failed, c.waiting = true, true, nil
-		c.owe(0)
+	if c.owe(c.owed-len(*buffer), false); failure != nil {
+		c.closed, c.failed, c.waiting, c.admitted = true, true, nil, 0
+		c.owe(0, false)
 	}
 	c.changed.Broadcast()
 	if *buffer = (*buffer)[:0]; cap(*buffer) <= 2*backlogBytes {

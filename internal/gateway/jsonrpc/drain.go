@@ -17,7 +17,10 @@ const (
 	farewellTimeout = 2 * time.Second
 )
 
-var errStopping = Errorf(TimedOut, "request timed out, since this gateway is stopping")
+var (
+	errStopping = Errorf(TimedOut, "request timed out, since this gateway is stopping")
+	errNotRun   = Errorf(LimitExceeded, "this gateway is stopping, so the call did not run: connect again")
+)
 
 // Drain stops the server without failing a call, and returns when it is done or the context ends.
 //
@@ -54,6 +57,19 @@ func (k *socket) leave() {
 	// the connection, and could destroy replies that the client has yet to read.
 	wait.For(k.ctx, farewellTimeout)
 	k.hangUp()
+}
+
+// turnAway answers a request that comes while its socket waits to be closed. Mostly the close comes first, and its client then repeats the call elsewhere.
+func (e *exchange) turnAway() {
+	reply := e.refuse(e.parse().Result, errNotRun)
+	e.endTurn()
+	go func() {
+		defer e.held.release()
+		defer e.budget.Close()
+		if wait.For(e.socket.ctx, farewellTimeout) {
+			e.socket.push(reply)
+		}
+	}()
 }
 
 // A tally counts work in progress, and can be closed to more.

@@ -40,6 +40,8 @@ type exchange struct {
 	name   string // the client's
 	from   *client
 	socket *socket // nil over HTTP
+	// isAbandoned means that the request lay unread for long, and its client hung up meanwhile.
+	isAbandoned bool
 
 	request       []byte   // until it is parsed
 	text          sendText // of a socket's request
@@ -294,7 +296,9 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 		}, deliver)
 	}
 	defer e.survive(c, func(err error) { done(nil, err) })
-	if !e.from.Allow() {
+	if e.isAbandoned {
+		done(nil, errAbandoned)
+	} else if !e.from.Allow() {
 		done(nil, e.exceeded("rate"))
 	} else if admitted = e.sends.Take(e.name, 1); !admitted {
 		done(nil, e.exceeded("sends in flight"))

@@ -36,6 +36,9 @@ type Feed interface {
 	Close()
 }
 
+// A sharedFeed bounds what waits for all the feeds of one connection together.
+type sharedFeed interface{ ReadOn(connection any) }
+
 // A dispatcher sends the events of one socket's subscriptions, which take turns.
 //
 // It has a goroutine only while there is something to send, and keeps little for each subscription. Every
@@ -78,6 +81,9 @@ func (e *exchange) subscription(ctx context.Context, c *call, reply []byte) ([]b
 	if !e.subscriptions.Take(e.name, 1) {
 		feed.Close()
 		return nil, e.exceeded("subscription")
+	}
+	if shared, ok := feed.(sharedFeed); ok {
+		shared.ReadOn(k)
 	}
 	d := k.events.add(feed)
 	if k.ctx.Err() != nil { // removeAll may have run already

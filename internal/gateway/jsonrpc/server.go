@@ -83,6 +83,7 @@ type Server struct {
 	pauses                        pauses
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
+	socketReserve             *share.Pool // see coalescer
 
 	http        *http.Server
 	openSockets tally
@@ -126,6 +127,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		subscriptions:  share.NewPool(limits.Subscriptions),
 		heldBytes:      share.NewPool(limits.HeldBytes),
 		heldReplyBytes: share.NewPool(limits.HeldBytes),
+		socketReserve:  share.NewPool(limits.HeldBytes / 2),
 		calls: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "weft_rpc_calls_total", Help: "JSON-RPC calls that ran, by kind: send or read.",
 		}, []string{"kind"}),
@@ -243,7 +245,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 	}
 	setDeadline(w, time.Time{})
 	e := s.newExchange(name, from, nil).of(request)
-	e.pledges.arrived = watchedOf(r).arrival(e.pledges.arrived)
+	e.arriveOn(watchedOf(r))
 	defer e.held.release()
 	if err := e.awaitTurn(r.Context()); err != nil {
 		respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))

@@ -101,10 +101,15 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			continue
 		}
 		e := s.newExchange(name, from, k).of(request)
-		e.text, e.pledges.arrived = text, watched.arrival(e.pledges.arrived)
-		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
+		e.text = text
+		e.arriveOn(watched)
+		if e.awaitTurn(ctx) != nil {
 			e.endTurn()
 			e.held.release()
+			continue
+		}
+		if !k.calls.begin() {
+			e.turnAway()
 			continue
 		}
 		s.starting <- struct{}{}
@@ -137,36 +142,42 @@ func (e *exchange) start() {
 	defer k.calls.end()
 	defer e.held.release()
 	e.answer(k.running, parsed, func(reply []byte) {
+		isCounted := e.budget.Covers(len(reply))
 		if !e.pledges.any() {
-			k.write(reply)
+			k.writeThrough(nil, reply, isCounted)
 			return
 		}
 		g := &gate{mayPass: func() bool { return e.pledges.hold() && k.ctx.Err() == nil }}
-		e.pledges.settle(k.writeThrough(g, reply) && k.conn.NetConn().(*coalescer).awaitWritten(g))
+		e.pledges.settle(k.writeThrough(g, reply, isCounted) && k.conn.NetConn().(*coalescer).awaitWritten(g))
 	})
 }
 
 // write waits while the client is behind.
-func (k *socket) write(message []byte) { k.writeThrough(nil, message) }
+func (k *socket) write(message []byte) { k.writeThrough(nil, message, false) }
 
 // writeThrough has the message's last bytes wait at a gate, unless that is nil. It reports whether the message is on its way.
-func (k *socket) writeThrough(g *gate, message []byte) bool {
+func (k *socket) writeThrough(g *gate, message []byte, isCounted bool) bool {
 	k.queue.Lock()
 	defer k.queue.Unlock()
 	k.conn.NetConn().(*coalescer).awaitRoom()
-	return k.pushThrough(g, message)
+	return k.pushThrough(g, message, isCounted)
 }
 
 // push does not wait. A client that is behind is not read from, and one that is owed too much all the same is hung up on.
-func (k *socket) push(message []byte) { k.pushThrough(nil, message) }
+func (k *socket) push(message []byte) { k.pushThrough(nil, message, false) }
 
-func (k *socket) pushThrough(g *gate, message []byte) bool {
+func (k *socket) pushThrough(g *gate, message []byte, isCounted bool) bool {
 	if len(message) == 0 {
 		return false
 	}
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	wire := k.conn.NetConn().(*coalescer)
+	if !wire.admit(len(message), isCounted) {
+		k.closeWith(websocket.CloseTryAgainLater, errOwedTooMuch)
+		return false
+	}
+	defer wire.endMessage()
 	if g != nil {
 		wire.beginGated(g, len(message)) // the frame's header makes it longer
 	}

@@ -66,3 +66,12 @@ func (c *watchedConn) arrival(t time.Time) time.Time {
 	}
 	return earlier(t, time.Now().Add(-silenceOf(c.TCPConn))) // over HTTP, nothing follows a request until it has been answered
 }
+
+// A client that has given up on a send may since have been refused elsewhere, and must not see that copy run after all.
+var errAbandoned = Errorf(Unknown, "outcome unknown (the client had hung up before the gateway could read this call): send the same bytes again")
+
+// arriveOn notes what is known of a request that has just been read. The connection may be nil.
+func (e *exchange) arriveOn(c *watchedConn) {
+	e.pledges.arrived = c.arrival(e.pledges.arrived)
+	e.isAbandoned = c != nil && time.Since(e.pledges.arrived) > shortestPause && hasHungUp(c.TCPConn)
+}

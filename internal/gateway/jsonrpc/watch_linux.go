@@ -30,6 +30,15 @@ func silenceOf(conn *net.TCPConn) (silence time.Duration) {
 	return silence
 }
 
+// hasHungUp reports whether the far end has closed a connection, even if what it sent before has yet to be read.
+func hasHungUp(conn *net.TCPConn) (hungUp bool) {
+	control(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		hungUp = err == nil && info.State != unix.BPF_TCP_ESTABLISHED
+	})
+	return hungUp
+}
+
 // control does nothing once a connection is closed, and then no reply is written either.
 func control(conn *net.TCPConn, do func(fd int)) {
 	if raw, err := conn.SyscallConn(); err == nil {

@@ -10,3 +10,5 @@ import (
 func unreadOf(*net.TCPConn) unread { return unread{} }
 
 func silenceOf(*net.TCPConn) time.Duration { return 0 }
+
+func hasHungUp(*net.TCPConn) bool { return false }

@@ -11,14 +11,13 @@ import (
 // refusalsInReport keeps a report well within limits.PieceBytes.
 const refusalsInReport = 4096
 
-// counted counts a refusal, and returns it. One that follows from what a run did can be withdrawn.
+// counted counts a refusal, and returns it.
 func (m *Meter) counted(t *team, refusal *protocol.Refusal, followsFromRun bool) *protocol.Refusal {
 	if refusal == protocol.Postponed {
 		return refusal
 	}
-	if m.countRefusal(t); followsFromRun {
-		refusal.OfRun = countedRefusal{m, t}
-	}
+	m.countRefusal(t)
+	refusal.Counted, refusal.OfRun = countedRefusal{m, t}, followsFromRun
 	return refusal
 }
 

@@ -52,6 +52,13 @@ func (b *Budget) Close() {
 	b.closed = true
 }
 
+// Covers reports whether most of a reply of that size is counted in the budget.
+func (b *Budget) Covers(bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used-smallReplyBytes >= bytes*7/8
+}
+
 func (b *Budget) grow(n int) error {
 	switch more := max(b.used+n, smallReplyBytes) - max(b.used, smallReplyBytes); {
 	case b.closed:

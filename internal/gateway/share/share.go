@@ -31,6 +31,13 @@ func (p *Pool) Take(client string, n int) bool {
 	return true
 }
 
+// Overdraw is Take for what the client holds already on another account, and is about to return there. It can't fail.
+func (p *Pool) Overdraw(client string, n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.add(client, n)
+}
+
 // Return gives back n of what the client took.
 func (p *Pool) Return(client string, n int) {
 	p.mu.Lock()

@@ -63,7 +63,7 @@ type Config struct {
 	EncodeHeader func(*chain.Span) []byte
 	// MemoryBytes is shared among clients, for their filters and for what waits to be sent to them.
 	MemoryBytes int
-	// BacklogBytes is the most that may wait for one subscription.
+	// BacklogBytes is the most that may wait for the subscriptions of one connection.
 	BacklogBytes int
 	// FewSubscriptions is how many of a client's subscriptions are served apart from all clients' further ones. If it is 0, all are served together.
 	FewSubscriptions int
@@ -74,14 +74,15 @@ type Config struct {
 
 // A Hub is safe for concurrent use.
 type Hub struct {
-	config Config
-	memory *share.Pool
+	config  Config
+	memory  *share.Pool
+	readers *readers
 
 	active   *prometheus.GaugeVec
 	followed prometheus.Counter
 
 	// crowd serves each client's subscriptions beyond its first few, and is nil in a crowd. A match takes time under a hub's lock,
-	// so a client multiplies that time by its number of subscriptions. The crowd has its own lock and followers, and shares only the memory.
+	// so a client multiplies that time by its number of subscriptions. The crowd has its own lock and followers, and shares only the memory and the readers.
 	crowd   *Hub
 	seating sync.Mutex     // is taken last
 	few     map[string]int // how many subscriptions each client has here, and not in the crowd
@@ -97,9 +98,10 @@ type Hub struct {
 // NewHub returns a hub without subscriptions.
 func NewHub(config Config) *Hub {
 	h := &Hub{
-		few:    map[string]int{},
-		config: config,
-		memory: share.NewPool(config.MemoryBytes),
+		few:     map[string]int{},
+		config:  config,
+		memory:  share.NewPool(config.MemoryBytes),
+		readers: &readers{byClient: map[string]map[any]*reader{}},
 		active: config.Metrics.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "weft_gateway_subscriptions", Help: "Open subscriptions, by kind: logs or newHeads.",
 		}, []string{"kind"}),
@@ -108,7 +110,7 @@ func NewHub(config Config) *Hub {
 		}),
 	}
 	if config.FewSubscriptions > 0 {
-		h.crowd = &Hub{config: config, memory: h.memory, active: h.active, followed: h.followed}
+		h.crowd = &Hub{config: config, memory: h.memory, readers: h.readers, active: h.active, followed: h.followed}
 	}
 	return h
 }

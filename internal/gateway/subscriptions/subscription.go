@@ -24,9 +24,10 @@ func newMessage(json []byte, receivers int) message {
 type Subscription struct {
 	hub    *Hub
 	client string
-	leave  func() // takes it away from its follower; called with the hub's lock held
+	leave  func() // takes it away from its follower; nil once it has. The hub's lock guards it
 
 	mu           sync.Mutex
+	reader       *reader
 	ready        []message
 	backlogBytes int // of all its messages, ready or not
 	chargedBytes int // taken from the client's share of the hub's memory, for those and for its filter
@@ -39,7 +40,9 @@ func (h *Hub) newSubscription(client string, filterBytes int) (*Subscription, er
 	if !h.memory.Take(client, filterBytes) {
 		return nil, ErrNoRoom
 	}
-	return &Subscription{hub: h.seat(client), client: client, chargedBytes: filterBytes}, nil
+	s := &Subscription{hub: h.seat(client), client: client, chargedBytes: filterBytes}
+	h.readers.join(s, s)
+	return s, nil
 }
 
 // Take returns up to limit messages, which the caller must not change. If it has neither a message nor
@@ -58,7 +61,7 @@ func (s *Subscription) Take(limit int, wake func()) ([][]byte, error) {
 	messages, freedBytes := make([][]byte, len(taken)), 0
 	for i, m := range taken {
 		messages[i] = m.json
-		s.backlogBytes -= len(m.json)
+		s.addBacklog(-len(m.json))
 		freedBytes += m.chargedBytes
 	}
 	s.chargedBytes -= freedBytes
@@ -81,38 +84,73 @@ func (s *Subscription) Close() {
 	s.end(context.Canceled)
 }
 
-// end drops whatever waits, and has Take return the error. The hub's lock is held.
+// end has a subscription fail, and takes it away from its follower. The hub's lock is held.
 func (s *Subscription) end(why error) {
+	if s.fail(why); s.leave != nil {
+		s.leave()
+		s.leave = nil
+		s.hub.unseat(s.client)
+	}
+}
+
+// fail drops whatever waits, and has Take return the error. It needs no hub's lock, and leaves the rest to the next end.
+func (s *Subscription) fail(why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failure != nil {
 		return
 	}
 	s.hub.memory.Return(s.client, s.chargedBytes)
+	s.hub.readers.leave(s)
 	s.failure, s.ready, s.chargedBytes = why, nil, 0
-	s.leave()
-	s.hub.unseat(s.client)
 	s.wake()
 }
 
 // reserve makes room for a message that will be published. If there is none, the subscription must end.
+// When its client has its share of memory, the reader that is furthest behind goes first.
 func (s *Subscription) reserve(m message) bool {
+	for {
+		reserved, lacksMemory := s.tryReserve(m)
+		if !lacksMemory {
+			return reserved
+		}
+		behind := s.hub.readers.furthestBehind(s.client)
+		if len(behind) == 0 {
+			return false
+		}
+		for _, other := range behind {
+			other.fail(ErrBehind)
+		}
+	}
+}
+
+func (s *Subscription) tryReserve(m message) (reserved, lacksMemory bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.backlogBytes+len(m.json) > s.hub.config.BacklogBytes || !s.hub.memory.Take(s.client, m.chargedBytes) {
-		return false
+	if s.failure != nil || int(s.reader.backlogBytes.Load())+len(m.json) > s.hub.config.BacklogBytes {
+		return false, false
 	}
-	s.backlogBytes += len(m.json)
+	if !s.hub.memory.Take(s.client, m.chargedBytes) {
+		return false, true
+	}
+	s.addBacklog(len(m.json))
 	s.chargedBytes += m.chargedBytes
-	return true
+	return true, false
+}
+
+func (s *Subscription) addBacklog(bytes int) {
+	s.backlogBytes += bytes
+	s.reader.backlogBytes.Add(int64(bytes))
 }
 
 // publish gives the reader messages that have been reserved.
 func (s *Subscription) publish(messages ...message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ready = append(s.ready, messages...)
-	s.wake()
+	if s.failure == nil {
+		s.ready = append(s.ready, messages...)
+		s.wake()
+	}
 }
 
 // wake tells a waiting reader to take again. The subscription's lock is held.

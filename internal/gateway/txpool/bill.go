@@ -1,6 +1,8 @@
 package txpool
 
 import (
+	"time"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -18,7 +20,8 @@ type bill struct {
 	admitted *protocol.Addition   // see protocol.Offered
 	needs    protocol.Addition    // the most that a lane has returned it for
 
-	postponedIn *step.FIFO[jobRef] // from then until it passes its turn on
+	wasPostponed bool               // so its delay may be its client's doing
+	postponedIn  *step.FIFO[jobRef] // from then until it passes its turn on
 
 	overQuota *protocol.Refusal // the last for its quota or its key, which is for the job's own client alone
 
@@ -79,9 +82,25 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
 	if refusal == protocol.Postponed && j.charge != nil { // it must not wait for its own earlier admission to end
 		j.settle(nil)
-		return p.config.Admit(j.client.name, j.tx, result)
+		charge, refusal = p.config.Admit(j.client.name, j.tx, result)
+	}
+	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
+	if p.noteDelay(j); isOverRate && p.clock.Now() < j.client.catchesUpUntil {
+		refusal.Counted.Withdraw()
+		return nil, protocol.Postponed
 	}
 	return charge, refusal
+}
+
+// What a fault has held up comes to the quota all at once, and the gas that went unused meanwhile is gone. So its client's jobs wait
+// for gas, in place of being refused, for catchUpTimes the delay. That is enough for one that sends at nine tenths of its quota.
+const catchUpTimes = 10
+
+func (p *Pool) noteDelay(j *job) {
+	now := p.clock.Now()
+	if delay := now - max(j.timeline.Arrived, j.freedAt); delay > protocol.BurstSeconds*time.Second && !j.wasPostponed {
+		j.client.catchesUpUntil = max(j.client.catchesUpUntil, now+catchUpTimes*delay)
+	}
 }
 
 func (p *Pool) mayLead(j *job) bool {
@@ -91,6 +110,7 @@ func (p *Pool) mayLead(j *job) bool {
 // postpone has a job wait until its client has less at stake. Each try costs a run, so such jobs don't poll: they queue for each payer, and the
 // first is woken when a job with a stake ends, or one from the queue passes its turn on. A stake also shrinks in other ways, so one tries at each tick.
 func (p *Pool) postpone(j *job) {
+	j.wasPostponed = true
 	j.postponedIn = nil // the next would fare no better
 	p.setState(j, resting)
 	c, payer := j.client, p.payerOf(j)

@@ -32,6 +32,15 @@ func TestATransactionWhoseFirstAttemptIsVoidRunsOnceAtItsReceiptsPosition(t *tes
 
 // The marked tests read the promises as strictly as their words allow. Each has a page in the journal that says why it fails.
 
+func TestNoCopyOfARefusedTransactionRuns(t *testing.T) {
+	known.Bug(t, 29).FailsWith("the earlier copy has run")
+	n, _, first := refusedAfterUnknown(t)
+	n.gateways[0].paused = false
+	if n.pass(time.Second); len(first.attempts()) > 0 {
+		t.Error("the earlier copy has run")
+	}
+}
+
 func TestWhatNeedsAGroupThatIsDownIsOnlyDelayed(t *testing.T) {
 	known.Bug(t, 148).FailsWith("too many transactions wait for it")
 	n, full, _ := startFull(t)

@@ -73,6 +73,8 @@ type network struct {
 	hostsFreeAt time.Duration
 	// vouchAhead has hosts that lag give witnesses up to a key's first writer that they have yet to run, as real ones do.
 	vouchAhead bool
+	// fetchesLeaveLate has a lane's fetches leave only once the runs of their step are over, as real ones do.
+	fetchesLeaveLate bool
 }
 
 type logged struct {

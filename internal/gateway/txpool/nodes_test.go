@@ -144,6 +144,9 @@ func (l *loop) Witness(group entry.Group, wants []protocol.Want, done func(*prot
 	n.story.fetched(l.name, group, wants)
 	isBehind := func(want protocol.Want) bool { return n.witnessedAt(want.Key) < want.After }
 	due := n.now + n.farBy[group]
+	if n.fetchesLeaveLate {
+		due += max(l.freeAt-n.now, 0)
+	}
 	l.ask(others, func() bool { return n.now < due || n.down[group] || slices.ContainsFunc(wants, isBehind) }, func() func() {
 		reply := &protocol.WitnessReply{Watermark: n.watermark()}
 		for _, want := range wants {

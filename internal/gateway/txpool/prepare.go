@@ -372,8 +372,8 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		send(j)
 	case refusal == protocol.Postponed:
 		p.postpone(j)
-	case refusal.OfRun != nil:
-		refusal.OfRun.Withdraw()
+	case refusal.OfRun:
+		refusal.Counted.Withdraw()
 		p.confirmRefusal(j)
 	default:
 		j.overQuota = refusal

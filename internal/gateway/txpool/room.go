@@ -80,6 +80,8 @@ type client struct {
 	lateUntil time.Duration
 	// Until parkedUntil, one of its jobs waited for a group. See mayHaveMetOutage.
 	parkedUntil time.Duration
+	// See catchUpTimes.
+	catchesUpUntil time.Duration
 
 	postponed map[string]*step.FIFO[jobRef] // by payer, each with a timer. See postpone
 

@@ -71,6 +71,9 @@ func inSegment[Key, T any](ctx context.Context, c *Catalog, find func(*contents,
 
 // Block returns a block after the genesis.
 func (c *Catalog) Block(ctx context.Context, number uint64) (*segment.Block, error) {
+	if err := c.goneForGood(c.current.Load(), "block", number, func(oldest *segment.Ref) bool { return number < oldest.FirstBlock }); err != nil {
+		return nil, err
+	}
 	return inSegment(ctx, c, (*contents).withBlock, (*segment.File).Block, number)
 }
 

@@ -367,6 +367,9 @@ func (l *Lane) isAbsent(c *cell) bool {
 
 // giveBackForGroup tells the gateway which group that is, since it may be only this lane that can't reach it.
 func (l *Lane) giveBackForGroup(j *job, address common.Address) {
+	if j.Replaces != 0 && j.holds > 0 {
+		l.holdsHad.Add(j.Hash, j.holds)
+	}
 	l.giveBack(j, protocol.GroupAbsent, nil)
 	returned := j.gateway.report.Returned
 	returned[len(returned)-1].Absent = address

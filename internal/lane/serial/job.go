@@ -106,6 +106,10 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 		}
 		j := &job{Offer: offer, gateway: g, client: l.clients.join(offer.Client), sender: s, credited: true, offeredAt: now}
 		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, j.client.cost, j
+		if offer.Replaces != 0 {
+			j.holds, _ = l.holdsHad.Peek(offer.Hash)
+			l.holdsHad.Remove(offer.Hash)
+		}
 		l.jobs++
 		s.add(j, now)
 		l.advanceSender(s, offer.Next)

@@ -21,6 +21,9 @@ package serial
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/finish"
@@ -37,6 +40,8 @@ const (
 	sliceFor = time.Millisecond
 	// sweepEvery is the grain of everything that is periodic.
 	sweepEvery = 10 * time.Millisecond
+	// mostReturned bounds Lane.holdsHad.
+	mostReturned = 1 << 14
 )
 
 // A World is the rest of the network. No method blocks or calls back before it returns.
@@ -98,6 +103,8 @@ type Lane struct {
 	hold     hold
 	reserved reservations
 	gateways []*gateway
+	// holdsHad counts those of the saved jobs that have been returned for a group. Otherwise one whose group pauses now and then would never get to its reservation.
+	holdsHad lru.BasicLRU[common.Hash, int]
 
 	table table
 	chain chain
@@ -112,7 +119,7 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
 	l.fetcher.OnWitness = l.witnessArrived
 	l.senders.byTag, l.clients.byName = map[uint64]*sender{}, map[string]*client{}
-	l.table.cache = config.Cache
+	l.table.cache, l.holdsHad = config.Cache, lru.NewBasicLRU[common.Hash, int](mostReturned)
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
 	return l
 }

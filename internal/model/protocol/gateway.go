@@ -14,8 +14,10 @@ type Refusal struct {
 	Retry   bool   // the same bytes may well be accepted later
 	Used    bool   // the nonce is another transaction's, so no copy of this one can run
 
-	// OfRun is set if a quota refuses for what a run did, so that another run might pass. Withdraw it if the client is not given this refusal.
-	OfRun interface{ Withdraw() } `msg:"-"`
+	// Counted is set by a quota, which counts its refusals. Withdraw that if the client is not given this one.
+	Counted interface{ Withdraw() } `msg:"-"`
+	// OfRun means that the quota refuses for what a run did, so that another run might pass.
+	OfRun bool `msg:"-"`
 }
 
 func (r *Refusal) Error() string { return r.Message }

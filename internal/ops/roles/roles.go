@@ -60,6 +60,9 @@ func Run(ctx context.Context, env *node.Env) error {
 			return err
 		}
 	}
+	if env.Self.Role == cluster.Sequencer && env.Cluster.Groups == 1 { // so that a gateway can tell being cut off from the only group being down
+		go env.WatchHosts(ctx, func(int) {})
+	}
 	return byName[env.Self.Role](ctx, env)
 }
 

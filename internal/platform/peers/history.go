@@ -29,7 +29,7 @@ func (n *Network) History() []*Member { return n.directory.Load().history }
 // Any failure but rpc.Invalid and the end of the context is rpc.Pruned.
 func AskHistory[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	if len(n.History()) == 0 {
-		return nil, rpc.Errorf(rpc.Pruned, "pruned history unavailable: this network keeps only its retention")
+		return nil, protocol.GoneForGood("its retention")
 	}
 	asking, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()

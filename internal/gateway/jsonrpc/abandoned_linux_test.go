@@ -1,0 +1,59 @@
+package jsonrpc
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// A lateListener hands over each connection only once its request has lain unread for as long as a pause.
+type lateListener struct{ net.Listener }
+
+func (l lateListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	for err == nil && (unreadOf(conn.(*net.TCPConn)).bytes == 0 || silenceOf(conn.(*net.TCPConn)) <= shortestPause+pulseEvery) {
+		time.Sleep(pulseEvery)
+	}
+	return conn, err
+}
+
+func TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits(t *testing.T) {
+	for name, hangsUp := range map[string]bool{"it waits": false, "it has hung up": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var submitted atomic.Bool
+			s := newServer(t, cluster.Limits{}, map[string]Send{"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+				submitted.Store(true)
+				done(raw("1"), nil)
+			}})
+			tcp, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			conn, err := net.Dial("tcp", tcp.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			body := request(1, "send", "")
+			fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+			if hangsUp {
+				conn.(*net.TCPConn).CloseWrite()
+			}
+			go s.Serve(t.Context(), Watch(lateListener{tcp}))
+			reply, _ := io.ReadAll(conn)
+			if submitted.Load() == hangsUp || strings.Contains(string(reply), `"code":4`) != hangsUp {
+				t.Errorf("submitted: %v, with the reply %s", submitted.Load(), reply)
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package txpool_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// startSlowCall saves a call that takes 0.4 s to run, and follows five links from the value of a counter that is kept busy.
+func startSlowCall(t *testing.T) (*network, *submission) {
+	counter, slow, links := addressIn(0, "counter"), addressIn(1, "slow"), map[common.Hash]common.Hash{}
+	for i := range 100_000 {
+		links[word(i)] = word(i + 20_000)
+	}
+	counts := program.New().Op(vm.PUSH0, vm.SLOAD, vm.CALLDATASIZE, vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).Return(0, 32)
+	code := burn(program.New().Call(nil, counter, 0, 0, 0, 0, 32)).Op(vm.PUSH0, vm.MLOAD, vm.SLOAD, vm.SLOAD, vm.SLOAD, vm.SLOAD, vm.SLOAD)
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{counter: {Code: counts.Bytes()}, slow: {Code: code.Bytes(), Storage: links}}})
+	n.perGas, n.noPages, n.fetchesLeaveLate, n.farBy[1] = 400*ms/burnt, true, true, 2*ms
+	stop := n.stream(20*ms, counter, []byte{1})
+	t.Cleanup(func() { stop() })
+	n.pass(time.Second)
+	tx := n.newAccount().call(0, slow, nil)
+	n.makeVoids(tx, 1)
+	return n, n.gateways[0].take(tx)
+}
+
+func TestALaneDoesNotTakeItsOwnSlowRunForAGroupsSilence(t *testing.T) {
+	n, call := startSlowCall(t)
+	if call.runs(45 * time.Second); n.lane.Counts.Holds == 0 {
+		t.Error("the lane did not run the call")
+	}
+}
+
+func TestASavedCallKeepsItsHoldsWhenItsGroupKeepsPausing(t *testing.T) {
+	n, call := startSlowCall(t)
+	for !call.answered && n.now < 2*time.Minute {
+		n.pass(4 * time.Second)
+		n.down[1] = true
+		n.pass(2500 * ms)
+		n.down[1] = false
+	}
+	call.runs(0)
+}
