@@ -40,3 +40,18 @@ does hear, it answers the gateways that have gone back with it.
 A tester who had not written the fix found that it stopped a healthy network. A sequencer was added and never started, and the only voter restarted. That waited for the new one for ever, and without a leader it could not be removed.
 Now a restart of the process does not wait, and after one of the machine `weft node give-up` ends the wait: see [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md), and `TestASequencerThatWasAddedAndNeverRanStopsNoRestart`.
 `weft-lab chaos` draws a disk from before a change of nodes, as `before-change`. Four runs with that among other faults passed, and so did the scenario `growth` of the check of the promises.
+
+## The residue, shown
+A tester of disks showed what the section above admits. The first machine's sequencer, host and gateway went back, kept their first cluster file, and were cut off as they started. They gave a receipt that later vanished.
+With 150 ms between the machines, the second log began without any cut: 0.3 s is too short for a handshake, a refusal and the list.
+
+**Fix.** The machine does have one more place that an old data disk leaves alone: the folder of its cluster file. A sequencer that learns of sequencers which its file lacks writes the list to `founding/NAME.nodes`, before it calls them (`platform/node/growth.go`).
+At its start it takes that list, if it is a newer one of its log, and so waits as it would with the present file. And a lone voter without a memo listens for 3 s.
+
+**Tests.** `TestAFirstMachineOnOldDisksWaitsForTheAddedSequencers` fails without the fix, and both of the tester's cases pass. The two tests that need a second log now delete the note. The 3 s have no test of their own.
+
+**Cost.** A network with one sequencer starts 2.7 s later after a reboot.
+
+**Rejected.** To have a lone voter wait for the operator after each reboot would close the rest, but no network with one sequencer would come back by itself.
+
+**Still open.** If the cluster file's folder goes back too, or can't be written, and nobody who knows better is heard, the second log begins. `TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog` is expected to fail.

@@ -89,3 +89,15 @@ But a time that is behind is mended by one command, and a time that is ahead can
 ## The first start after the upgrade
 At first, a network of the first release that had been stopped for over an hour waited for the operator's word like any other. That hung every script which followed that release's manual, under `weft up` or systemd.
 So a log that is still under rules 1 believes the clocks once, as that release did at every start. The tests of the stored network give no word any more, and would hang without this.
+
+## Other nodes measure an outage
+A reviewer of the known limits listed three residues: clocks that are under an hour ahead at a restart are believed; an outage of over an hour needs the operator; and so do slow clocks that are put right.
+
+**Fix.** The leader canvasses all nodes after such a restart anyway. Hosts, relays and history nodes now answer with the log's time as they last had it, plus their uptime since. If no sequencer kept running, what most of those say bounds the jump, however long it is. Clients reach none of them.
+
+**Test.** `TestAHostThatKeptRunningMeasuresAnOutageOfTheSequencers` fails without the fix.
+
+**Cost.** To restart only the sequencers no longer brings a log that is behind up to their clocks. `weft time confirm` does.
+
+**Still open.** If every node has stopped, nothing has measured the outage. Clocks under an hour ahead are then believed (`TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped` is expected to fail), and a longer gap needs the operator.
+Slow clocks that are put right still look just like right ones that are put wrong. To slew towards them was not tried: it would let wrong clocks move the time of a running network.

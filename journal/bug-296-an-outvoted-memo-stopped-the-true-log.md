@@ -28,3 +28,6 @@ A tester revoked a key, and put every node's folder back to an earlier copy. The
 
 It now also notes a batch that changes a team, and the first batch after a change of the nodes or of the operator's certificate. So such a log stops, as one that has lost a transaction does.
 That batch follows the change by up to a block, and a memo does not outlast its machine's restart. `TestALogThatHasLostARevocationStops` fails without the fix.
+So does `TestAMachinesMemoryNoticesALostChange`, which also loses a change of nodes.
+
+A memo with an older list than the log's is still passed over. For that to hide a loss, the log must already have gone on unheard, which is [bug 96](bug-96-a-log-goes-on-unheard.md).

@@ -1,6 +1,6 @@
 # Bug 96: a log that has gone back goes on while no node that knows better can be heard
 
-**Fixed where a sequencer's machine has kept running. The rest is a limit,** for which no fix is possible. It is what the author of the fix of [bug 6](bug-06-a-log-that-has-gone-back-is-continued.md) had left.
+**Fixed where a sequencer's machine has kept running. The rest is [narrowed, and open](#waiting-for-the-other-nodes).** It is what the author of the fix of [bug 6](bug-06-a-log-that-has-gone-back-is-continued.md) had left.
 
 ## How it shows
 Most sequencers come back with old disks, which is more than the promises cover, and every node that has seen the lost records is down or cut off. The log goes on, and gives those positions out again.
@@ -46,3 +46,15 @@ The changes to the tests of bug 266 and to the lab's loss of power were read. Th
 The argument was checked once more, and holds. Every node in reach is in the state of a healthy network whose other nodes are down, and P5 demands that such a network goes on.
 One more way was considered: to wait some seconds after most sequencers have restarted, so that nodes which are starting too are heard first. It slows every honest restart, and only moves the case to the node that starts later.
 The marked test became `TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns`, which asserts what is kept: the log stops at the first node that has seen the lost records, and names that node.
+
+## Waiting for the other nodes
+A reviewer of the known limits noted that a leader opened the log after one second, even if nobody at all had answered. That is the likely case: the sequencers are started first.
+
+**Fix.** Unless most voters' machines have kept running since the log last grew, a leader now waits while most of the hosts, relays and history nodes are silent (`sequencer/keepers.go`). Only those count that it knows to have followed the log.
+It does not wait for one group alone, which answers the objection from P5, nor for history or the relays alone. `weft node give-up` takes their names too.
+
+**Test.** `TestAfterARebootTheLogWaitsForMostNodesThatKeepData` fails without the fix.
+
+**Cost.** After a loss of power, the sequencers are not ready until half of those nodes are back. Each sequencer asks every listed node that has never run once a second.
+
+**Still open.** Records that only the absent few have seen are still given out again. `TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued` is expected to fail. Any rule that passed it would stop the log for a group that is down.

@@ -9,7 +9,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [1](bug-01-copies-spread-damage.md) | A rebuild copied its source's damage | fixed |
 | [2](bug-02-ready-before-the-log.md) | A sequencer was ready before its relay had the log | fixed |
 | [3](bug-03-a-stopping-sequencer-drops-values.md) | A stopping sequencer dropped values at random, and went on with later ones | fixed |
-| [4](bug-04-an-old-disk-leads-a-second-log.md) | One old disk, from before sequencers were added, led a second log | fixed |
+| [4](bug-04-an-old-disk-leads-a-second-log.md) | One old disk, from before sequencers were added, led a second log | fixed, but for a whole machine that goes back: [known issue](../docs/known-issues.md) |
 | [5](bug-05-an-empty-disk-founds-a-second-log.md) | One empty disk founded a second log | fixed |
 | [6](bug-06-a-log-that-has-gone-back-is-continued.md) | A log that had gone back was continued | fixed |
 | [7](bug-07-a-survey-adds-up-stale-reports.md) | The survey added up stale reports, and a committed record was overwritten | fixed |
@@ -101,7 +101,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [93](bug-93-pages-of-a-large-move.md) | After a large move, nobody could read that part of the log | fixed |
 | [94](bug-94-a-founder-dies-before-its-first-write.md) | A founder that died before its first write left the new log waiting for ever | fixed |
 | [95](bug-95-a-host-panics-in-a-page-of-slots.md) | A host panicked while it read a page of slots | fixed |
-| [96](bug-96-a-log-goes-on-unheard.md) | A log that has gone back goes on while no node that knows better can be heard | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [96](bug-96-a-log-goes-on-unheard.md) | A log that has gone back goes on while no node that knows better can be heard | narrowed: [known issue](../docs/known-issues.md) |
 | [97](bug-97-a-stale-collector-percentage.md) | A jump of the live heap multiplied a node's garbage | fixed |
 | [98](bug-98-waiting-reads-shut-out-others.md) | Reads that waited for a group shut out their client's other calls | fixed |
 | [99](bug-99-a-new-accounts-nonce.md) | A new wallet could not send while the group of its address was down | fixed |
@@ -179,7 +179,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
 | [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed, but for an old certificate at a node that hears nobody |
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [a stated limit](../docs/promises.md#limits-of-the-promises) |
-| [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed |
+| [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
 | [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [178](bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
@@ -364,6 +364,15 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [402](bug-402-a-backup-stopped-at-128-mib.md) | `weft backup` exited with 0, but lacked transactions that had receipts | fixed |
 | [420](bug-420-a-running-backup-lost-its-identity.md) | A running backup that had lost its file `network` logged no error | fixed |
 | [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
+| [403](bug-403-a-damaged-label-joins-another-log.md) | A folder from before a recovery joined the new log if its label was damaged | fixed |
+| [408](bug-408-clocks-that-were-once-ahead.md) | Clocks that had once been ahead moved `block.timestamp` again | fixed |
+| [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed, but for earlier releases' stores: [known issue](../docs/known-issues.md) |
+| [419](bug-419-an-old-file-takes-a-live-folder.md) | With an old cluster file, a host took an archive host's folder, and pruned it | fixed |
+| [431](bug-431-an-empty-node-believes-another-log.md) | An empty node believed a node of another log, and that stopped the running log | fixed |
+| [432](bug-432-reads-hang-with-one-voter-left.md) | Going from two sequencers to one, under reads, hung the network | fixed |
+| [433](bug-433-a-second-logs-commit.md) | A second log's commit stopped the true log for good | fixed |
+| [447](bug-447-a-leader-dies-amid-a-removal.md) | Losing the leader as a sequencer was removed stopped the log | fixed |
+| [448](bug-448-a-sequencer-that-never-ran.md) | A sequencer that was added and never ran stopped a restart of all five voters | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |

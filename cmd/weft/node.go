@@ -122,10 +122,11 @@ func nodeClearCommand() *cobra.Command {
 
 func nodeGiveUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "give-up SEQUENCER...",
+		Use:   "give-up NODE...",
 		Short: "Let the sequencers go on without one that is gone for good, after a loss of power",
 		Long: "Let the sequencers that say \"waiting to hear from\" go on without those, which are gone for good.\n" +
-			"A majority of all must be left, and must be running.\n\n" + membership.GiveUpAssumes,
+			"A majority of all must be left, and must be running.\n" +
+			"It also ends their wait for hosts, relays or history nodes, which may come back later.\n\n" + membership.GiveUpAssumes,
 		Args: cobra.MinimumNArgs(1),
 	}
 	var target checkedNetwork

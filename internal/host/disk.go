@@ -18,7 +18,7 @@ import (
 // The folders in a host's own.
 const (
 	// StateFolder is the store in use.
-	StateFolder = "state"
+	StateFolder = node.StateStore
 	// copyFolder is a whole store, which has been read through. It replaces that one at the next start.
 	copyFolder = "state.copy"
 	// mendFolder is a copy that is made while a damaged store is in use.
@@ -67,6 +67,9 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		return fmt.Errorf("%w: %v", errLastCopy, err)
 	} else if err != nil {
 		return err
+	}
+	if err := h.claim(s); err != nil {
+		return errors.Join(err, s.Close())
 	}
 	if _, started := s.Position(); !started {
 		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)

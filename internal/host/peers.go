@@ -62,7 +62,10 @@ func (h *host) checkpoint(dir string) error {
 	if r == nil || r.disputed.Load() || r.scrubber.Damage() != nil {
 		return h.notReady()
 	}
-	return r.store.Checkpoint(dir)
+	if err := r.store.Checkpoint(dir); err != nil {
+		return err
+	}
+	return h.env.MarkCopy(StateFolder, dir)
 }
 
 // A peer is another replica of the group, as it has just described itself.

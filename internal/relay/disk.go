@@ -37,7 +37,9 @@ const (
 	next    = ".next"    // a copy that replaces the archive when that is next opened
 )
 
-func (r *Relay) path(suffix string) string { return r.env.FS.PathJoin(r.env.Dir, "relay"+suffix) }
+func (r *Relay) path(suffix string) string {
+	return r.env.FS.PathJoin(r.env.Dir, node.RelayStore+suffix)
+}
 
 // Inspect is a node.Config's.
 func Inspect(env *node.Env) error {
@@ -79,6 +81,11 @@ func (r *Relay) open() error {
 }
 
 func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archive, error) {
+	if suffix == "" {
+		if err := r.env.ClaimStore(node.RelayStore); err != nil {
+			return nil, err
+		}
+	}
 	return logstore.Open(logstore.Options{
 		FS:        r.env.FS,
 		Dir:       r.path(suffix),

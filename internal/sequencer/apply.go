@@ -183,8 +183,11 @@ func (a *applier) restore(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
+	if err := a.applyRoster(roster); err != nil { // first, so that the relay fetches only from its own log
+		return err
+	}
 	a.relay.Need(a.head().Seq) // no record of this node's gives those batches again
-	return a.applyRoster(roster)
+	return nil
 }
 
 // advance notes the machine's new head, before anything is answered from it.

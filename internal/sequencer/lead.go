@@ -262,6 +262,7 @@ type leadership struct {
 	open      bool           // it takes calls
 	checking  bool           // the applier, or the other nodes, are being asked whether it may
 	canvassed bool           // the other nodes' proofs have been compared with the log
+	waitsFor  string         // why the last canvass was not enough, for the operator
 	rounds    []*round       // uncommitted, oldest first
 	rules     compat.Version // for its proposals
 	tenure    uint64         // likewise
@@ -270,6 +271,9 @@ type leadership struct {
 	proposed  time.Time
 	stamped   time.Duration // on that proposal
 	buffer    []byte
+
+	demoted   uint64 // the last sequencer that lost its vote, to be removed
+	demotedAt time.Time
 
 	confirmations []confirmation // unanswered, oldest first
 	askedAt       time.Time      // when the last was asked for

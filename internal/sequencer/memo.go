@@ -11,16 +11,18 @@ import (
 
 // A memo is what a sequencer keeps in its machine's memory. Terms and indexes say nothing of another log's.
 type memo struct {
-	Log uint64
+	Log       uint64
+	SawGrowth bool // see witness
 	*consensus.Memo
 }
 
 // recall returns the memo of the last life on this machine, if that was of the same log.
 func (s *sequencer) recall() *consensus.Memo {
 	var last memo
-	if roster, _ := s.env.Roster(); !s.memo.Load(&last) || last.Log != roster.Log {
+	if !s.memo.Load(&last) || last.Log != s.env.Server.Log.Load() {
 		return nil
 	}
+	s.witness.sawGrowth.Store(last.SawGrowth)
 	return last.Memo
 }
 
@@ -28,7 +30,7 @@ func (s *sequencer) recall() *consensus.Memo {
 func (s *sequencer) output() consensus.Output {
 	out := s.raft.Output()
 	if out.Memo != nil && s.memoFailure == nil {
-		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), out.Memo})
+		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), s.witness.sawGrowth.Load(), out.Memo})
 	}
 	if s.memoFailure != nil {
 		s.env.Stop(s.memoFailure)
@@ -43,14 +45,19 @@ func (s *sequencer) giveUp(ctx context.Context, request *protocol.GiveUpRequest)
 	}
 	var ids []uint64
 	for _, name := range request.Names {
-		ids = append(ids, idOf(name))
+		if m := s.env.Network.Member(name); m == nil || !keepsData(m) {
+			ids = append(ids, idOf(name))
+		}
 	}
 	return onLoop(ctx, s, func() (*protocol.None, error) {
-		if err := s.raft.GiveUp(ids); err != nil {
+		if err := s.raft.GiveUp(ids); err != nil && ids != nil {
 			return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 		}
-		if !s.status.Recovered {
-			s.env.Log.Warn("the operator has given up on some sequencers, so this one does not wait for them", "names", request.Names)
+		for _, name := range request.Names {
+			s.standstill.givenUp[name] = true
+		}
+		if !s.status.Recovered || s.inDoubt() {
+			s.env.Log.Warn("the operator has given up on some nodes, so this one does not wait for them", "names", request.Names)
 		}
 		return new(protocol.None), nil
 	})

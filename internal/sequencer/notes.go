@@ -22,9 +22,13 @@ type notes struct {
 	MayFound bool
 	// Committed is a record that a survey heard to be committed, and that the Raft log did not reach then.
 	Committed uint64
-	Loss      *loss
+	// CommitsHeard is the same from before the sequencer knew which log is its own.
+	CommitsHeard *commits `json:",omitempty"`
+	Loss         *loss
 	// StoodAt is the last time of a block that was seen to stand still, because it was ahead of the clocks.
 	StoodAt uint64
+	// Keepers are the sorted names of the nodes that keep data and have followed the log. The list is never changed in place.
+	Keepers *[]string `json:",omitempty"`
 }
 
 // A loss is the proof of a batch that the log lacks. No leader takes calls until its log has that batch.

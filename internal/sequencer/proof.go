@@ -46,11 +46,20 @@ type namedRoster struct {
 func (s *sequencer) serveProofs() {
 	s.proofs.examined = map[protocol.Checkpoint]bool{}
 	protocol.AskProof.Handle(s.env.Server, func(_ context.Context, question *protocol.Testimony) (*protocol.Testimony, error) {
-		t := s.env.Testify(question, s.applier.relay.Reached())
-		t.Recalled = *s.witness.proof.Load()
+		t := s.env.Testify(question, s.reached())
+		t.Recalled, t.SawGrowth = *s.witness.proof.Load(), s.witness.sawGrowth.Load()
 		return t, nil
 	})
 	protocol.ShowProof.Handle(s.env.Server, s.hearTestimony)
+}
+
+// reached names the relay's newest batch. Its Roster is the log's own, if that is known: a newer cluster file would hide that it is of a second log.
+func (s *sequencer) reached() protocol.Proof {
+	p, applied := s.applier.relay.Reached(), s.applier.chain.last.Load()
+	if named := s.proofs.named.Load(); named != nil && applied != nil && applied.Seq >= p.Seq {
+		p.Log, p.Roster = named.Log, named.Revision()
+	}
+	return p
 }
 
 func (s *sequencer) hearTestimony(ctx context.Context, t *protocol.Testimony) (*protocol.Ruling, error) {
@@ -255,13 +264,14 @@ func (l *loss) String() string {
 		l.Witness, l.Proof.Seq, l.Proof.Position)
 }
 
+const wentBack = "this sequencer's disk went back to before others were added, and it began a log of its own"
+
 // checkOutvoted fails if this sequencer's log has lost records while the true one went on with more sequencers.
 // It has then begun terms of its own, which could win their elections, so it must never take part again.
 func (s *sequencer) checkOutvoted() error {
 	l := s.notes.read().Loss
 	if l != nil && l.Members != nil && slices.ContainsFunc(s.seeds(), func(id uint64) bool { return !slices.Contains(l.Members, id) }) {
-		return fmt.Errorf("%w: this sequencer's disk went back to before others were added, and it began a log of its own, "+
-			"without batch %d, which %s has seen. Start it on an empty folder", entry.ErrFork, l.Proof.Seq, l.Witness)
+		return fmt.Errorf("%w: %s, without batch %d, which %s has seen. Start it on an empty folder", entry.ErrFork, wentBack, l.Proof.Seq, l.Witness)
 	}
 	return nil
 }

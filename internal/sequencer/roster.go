@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/certs"
@@ -52,11 +53,21 @@ func (s *sequencer) promote() {
 		return
 	}
 	for _, f := range s.raft.Followers() {
-		if !f.Voter && f.Live && f.Match+promoteWithin >= s.status.Commit {
+		leaves := f.ID == s.lead.demoted && time.Since(s.lead.demotedAt) < changeTimeout // or else its removal has failed
+		if !f.Voter && !leaves && f.Live && f.Match+promoteWithin >= s.status.Commit {
 			_, _ = s.raft.ProposeChange(pb.ConfChangeAddNode, f.ID, nil) // the next tick tries again
 			return
 		}
 	}
+}
+
+func (s *sequencer) demote(id uint64) error {
+	if s.lead == nil {
+		return errNotLeader
+	}
+	s.lead.demoted, s.lead.demotedAt = id, time.Now()
+	_, err := s.raft.ProposeChange(pb.ConfChangeAddLearnerNode, id, nil)
+	return err
 }
 
 // checkTrust turns down a request that may rest on the word of a node that has been removed.
@@ -161,6 +172,8 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
+	// A voter loses its vote first, and is removed in a second record: see consensus/demotion.go. Version 2 would not take that for a change of voters.
+	demotes := c.kind == pb.ConfChangeRemoveNode && slices.Contains(before.Members.Voters, c.id) && now.head.Rules >= compat.Version3
 	_, changed := s.env.Roster()
 	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
 		if s.status.Term != before.Term || s.status.Members != before.Members {
@@ -169,6 +182,10 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 		if c.id == s.raft.ID {
 			s.raft.Resign() // the next leader removes this one
 			return nil, errNotLeader
+		}
+		if demotes {
+			changed = s.membersChanged
+			return nil, s.demote(c.id)
 		}
 		return nil, s.proposeRoster(c.kind, c.id, &c.roster)
 	})

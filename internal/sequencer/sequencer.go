@@ -62,18 +62,19 @@ type sequencer struct {
 	lag      node.Lag
 
 	// The rest belongs to the loop.
-	raft        *consensus.Node
-	clock       *clock.Clock
-	gap         *clock.Gap // in the log's time, for which the present leader awaits the operator's word before it opens
-	status      consensus.Status
-	lead        *leadership // nil unless this node leads
-	readToken   uint64      // the last given to Raft, in any term
-	transport   transport
-	standstill  standstill
-	memo        *node.Memo
-	memoFailure error
-	relayedSeq  uint64 // the end of the relay's log at the start
-	lost        string // why this leader must not go on
+	raft           *consensus.Node
+	clock          *clock.Clock
+	gap            *clock.Gap // in the log's time, for which the present leader awaits the operator's word before it opens
+	status         consensus.Status
+	membersChanged chan struct{} // closed, and replaced, when status has other Members
+	lead           *leadership   // nil unless this node leads
+	readToken      uint64        // the last given to Raft, in any term
+	transport      transport
+	standstill     standstill
+	memo           *node.Memo
+	memoFailure    error
+	relayedSeq     uint64 // the end of the relay's log at the start
+	lost           string // why this leader must not go on
 }
 
 // Run is a sequencer. It stops if its disk fails.
@@ -86,11 +87,16 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	}
 	defer log.Close()
 	defer table.Close()
+	if err := env.ClaimStore(node.RaftStore); err != nil { // only now: a damaged log is set aside with its marks
+		return err
+	}
 	s := &sequencer{
 		env: env, log: log, table: table, metrics: newMetrics(env),
 		inbox:  inbox{filled: make(chan struct{}, 1)},
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
+
+		membersChanged: make(chan struct{}),
 	}
 	if err := cmp.Or(s.notes.open(env, stored.Snapshot == nil), s.checkOutvoted()); err != nil {
 		return err
@@ -102,9 +108,11 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	defer s.memo.Close()
 	s.witness.open(env)
 	defer s.witness.memo.Close()
+	memo := s.recall()
+	s.standstill.rebooted = memo == nil
 	lost, forgot := log.Lost()
 	s.raft, err = consensus.New(consensus.Config{
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: memo, MayBegin: s.mayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log, Forgot: forgot, Lost: lost,
 	}, stored)
 	if err != nil {
@@ -133,7 +141,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveOperator()
 	s.serveTime()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.watchLinks, embedded.Wait} {
 		workers.Go(work)
 	}
 	workers.Go(func() error { return table.Merge(ctx) })
@@ -241,6 +249,10 @@ func (s *sequencer) followStatus() {
 	if status.Owed > s.status.Owed {
 		s.notes.change(func(n *notes) { n.Committed = max(n.Committed, status.Owed) })
 	}
+	if status.Members != s.status.Members {
+		close(s.membersChanged)
+		s.membersChanged = make(chan struct{})
+	}
 	if s.status = status; s.lead == nil && leading {
 		s.stepUp()
 	}
@@ -257,6 +269,10 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(loss.String())
 	case s.lost != "":
 		s.env.SetNotReady(s.lost)
+	case s.status.SecondLog:
+		s.env.SetNotReady(wentBack + ". Start it on an empty folder")
+	case s.lead != nil && s.lead.waitsFor != "":
+		s.env.SetNotReady(s.lead.waitsFor)
 	case s.gap != nil:
 		s.env.SetNotReady(waitingForWord(s.gap))
 	case s.status.Members.Index == 0 && s.raft.Dissenter() != 0:

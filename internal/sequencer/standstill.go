@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	machine "weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -20,6 +21,9 @@ const (
 	canvassTime = time.Second
 	// listenTime is how long a sequencer leaves, after its start, for sequencers that it does not know of to call it.
 	listenTime = 300 * time.Millisecond
+	// loneListenTime is that for a lone voter whose machine has restarted, since nothing else may tell it that it has gone back.
+	// It outlasts a call that was dialled while the machine was off, and the round trips of the next.
+	loneListenTime = 3 * time.Second
 	// A sequencer that has had no leader for strandedAfter is not about to begin a term among those that it knows.
 	strandedAfter = 3 * time.Second
 )
@@ -31,6 +35,7 @@ const (
 // And before a leader takes calls, it compares everybody's proof with its log.
 type standstill struct {
 	startedAt time.Time
+	rebooted  bool      // there was no memo at the start
 	ledAt     time.Time // when this one last had a leader, or had not yet recovered
 	learning  int       // rosters that are being saved
 	asking    bool
@@ -40,6 +45,7 @@ type standstill struct {
 
 	// Records are lost only if a majority restarts before the log has grown again. These are the ones that have.
 	restarted map[uint64]bool
+	givenUp   map[string]bool // the nodes that the operator has said not to wait for, until then
 	lives     map[uint64]uint64
 	toldAt    map[uint64]time.Time // when each peer was last told of the roster
 }
@@ -47,7 +53,7 @@ type standstill struct {
 func (s *sequencer) beginStandstill() {
 	s.standstill = standstill{
 		startedAt: time.Now(), ledAt: time.Now(), restarted: map[uint64]bool{idOf(s.env.Self.Name): true},
-		lives: map[uint64]uint64{}, toldAt: map[uint64]time.Time{},
+		givenUp: map[string]bool{}, lives: map[uint64]uint64{}, toldAt: map[uint64]time.Time{},
 	}
 }
 
@@ -72,16 +78,25 @@ func (s *sequencer) mayBegin(founding bool) bool {
 		st.asking = true
 		go s.canvassForSurvey()
 	}
-	return st.waitsFor == "" && st.learning == 0 && !st.askedAt.IsZero() && (founding || time.Since(st.startedAt) > listenTime)
+	listen := listenTime
+	if st.rebooted && len(s.seeds()) == 1 {
+		listen = loneListenTime
+	}
+	return st.waitsFor == "" && st.learning == 0 && !st.askedAt.IsZero() && (founding || time.Since(st.startedAt) > listen)
 }
 
 func (s *sequencer) canvassForSurvey() {
 	var follower string
-	for _, a := range s.canvass() {
+	doubted := map[uint64]bool{} // logs, so that the sequencers are asked about each only once
+	for _, a := range s.canvass(s.env.Network.Members()) {
 		if a.Proof.Log != 0 {
 			follower = a.from.Name
 		}
-		if a.from.Role != cluster.Gateway && a.from.Role != cluster.Lane { // those that clients reach have no say in who is a member
+		hasSay := a.from.Role != cluster.Gateway && a.from.Role != cluster.Lane // those that clients reach have none in who is a member
+		if hasSay && a.Roster != nil && a.Roster.Revision() > s.env.Network.Revision() && !doubted[a.Roster.Log] {
+			if doubted[a.Roster.Log] = !s.env.Believes(s.ctx, a.Roster); doubted[a.Roster.Log] {
+				continue
+			}
 			s.learn(a.Roster)
 		}
 	}
@@ -120,15 +135,16 @@ func (s *sequencer) isStranded() bool {
 type answer struct {
 	*protocol.Testimony
 	from *peers.Member
+	at   time.Duration // this machine's uptime
 }
 
-// canvass returns the testimony of all other nodes that give one in time, the furthest first.
-func (s *sequencer) canvass() (answers []answer) {
-	members := s.env.Network.Others(s.env.Network.Members())
+// canvass returns the testimony of those of some nodes that give one in time, the furthest first.
+func (s *sequencer) canvass(members []*peers.Member) (answers []answer) {
+	members = s.env.Network.Others(members)
 	question := &protocol.Testimony{Proof: protocol.Proof{Roster: s.env.Network.Revision()}}
 	replies := make(chan answer, len(members))
 	for _, m := range members {
-		protocol.AskProof.Go(m.Peer, question, func(t *protocol.Testimony, _ error) { replies <- answer{t, m} })
+		protocol.AskProof.Go(m.Peer, question, func(t *protocol.Testimony, _ error) { replies <- answer{t, m, machine.Now()} })
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, canvassTime)
 	defer cancel()
@@ -147,7 +163,7 @@ func (s *sequencer) canvass() (answers []answer) {
 
 // canvassAsLeader lets a leadership open, unless it ends first or some node has a batch that the log lacks.
 func (s *sequencer) canvassAsLeader(l *leadership) {
-	answers := s.canvass()
+	answers := s.canvass(s.env.Network.Members())
 	lookups, cancel := context.WithTimeout(s.ctx, canvassTime) // in history
 	defer cancel()
 	var err error
@@ -173,7 +189,15 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	for _, a := range answers {
 		recall(a.from.Name, a.Recalled)
 	}
-	s.post(func() { l.checking, l.canvassed = false, err == nil })
+	s.post(func() {
+		if silent := s.awaitedKeepers(answers); silent != nil {
+			l.waitsFor = waitingForKeepers(silent)
+			time.AfterFunc(listenTime, func() { s.post(func() { l.checking = false }) })
+			return
+		}
+		s.hearReckonings(answers)
+		l.checking, l.canvassed, l.waitsFor = false, err == nil, ""
+	})
 }
 
 // inDoubt reports whether a majority may have forgotten the end of the log.
@@ -203,6 +227,8 @@ func (s *sequencer) noteSurvey(peer uint64, survey *protocol.Survey) {
 func (s *sequencer) noteGrowth(r *consensus.Record) {
 	if r.Kind == consensus.Proposed && len(r.Data) > 0 && r.Term == s.status.Term && s.status.Leader != 0 && s.status.Recovered {
 		clear(s.standstill.restarted)
+		clear(s.standstill.givenUp)
+		s.witness.sawGrowth.Store(true)
 	}
 }
 
@@ -215,6 +241,6 @@ func (s *sequencer) tellStranger(peer *peers.Member, refusal error) {
 	}
 	st.toldAt[id] = time.Now()
 	go func() { // the roster's lock may wait for the disk
-		protocol.ShowProof.Go(peer.Peer, s.env.Testify(new(protocol.Testimony), s.applier.relay.Reached()), func(*protocol.Ruling, error) {})
+		protocol.ShowProof.Go(peer.Peer, s.env.Testify(new(protocol.Testimony), s.reached()), func(*protocol.Ruling, error) {})
 	}()
 }

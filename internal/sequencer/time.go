@@ -48,6 +48,17 @@ func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
 	}
 }
 
+// hearReckonings lets the nodes that kept running say how long the log has stood still. Those that clients reach have no say.
+func (s *sequencer) hearReckonings(answers []answer) {
+	var reckonings []clock.Moment
+	for _, a := range answers {
+		if keepsData(a.from) && a.ReckonedMs != 0 {
+			reckonings = append(reckonings, clock.Moment{Uptime: a.at, Wall: milliseconds(a.ReckonedMs)})
+		}
+	}
+	s.clock.HearOthers(reckonings)
+}
+
 // noteGap keeps what the leader waits for. Followers report it too, since the operator may look at any machine.
 func (s *sequencer) noteGap(gap *clock.Gap) {
 	if gap != nil && s.gap == nil {

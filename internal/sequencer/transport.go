@@ -27,6 +27,7 @@ const (
 type transport struct {
 	buffer   []byte
 	inbound  map[uint64]context.Context // each peer's latest connection to this node
+	meeting  map[uint64]bool            // peers whose log the sequencers are being asked about
 	fetching bool                       // a snapshot
 
 	sending int       // snapshots that followers are fetching
@@ -119,6 +120,7 @@ func (s *sequencer) resign() {
 
 func (s *sequencer) servePeers() {
 	s.transport.inbound, s.fitness.peers = map[uint64]context.Context{}, map[uint64]heardFitness{}
+	s.transport.meeting = map[uint64]bool{}
 	s.env.Server.ShowsProgress.Store(true)
 	protocol.Raft.HandleInline(s.env.Server, func(connection context.Context, request *protocol.RaftRequest, reply func(*protocol.None, error)) {
 		m := consensus.Message{From: request.From, Survey: request.Survey, Report: request.Report}
@@ -159,6 +161,9 @@ func (s *sequencer) noteArrivals() {
 }
 
 func (s *sequencer) receive(connection context.Context, m consensus.Message, clocks protocol.Clocks) {
+	if !s.sharesLog(connection, m) {
+		return
+	}
 	s.hearClocks(m.From, clocks)
 	if inbound, from := s.transport.inbound, m.From; inbound[from] != connection {
 		inbound[from] = connection

@@ -17,6 +17,8 @@ import (
 type witness struct {
 	memo  *node.Memo
 	proof atomic.Pointer[protocol.Proof] // within one log its Seq only grows, whatever disk is replayed
+	// sawGrowth says that the log has grown, with this sequencer's help, since its machine started. Before that, the proof is only its disk's.
+	sawGrowth atomic.Bool
 }
 
 func (w *witness) open(env *node.Env) {

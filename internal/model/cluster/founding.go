@@ -1,7 +1,11 @@
 package cluster
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"weft.dev/weft/internal/platform/durable"
 )
@@ -29,4 +33,24 @@ func AllowFounding(dir string, nodes []Node) error {
 		}
 	}
 	return nil
+}
+
+const growthSuffix = ".nodes"
+
+// GrowthNote returns the path at which a sequencer keeps a list of nodes that has more sequencers than its cluster file.
+// It is beside the token, since that is the one place apart from its disk where it may write.
+func GrowthNote(dir, sequencer string) string { return FoundingToken(dir, sequencer) + growthSuffix }
+
+// ForbidFounding deletes the tokens beside a cluster file, but no GrowthNote.
+func ForbidFounding(dir string) error {
+	folder := filepath.Join(dir, FoundingFolder)
+	isNote := func(file os.DirEntry) bool { return strings.Contains(file.Name(), growthSuffix) }
+	files, err := os.ReadDir(folder)
+	if !slices.ContainsFunc(files, isNote) {
+		return os.RemoveAll(folder)
+	}
+	for _, token := range slices.DeleteFunc(files, isNote) {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(folder, token.Name())))
+	}
+	return err
 }

@@ -45,6 +45,10 @@ type Testimony struct {
 	Witness string
 	// Recalled is set by a sequencer that is asked. It is from its machine's memory, and may be of another log than Proof.
 	Recalled Proof
+	// SawGrowth says that the sequencer's machine has not restarted since the log last grew there, so no old disk has set Recalled back.
+	SawGrowth bool `msg:",omitempty"`
+	// ReckonedMs is the log's time as the node last had it from a leader, plus its uptime since; or 0 if it has had none since it started.
+	ReckonedMs int64 `msg:",omitempty"`
 }
 
 // A Ruling answers a Testimony.

@@ -16816,34 +16816,61 @@ func (z TeamsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Proof"
-	o = append(o, 0x84, 0xa5, 0x50, 0x72, 0x6f, 0x6f, 0x66)
-	o, err = z.Proof.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Proof")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.SawGrowth == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Roster"
-	o = append(o, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
-	if z.Roster == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Roster.MarshalMsg(o)
+	if z.ReckonedMs == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Proof"
+		o = append(o, 0xa5, 0x50, 0x72, 0x6f, 0x6f, 0x66)
+		o, err = z.Proof.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Roster")
+			err = msgp.WrapError(err, "Proof")
 			return
 		}
-	}
-	// string "Witness"
-	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Witness)
-	// string "Recalled"
-	o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x65, 0x64)
-	o, err = z.Recalled.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Recalled")
-		return
+		// string "Roster"
+		o = append(o, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
+		if z.Roster == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Roster.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Roster")
+				return
+			}
+		}
+		// string "Witness"
+		o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Witness)
+		// string "Recalled"
+		o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+		o, err = z.Recalled.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recalled")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "SawGrowth"
+			o = append(o, 0xa9, 0x53, 0x61, 0x77, 0x47, 0x72, 0x6f, 0x77, 0x74, 0x68)
+			o = msgp.AppendBool(o, z.SawGrowth)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "ReckonedMs"
+			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x6b, 0x6f, 0x6e, 0x65, 0x64, 0x4d, 0x73)
+			o = msgp.AppendInt64(o, z.ReckonedMs)
+		}
 	}
 	return
 }
@@ -16901,6 +16928,18 @@ func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Recalled")
 				return
 			}
+		case "SawGrowth":
+			z.SawGrowth, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SawGrowth")
+				return
+			}
+		case "ReckonedMs":
+			z.ReckonedMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReckonedMs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16921,7 +16960,7 @@ func (z *Testimony) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize()
+	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size
 	return
 }
 

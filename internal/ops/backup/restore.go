@@ -80,7 +80,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 				_, damage = checkGroupFrom(sealed, b.loadLedger(id), g, p)
 			}
 			if damage == nil { // it keeps its old state, and needs no history node to get as far as the backup
-				if err := own.Bind(); err != nil {
+				if err := own.Adopt(present.path); err != nil {
 					return 0, err
 				}
 				return b.replay(ctx, id, sealed, g, present, p)
@@ -99,7 +99,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 			return 0, err
 		}
 	}
-	if err := own.Bind(); err != nil {
+	if err := own.Adopt(state.path); err != nil {
 		return 0, err
 	}
 	return position, state.moveTo(present)

@@ -54,10 +54,10 @@ func allowFounding(dir string, file *cluster.File) error {
 // forbidFounding deletes the operator's copies of the tokens, so that they never reach a machine a second time.
 func forbidFounding(dir string) error {
 	machines, _ := os.ReadDir(filepath.Join(dir, "machines")) // there may be none
-	err := os.RemoveAll(filepath.Join(dir, cluster.FoundingFolder))
+	err := cluster.ForbidFounding(dir)
 	for _, machine := range machines {
 		if machine.IsDir() {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, "machines", machine.Name(), cluster.FoundingFolder)))
+			err = errors.Join(err, cluster.ForbidFounding(filepath.Join(dir, "machines", machine.Name())))
 		}
 	}
 	return err

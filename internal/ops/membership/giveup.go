@@ -40,8 +40,8 @@ func GiveUp(ctx context.Context, path string, names []string, out io.Writer) err
 	sequencers := network.WithRole(cluster.Sequencer)
 	answers := health.AskAll(sequencers, protocol.Health, &protocol.None{})
 	for _, name := range names {
-		if m := network.Member(name); m == nil || m.Role != cluster.Sequencer {
-			return fmt.Errorf("the network of %s has no sequencer %q", path, name)
+		if m := network.Member(name); m == nil || m.Role == cluster.Gateway || m.Role == cluster.Lane {
+			return fmt.Errorf("the network of %s has no sequencer %q, and no such node that keeps data", path, name)
 		} else if answers[name] != nil {
 			return fmt.Errorf("%s is running, so it is not gone: nothing was changed", name)
 		}

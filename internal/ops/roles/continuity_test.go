@@ -289,11 +289,15 @@ func (l *lineage) memoPath(name string) string { return node.MemoPath(certs.Besi
 // saveOnAll returns once every sequencer has applied a new transaction.
 func (l *lineage) saveOnAll() {
 	l.t.Helper()
-	head := l.save()
+	l.awaitApplied(l.save().Seq)
+}
+
+func (l *lineage) awaitApplied(seq uint64) {
+	l.t.Helper()
 	for _, name := range l.sequencers {
 		l.until(name+" has applied it", func() bool {
 			said, err := protocol.AskProof.Call(l.t.Context(), l.envs["sequencer-0"].Network.Member(name).Peer, &protocol.Testimony{})
-			return err == nil && said.Proof.Seq >= head.Seq
+			return err == nil && said.Proof.Seq >= seq
 		})
 	}
 }
@@ -449,6 +453,11 @@ func grown(t *testing.T) (l *lineage, first *cluster.File, old map[string]vfs.FS
 	return l, first, old
 }
 
+// dropGrowthNote has the folder of the first machine's cluster file go back too.
+func (l *lineage) dropGrowthNote() {
+	l.must(os.Remove(cluster.GrowthNote(filepath.Dir(l.Path), "sequencer-0")))
+}
+
 // While the others are down, nobody can tell the first machine that it has gone back. When they return, it must give way.
 func TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn(t *testing.T) {
 	t.Run("briefly", func(t *testing.T) { leadApart(t, 0) })
@@ -460,6 +469,7 @@ func leadApart(t *testing.T, lasts uint64) {
 	whole, want := l.File, l.save().Position+1
 	l.stop(l.sequencers...)
 	l.File = first
+	l.dropGrowthNote()
 	l.putBack(old)
 	l.says("", "sequencer-0")
 	l.outgrow(l.show("host-0-0") + lasts)
@@ -481,6 +491,7 @@ func TestTheMemoOfAnOutvotedSequencerDoesNotStopTheTrueLog(t *testing.T) {
 	whole, last := l.File, l.save()
 	l.stop(l.sequencers...)
 	l.File, l.Memos = first, true
+	l.dropGrowthNote()
 	l.putBack(map[string]vfs.FS{"sequencer-0": old["sequencer-0"]})
 	l.outgrow(last.Seq + 3*entry.BlocksPerSecond)
 	astray := l.save()

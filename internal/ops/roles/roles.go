@@ -48,6 +48,9 @@ func Serve(ctx context.Context, config node.Config) error {
 		return fmt.Errorf("WEFT_TRACES is %q, and must be on or off", text)
 	}
 	config.Inspect = inspectors[config.Self.Role]
+	if config.Self.Role == cluster.Host {
+		config.LogOfData = host.LogOfData
+	}
 	return node.Serve(ctx, config, Run)
 }
 

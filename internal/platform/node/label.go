@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
@@ -41,7 +40,7 @@ type label struct {
 }
 
 func (e *Env) label(r protocol.Roster) label {
-	return label{compat.Written, e.Cluster.GenesisHash(), e.Self.Name, e.Self.Role, e.Self.Group, r}
+	return label{compat.Written, e.genesisHash(), e.Self.Name, e.Self.Role, e.Self.Group, r}
 }
 
 func checksum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }
@@ -59,7 +58,7 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 		return roster, fmt.Errorf("%s is the folder of a %s, not of a %s", e.Dir, found.Role, want.Role)
 	case found.Group != want.Group:
 		return roster, fmt.Errorf("%s holds group %d, not %d", e.Dir, found.Group, want.Group)
-	case want.Name != "" && found.Name != want.Name && slices.ContainsFunc(roster.Nodes, func(n cluster.Node) bool { return n.Name == found.Name }):
+	case want.Name != "" && found.Name != want.Name && found.isListed(roster):
 		// One that has been removed needs its folder no more, and that may hold a last copy.
 		return roster, fmt.Errorf("%s is the folder of %s, not of %s", e.Dir, found.Name, want.Name)
 	case found.Roster.Version > roster.Version:
@@ -68,6 +67,14 @@ func (e *Env) openLabel() (protocol.Roster, error) {
 	roster.Log, roster.Past = found.Roster.Log, found.Roster.Past
 	roster.Quarantines, roster.OldestOperator = found.Roster.Quarantines, found.Roster.OldestOperator
 	return roster, nil
+}
+
+// isListed reports whether the label's node is on its own list or a file's. Only a newer list shows that it was removed.
+func (l *label) isListed(file protocol.Roster) bool {
+	has := func(r protocol.Roster) bool {
+		return slices.ContainsFunc(r.Nodes, func(n cluster.Node) bool { return n.Name == l.Name })
+	}
+	return has(file) && file.Version >= l.Roster.Version || has(l.Roster) && l.Roster.Version >= file.Version
 }
 
 // raiseLabel takes over a folder of an older release, unless inspect refuses it. From then on that release refuses the folder.
@@ -132,8 +139,12 @@ func OpenFolder(c Config, log uint64, past []protocol.PastLog) (*Folder, error) 
 	}
 	env := &Env{Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Log: c.Log}
 	roster, err := env.openLabel()
-	if err == nil && roster.Log != 0 && roster.Log != log {
-		err = fmt.Errorf("%s belongs to log %016x, and the backup to another log, %016x: nothing was changed", c.Dir, roster.Log, log)
+	found := roster.Log
+	if err == nil && c.Self.Role != cluster.Host { // a host's store is set aside, or checked against history
+		found, err = env.checkStores(found)
+	}
+	if err == nil && found != 0 && found != log {
+		err = fmt.Errorf("%s belongs to log %016x, and the backup to another log, %016x: nothing was changed", c.Dir, found, log)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -146,7 +157,12 @@ func OpenFolder(c Config, log uint64, past []protocol.PastLog) (*Folder, error) 
 
 // Bind labels the folder with the log that it was opened for, so that its node will follow no other.
 // Data that does not name its log must not be in place before that.
-func (f *Folder) Bind() error { return f.Env.saveLabel(f.Env.roster.current) }
+func (f *Folder) Bind() error {
+	if err := f.Env.claimStores(f.Env.roster.current.Log); err != nil {
+		return err
+	}
+	return f.Env.saveLabel(f.Env.roster.current)
+}
 
 // Close lets the node start.
 func (f *Folder) Close() error { return f.lock.Close() }
@@ -166,7 +182,7 @@ func (e *Env) readLabel() (*label, error) {
 	var marked struct{ Format compat.Version }
 	line, sum, _ := bytes.Cut(data, []byte("\n"))
 	if !bytes.Equal(sum, checksum(line)) || json.Unmarshal(line, &marked) != nil {
-		e.Log.Warn("the folder's label is damaged; taking the folder for this node's own")
+		e.Log.Warn("the folder's label is damaged, so only its stores say whose it is")
 		return nil, nil
 	}
 	if err := compat.Label.Check(marked.Format); err != nil {
@@ -226,20 +242,7 @@ func (e *Env) keepLabel(ctx context.Context) {
 }
 
 func (e *Env) saveLabel(r protocol.Roster) error {
-	line, err := json.Marshal(e.label(r))
-	if err != nil {
-		return err
-	}
-	path := e.FS.PathJoin(e.Dir, labelFile)
-	f, err := e.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = fmt.Fprintf(f, "%s\n%s", line, checksum(line))
-		err = errors.Join(err, f.Sync(), f.Close())
-	}
-	if err == nil {
-		err = errors.Join(e.FS.Rename(path+".new", path), syncFolder(e.FS, e.Dir))
-	}
-	if err != nil {
+	if err := e.SaveNote(labelFile, e.label(r)); err != nil {
 		return fmt.Errorf("remember the list of nodes: %w", err)
 	}
 	return nil

@@ -87,6 +87,7 @@ func askEnd(env *Env, now time.Time, answers chan<- savedEnd) {
 		protocol.Latest.Go(m.Peer, &protocol.None{}, func(head *protocol.Head, err error) {
 			if err == nil {
 				env.extendLease(head.Roster, leaseEnd)
+				env.reckoning.hear(head)
 				select {
 				case answers <- savedEnd{head, now}:
 				default:

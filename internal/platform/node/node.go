@@ -38,9 +38,11 @@ type Env struct {
 	Metrics promauto.Factory // names start with weft_
 
 	memoPath   string
+	logOfData  func(*Env) uint64
 	clockError func() time.Duration
 	roster     rosterKeeper
 	lease      rosterLease
+	reckoning  reckoning
 	wrongGroup error                 // the cluster file and the certificate disagree on a host's group; overrides trouble and state
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state
@@ -51,6 +53,9 @@ type Env struct {
 	describers []func(*protocol.HealthReply)
 	drain      func(context.Context)
 	registry   *prometheus.Registry
+
+	hashGenesis sync.Once
+	genesis     string
 }
 
 // Wall returns what the node's wall clock shows at a moment, as the time since 1970. Durations never depend on it.

@@ -29,7 +29,7 @@ const (
 // Testify answers protocol.AskProof with a proof.
 func (e *Env) Testify(question *protocol.Testimony, p protocol.Proof) *protocol.Testimony {
 	r, _ := e.Roster()
-	answer := &protocol.Testimony{Proof: p}
+	answer := &protocol.Testimony{Proof: p, ReckonedMs: e.reckoning.now().Milliseconds()}
 	if p.Log == 0 {
 		answer.Proof.Log, answer.Proof.Roster = r.Log, r.Revision()
 	}

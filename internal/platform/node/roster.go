@@ -64,10 +64,16 @@ func (e *Env) learn(r *protocol.Roster, firstHand bool) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	next := k.current
-	if next.Log == 0 {
-		next.Log, next.Past = r.Log, r.Past
-	} else if r.Log != 0 && r.Log != next.Log {
+	if !e.follow(r.Log) {
 		return ErrOtherLog
+	}
+	if next.Log == 0 && r.Log != 0 {
+		if e.Self.Role == cluster.Sequencer { // the others open their stores only once they know the log
+			if err := e.claimStores(r.Log); err != nil {
+				return err
+			}
+		}
+		next.Log, next.Past = r.Log, r.Past
 	}
 	next.OldestOperator = max(next.OldestOperator, r.OldestOperator)
 	if r.Quarantines.Version > next.Quarantines.Version {
@@ -87,6 +93,7 @@ func (e *Env) learn(r *protocol.Roster, firstHand bool) error {
 	if err := e.remember(next, corrects || needed); err != nil {
 		return err
 	}
+	e.noteGrowth(&next)
 	if e.useRoster(next); corrects {
 		e.Network.SetNodes(next.Nodes)
 		return e.checkVersion()
@@ -113,8 +120,6 @@ func (e *Env) useRoster(r protocol.Roster) {
 	k.current, k.changed = r, make(chan struct{})
 	e.admitMembers()
 	e.Server.OldestOperator.Store(r.OldestOperator)
-	e.Server.Log.Store(r.Log)
-	e.Network.SetLog(r.Log)
 	e.Network.SetRevision(r.Revision())
 	if r.Version > e.Cluster.Version && !slices.ContainsFunc(r.Nodes, func(n cluster.Node) bool { return n.Name == e.Self.Name && n.Addr == e.Self.Addr }) {
 		k.stop(errRemoved)
@@ -276,9 +281,8 @@ func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
 			continue
 		}
 		known, _ := e.Roster()
-		call, cancel := context.WithTimeout(ctx, 2*seekEvery)
-		r, err := protocol.WatchRoster.Call(call, others[turn%len(others)].Peer, &protocol.Roster{Version: known.Version}) // without a Log, so that the answer comes at once
-		if cancel(); err == nil && (r.Version > known.Version || r.OldestOperator > known.OldestOperator) {
+		r, err := e.askRosterAtOnce(ctx, others[turn%len(others)], 2*seekEvery)
+		if err == nil && (r.Version > known.Version || r.OldestOperator > known.OldestOperator) && e.Believes(ctx, r) {
 			r.Log = 0
 			learn(r)
 		}
@@ -302,10 +306,18 @@ func (e *Env) seekFar(ctx context.Context, learn func(*protocol.Roster)) {
 	defer cancel()
 	r, err := e.Network.RosterKnownTo(call, far[rand.IntN(len(far))].Node, known.Version)
 	isNewSequencer := func(n cluster.Node) bool { return n.Role == cluster.Sequencer && !slices.Contains(known.Nodes, n) }
-	if err == nil && slices.ContainsFunc(r.Nodes, isNewSequencer) {
+	if err == nil && slices.ContainsFunc(r.Nodes, isNewSequencer) && e.Believes(ctx, r) {
 		r.Log = 0
 		learn(r)
 	}
+}
+
+// askRosterAtOnce names no log in its question, so a node that has one does not wait for news.
+func (e *Env) askRosterAtOnce(ctx context.Context, source *peers.Member, patience time.Duration) (*protocol.Roster, error) {
+	known, _ := e.Roster()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return protocol.WatchRoster.Call(ctx, source.Peer, &protocol.Roster{Version: known.Version})
 }
 
 // learnOrStop ends the role if the roster can't be taken.
@@ -339,11 +351,14 @@ func (e *Env) askRoster(ctx context.Context, source *peers.Member, failures int)
 	} else if first && e.trustsSenders() {
 		question.Log, patience = 0, min(firstPatience*time.Duration(1+failures), patience) // so that the answer comes at once
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	call, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	r, err := protocol.WatchRoster.Call(ctx, source.Peer, question)
+	r, err := protocol.WatchRoster.Call(call, source.Peer, question)
 	if err != nil {
 		return err
+	}
+	if !e.Believes(ctx, r) {
+		return rpc.Errorf(rpc.NotReady, "the sequencers do not confirm the log of %s", source.Name)
 	}
 	if sequencer {
 		r.Log = 0

@@ -89,6 +89,22 @@ func TestAReplicasFolderIsRefusedWhileThatIsOnTheList(t *testing.T) {
 	}
 }
 
+func TestAnOldFileDoesNotMakeAFoldersOwnerARemovedNode(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Replicas: 2})
+	first := *c.File
+	first.Nodes = slices.DeleteFunc(slices.Clone(first.Nodes), func(n cluster.Node) bool { return n.Name == "host-0-1" })
+	c.File.Version = 1
+	added := c.Start("host-0-1", idle)
+	learn(t, added, 1)
+	c.Stop("host-0-1")
+	self, _ := first.Node("host-0-0")
+	config := node.Config{Self: self, Cluster: &first, Certs: certs.Beside(c.Path), FS: added.FS, Dir: added.Dir, Log: added.Log}
+	err := node.Serve(t.Context(), config, func(context.Context, *node.Env) error { return errors.New("the role ran") })
+	if err == nil || !strings.Contains(err.Error(), "the folder of host-0-1") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // A gateway's lane believes what another gateway says of a transaction's sender.
 func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{Gateways: 3})

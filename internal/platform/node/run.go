@@ -73,6 +73,8 @@ type Config struct {
 	// Inspect, if set, looks at a folder that an older release has labelled, before anything in it is changed. It must change nothing either.
 	// It returns compat.ErrUnknown, and no other error, if the role's data has a shape that this binary does not know.
 	Inspect func(*Env) error
+	// LogOfData, if set, returns the log that the role's data names, or 0. It is asked only if nothing else in the folder says, and must change nothing.
+	LogOfData func(*Env) uint64
 	// Memo, if set, is the MemoPath. Without it, each start is like one after a loss of power.
 	Memo string
 	// ClockError, if set, is added to the wall clock.
@@ -118,7 +120,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo,
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo, logOfData: c.LogOfData,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
 		Metrics: promauto.With(registry), registry: registry,
@@ -181,6 +183,10 @@ func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, 
 // play runs the role and its server for as long as the node is on the roster.
 func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, serve func(context.Context)) error {
 	roster, err := e.openLabel()
+	var log uint64
+	if err == nil {
+		log, err = e.checkStores(roster.Log)
+	}
 	if err == nil {
 		err = e.checkVersion()
 	}
@@ -190,6 +196,8 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 	if err != nil {
 		return err
 	}
+	e.recallGrowth(&roster, log)
+	e.follow(log) // though the label may be lost, so that the roster has yet to name it
 	var servers sync.WaitGroup
 	defer servers.Wait()
 	member, stop := context.WithCancelCause(ctx)

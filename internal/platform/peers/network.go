@@ -107,6 +107,15 @@ func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool
 	return n
 }
 
+// Apart returns some nodes as a follower of a log sees them, on connections of their own. It is only for calling its Members. The caller closes it.
+func (n *Network) Apart(nodes []cluster.Node, log uint64) *Network {
+	apart := &Network{self: n.self, tls: n.tls, delay: n.delay, genesis: n.genesis}
+	apart.directory.Store(&directory{})
+	apart.SetLog(log)
+	apart.SetNodes(nodes)
+	return apart
+}
+
 // SetNodes replaces the list of nodes, keeping the connections to those that are unchanged.
 func (n *Network) SetNodes(nodes []cluster.Node) {
 	n.update.Lock()

@@ -136,6 +136,9 @@ func CallerName(ctx context.Context) string { return callerOf(ctx).name }
 // CallerRole tells a handler the role in its caller's certificate.
 func CallerRole(ctx context.Context) cluster.Role { return callerOf(ctx).role }
 
+// CallerLog tells a handler the log that its caller follows, or 0.
+func CallerLog(ctx context.Context) uint64 { return callerOf(ctx).log.Load() }
+
 // CallerProof returns what the caller's Peer.Proof held when it made its latest call. In an inline handler, that is this one.
 func CallerProof(ctx context.Context) []byte {
 	if proof := callerOf(ctx).proof.Load(); proof != nil {

@@ -5,7 +5,7 @@
 //  2. Sequencers tell each other that time in every message. The stamps run by the leader's monotonic clock, and are
 //     corrected only if a majority of the voters says that they are behind, or that they are ahead.
 //  3. The stamps jump forward only if the monotonic clocks of most sequencers that kept running confirm that so much time has passed.
-//     If none kept running, a gap of up to longestGap is believed. Any other jump needs the operator's word.
+//     If none kept running, other nodes that did take their place. Without those, a gap of up to longestGap is believed. Any other jump needs the operator's word.
 //  4. Stamps that are ahead step back. Blocks then go on at their usual pace, and block.timestamp stands still until it is right.
 //
 // The package reads no clock itself, and none of this is among the log's rules: followers take the stamps as they are.
@@ -53,7 +53,7 @@ type Moment struct {
 // A Reading is what one sequencer tells another. Its times count from 1970.
 type Reading struct {
 	Wall time.Duration // the time that it believes
-	// Reckoned is the latest that any stamp it has seen, plus its uptime since, comes to. It is 0 if it has seen none since it started.
+	// Reckoned is what the stamps that it has seen, plus its uptime since, come to. It is 0 if it has seen none since it started.
 	Reckoned time.Duration
 	Stamp    time.Duration // the present one, if it leads, or else 0
 }
@@ -71,10 +71,14 @@ type peer struct {
 type Clock struct {
 	own  time.Duration // the offset that is believed
 	step *offset       // another that the wall clock has shown since
-	// reckoned is the highest offset of any stamp that this sequencer has made, or heard from a leader as it was made.
-	// It is nil until the first. Records can't set it, since nothing says how old they are.
+	// reckoned is the highest offset of any stamp that this sequencer has made, or heard from a leader as it was made,
+	// since the stamps last stepped back. It is nil until the first. Records can't set it, since nothing says how old they are.
 	reckoned *time.Duration
-	peers    map[uint64]peer
+	lowSince *time.Duration // the uptime since which every stamp has been behind that
+	// former is the highest that reckoned was before a step back. It confirms only clocks that return to just that time.
+	former *time.Duration
+	others *time.Duration // what the nodes that are no sequencers have reckoned, if any
+	peers  map[uint64]peer
 
 	leads    bool          // from Lead until Follow. The rest counts only then
 	log      offset        // of the last stamp
@@ -110,7 +114,11 @@ func (c *Clock) isMended(shown time.Duration) bool {
 	if c.reckoned == nil {
 		return shown < c.own
 	}
-	return (shown - *c.reckoned).Abs() <= tolerance
+	return (shown-*c.reckoned).Abs() <= tolerance || c.isFormer(shown)
+}
+
+func (c *Clock) isFormer(by time.Duration) bool {
+	return c.former != nil && (by-*c.former).Abs() <= tolerance
 }
 
 // Hear notes what another sequencer's Read returned. A late message makes its clocks seem behind, which is the safe side.
@@ -120,15 +128,41 @@ func (c *Clock) Hear(now Moment, from uint64, theirs Reading) {
 		heard.reckoned = new(theirs.Reckoned - now.Uptime)
 	}
 	if theirs.Stamp != 0 {
-		c.reckonFrom(theirs.Stamp - now.Uptime)
+		c.noteStamp(now, theirs.Stamp-now.Uptime)
 	}
 	c.peers[from] = heard
 	maps.DeleteFunc(c.peers, func(_ uint64, p peer) bool { return now.Uptime-p.wall.since > forgetAfter })
 }
 
+// HearOthers takes the times that other nodes have reckoned from the log's, each as the Wall of the moment at which it was heard.
+func (c *Clock) HearOthers(reckonings []Moment) {
+	var offsets []time.Duration
+	for _, r := range reckonings {
+		offsets = append(offsets, r.Wall-r.Uptime)
+	}
+	if c.others = nil; offsets != nil {
+		c.others = new(reachedByMost(offsets))
+	}
+}
+
 func (c *Clock) reckonFrom(stamp time.Duration) {
 	if c.reckoned == nil || stamp > *c.reckoned {
 		c.reckoned = new(stamp)
+	}
+}
+
+// noteStamp is reckonFrom for stamps, which may step back. Lower ones count only once they have lasted, since a late message looks like a step back.
+func (c *Clock) noteStamp(now Moment, stamp time.Duration) {
+	switch c.reckonFrom(stamp); {
+	case stamp >= *c.reckoned-tolerance:
+		c.lowSince = nil
+	case c.lowSince == nil:
+		c.lowSince = new(now.Uptime)
+	case now.Uptime-*c.lowSince >= aheadLasts:
+		if c.former == nil || *c.former < *c.reckoned {
+			c.former = c.reckoned
+		}
+		c.reckoned, c.lowSince = new(stamp), nil
 	}
 }
 
@@ -160,7 +194,11 @@ func (c *Clock) Lead(now Moment, voters Voters, log Stamps) error {
 		return ErrUnheard
 	}
 	start := log.Last - now.Uptime
-	if _, someKeptRunning := c.confirmed(voters); !someKeptRunning {
+	switch _, someKeptRunning := c.confirmed(voters); {
+	case someKeptRunning:
+	case c.others != nil:
+		start = max(start, min(*c.others, reached))
+	default:
 		if gap := (Gap{From: log.Highest, To: now.Uptime + reached}); gap.From != 0 && gap.To-gap.From > longestGap {
 			return &gap
 		}
@@ -185,9 +223,9 @@ func (c *Clock) Stamp(now Moment, voters Voters) time.Duration {
 	case !heard: // the stamps run on as they did
 	case by < reached:
 		if confirmed, ok := c.confirmed(voters); ok {
-			by = max(by, confirmed)
+			by = max(by, min(confirmed, reached))
 		}
-		if reached <= by+smallStep {
+		if reached <= by+smallStep || c.isFormer(reached) {
 			by = reached
 		}
 	case now.Uptime-c.notAhead >= aheadLasts:
@@ -196,7 +234,7 @@ func (c *Clock) Stamp(now Moment, voters Voters) time.Duration {
 		by = max(notPassed, by-(now.Uptime-c.log.since)/slew)
 	}
 	c.log = offset{by, now.Uptime}
-	c.reckonFrom(by)
+	c.noteStamp(now, by)
 	return now.Uptime + by
 }
 
@@ -262,6 +300,10 @@ func (c *Clock) confirmed(voters Voters) (time.Duration, bool) {
 	if len(running) == 0 {
 		return 0, false
 	}
-	slices.Sort(running)
-	return running[(len(running)-1)/2], true
+	return reachedByMost(running), true
+}
+
+func reachedByMost(offsets []time.Duration) time.Duration {
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2]
 }

@@ -317,3 +317,17 @@ func TestALearnersClockDoesNotCount(t *testing.T) {
 	g.mustLead()
 	g.run(time.Minute, 0)
 }
+
+func TestClocksThatWereOnceAheadConfirmNoLaterJump(t *testing.T) {
+	for _, again := range []time.Duration{year, time.Minute} {
+		g := newGroup(t, 0, 5*time.Minute, 5*time.Minute, 5*time.Minute)
+		g.run(time.Second, 5*time.Minute)
+		g.setClocks(0)
+		g.run(10*time.Minute, 0)
+		g.setClocks(again)
+		g.run(5*time.Minute, 0)
+		g.restart(0) // the others must have forgotten too
+		g.mustLead()
+		g.run(time.Minute, 0)
+	}
+}

@@ -117,6 +117,7 @@ type Node struct {
 	released protocol.LogEnd // the last that Output has returned
 	barrier  *Write          // until this is saved, Committed and Reads are held back
 	changing protocol.LogEnd // the last change proposed here
+	reading  *openRead       // the last given to Read, until it comes back
 	offers   map[uint64]offer
 	ticks    int
 	election election
@@ -182,7 +183,12 @@ func (n *Node) Step(m Message) {
 		n.answer(m.From, m.Survey)
 	case m.Report != nil:
 		n.hear(m.From, m.Report)
-	case m.Raft != nil && n.admit(m.Raft):
+	case m.Raft.GetType() == msgCommitted:
+		n.hearCommitted(m.Raft)
+	case m.Raft != nil:
+		if n.tellCandidate(m.Raft); !n.admit(m.Raft) {
+			return
+		}
 		n.hearUnchanged(m.Raft)
 		_ = n.raft.Step(m.Raft) // it refuses only replies from former members
 		n.noteContact(m.Raft)
@@ -197,9 +203,22 @@ func (n *Node) Propose(data []byte) (protocol.LogEnd, error) {
 	return n.last(), nil
 }
 
-// Read asks a quorum to confirm that this node still leads. The token comes
+// Read asks a quorum to confirm that this node still leads. The token, or a later one, comes
 // back in Reads unless it does not. The node must be Leading.
-func (n *Node) Read(token uint64) { n.raft.ReadIndex(encodeToken(token)) }
+func (n *Node) Read(token uint64) {
+	n.reading = &openRead{token, n.raft.BasicStatus().GetTerm()}
+	n.raft.ReadIndex(encodeToken(token))
+}
+
+type openRead struct{ token, term uint64 }
+
+// repeatRead is for a leader that has just become the only voter. The library confirms an open read only when a peer answers, which none may do again.
+func (n *Node) repeatRead() {
+	s := n.raft.BasicStatus()
+	if n.reading != nil && n.reading.term == s.GetTerm() && s.RaftState == raft.StateLeader && len(n.members.Voters) == 1 {
+		n.Read(n.reading.token)
+	}
+}
 
 // Saved reports that a write, and each before it, is durable.
 func (n *Node) Saved(w *Write) {
@@ -291,6 +310,8 @@ type Status struct {
 	Forgot bool
 	// Damaged are the voters that have lost records which may have been committed, and which no voter has. The survey waits meanwhile.
 	Damaged []uint64
+	// SecondLog means that the node's log is not the one that the others have, so it takes no part.
+	SecondLog bool
 }
 
 // Status returns the node's view.
@@ -298,6 +319,6 @@ func (n *Node) Status() Status {
 	s := n.raft.BasicStatus()
 	return Status{
 		Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done, Owed: n.owed(),
-		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged,
+		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged, SecondLog: n.hasSecondLog(),
 	}
 }

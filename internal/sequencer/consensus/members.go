@@ -42,12 +42,16 @@ func (n *Node) Followers() []Follower {
 	return followers
 }
 
-// ProposeChange is Propose for a record that also adds, promotes or removes a member; or none, if id is 0.
+// ProposeChange is Propose for a record that also adds, promotes, demotes or removes a member; or none, if id is 0.
 func (n *Node) ProposeChange(change pb.ConfChangeType, id uint64, data []byte) (protocol.LogEnd, error) {
 	if s := n.raft.BasicStatus(); n.changing.Term == s.GetTerm() && n.changing.Index > s.Applied {
 		return protocol.LogEnd{}, ErrChanging
 	}
-	if !n.Leading() || n.raft.ProposeConfChange(&pb.ConfChange{Type: &change, NodeId: &id, Context: data}) != nil {
+	proposal := &pb.ConfChange{Type: &change, NodeId: &id, Context: data}
+	if change == pb.ConfChangeAddLearnerNode && slices.Contains(n.members.Voters, id) {
+		proposal.Id = new(uint64(demotion))
+	}
+	if !n.Leading() || n.raft.ProposeConfChange(proposal) != nil {
 		return protocol.LogEnd{}, ErrNotLeading
 	}
 	end := n.last()
@@ -60,7 +64,7 @@ func (n *Node) ProposeChange(change pb.ConfChangeType, id uint64, data []byte) (
 	return end, nil
 }
 
-// changesVoters reports whether the log holds a promotion or a removal that is not known to be committed.
+// changesVoters reports whether the log holds a change of voters that is not known to be committed.
 func (n *Node) changesVoters() bool {
 	last := n.last().Index
 	if last <= n.handed.Index {
@@ -77,7 +81,7 @@ func isChangeOfVoters(e *pb.Entry) bool {
 	}
 	var change pb.ConfChange
 	must(proto.Unmarshal(e.Data, &change))
-	return change.GetNodeId() != 0 && change.GetType() != pb.ConfChangeAddLearnerNode
+	return change.GetNodeId() != 0 && (change.GetType() != pb.ConfChangeAddLearnerNode || change.GetId() == demotion)
 }
 
 // applyChange applies a committed change and returns the data that it carried.
@@ -87,6 +91,7 @@ func (n *Node) applyChange(encoded []byte) []byte {
 	before := n.members.Voters
 	if n.setMembers(n.raft.ApplyConfChange(&change)); !slices.Equal(before, n.members.Voters) {
 		n.votersSince = n.handed.Index
+		n.repeatRead()
 	}
 	return change.Context
 }

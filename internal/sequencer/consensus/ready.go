@@ -31,7 +31,10 @@ func (n *Node) collect() {
 			}
 		}
 		for _, read := range ready.ReadStates {
-			n.out.Reads = append(n.out.Reads, binary.BigEndian.Uint64(read.RequestCtx))
+			token := binary.BigEndian.Uint64(read.RequestCtx)
+			if n.out.Reads = append(n.out.Reads, token); n.reading != nil && n.reading.token == token {
+				n.reading = nil
+			}
 		}
 		n.handOut()
 		for _, m := range applied {

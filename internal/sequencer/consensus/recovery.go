@@ -125,7 +125,7 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 
 func (n *Node) hear(peer uint64, report *protocol.Report) {
 	r := &n.recovery
-	if report.Life != r.life {
+	if report.Life != r.life || n.isOfSecondLog(report) {
 		return
 	}
 	n.noteVoucher(peer, report)
@@ -133,10 +133,16 @@ func (n *Node) hear(peer uint64, report *protocol.Report) {
 		return
 	}
 	delete(r.givenUp, peer)
-	if r.reports[peer] = report; !r.surveyed {
-		r.commit = max(r.commit, report.Commit) // it stays true, even if the peer forgets
-	}
+	r.reports[peer] = report
+	n.Owe(n.CommitOf(report))
 	n.conclude()
+}
+
+// Owe tells a node that has yet to end its survey of a committed record. That stays true, even if whoever said so forgets.
+func (n *Node) Owe(commit uint64) {
+	if r := &n.recovery; !r.surveyed {
+		r.commit = max(r.commit, commit)
+	}
 }
 
 // endRound begins the next round if every voter has answered this one. It reports whether those answers can be added up.
@@ -192,9 +198,21 @@ func (n *Node) unheard() []uint64 {
 // newcomers returns those that have not answered of the learners, and of the seeds that the log has never named.
 func (n *Node) newcomers(members *protocol.Membership) []uint64 {
 	unnamed := slices.DeleteFunc(slices.Clone(n.Seeds), func(id uint64) bool {
-		return n.known[id] || slices.Contains(members.Voters, id) || slices.Contains(members.Learners, id)
+		return n.known[id] || isMember(members, id)
 	})
-	return slices.DeleteFunc(append(unnamed, members.Learners...), func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil || n.recovery.givenUp[id] })
+	all := append(unnamed, members.Learners...)
+	if len(all) == 1 && n.recovery.ticks > patienceTicks && n.wouldKnowOfPromotion(members.Voters) {
+		return nil
+	}
+	return slices.DeleteFunc(all, func(id uint64) bool { return id == n.ID || n.recovery.reports[id] != nil || n.recovery.givenUp[id] })
+}
+
+// wouldKnowOfPromotion reports whether the voters can do without the word of a single newcomer. A majority of them would have saved
+// its promotion. For all of those to forget it takes at least half of the disks, the newcomer's included. One or two voters
+// wait all the same: they are usually about to be outnumbered.
+func (n *Node) wouldKnowOfPromotion(voters []uint64) bool {
+	_, whole := n.remaining(voters)
+	return len(voters) >= 3 && whole > len(voters)/2
 }
 
 // mayBegin reports whether a node that has heard enough of the voters may end its survey, though no leader vouches for them.
@@ -266,6 +284,7 @@ func (n *Node) conclude() {
 		r.damaged = n.damaged(members.Voters, t.best)
 	}
 	switch {
+	case n.hasSecondLog():
 	case r.surveyed && intact: // whoever held the floor may be gone
 		r.floor = protocol.LogEnd{}
 	case r.surveyed:

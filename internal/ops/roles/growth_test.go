@@ -1,0 +1,37 @@
+package roles_test
+
+import (
+	"testing"
+	"time"
+
+	"weft.dev/weft/lab/known"
+)
+
+// The first machine's disks go back, and it still has its first cluster file. Nobody that knows better runs.
+func TestAFirstMachineOnOldDisksWaitsForTheAddedSequencers(t *testing.T) {
+	l, first, old := grown(t)
+	whole, want := l.File, l.save().Position+1
+	l.stop(l.sequencers...)
+	l.File = first
+	l.putBack(old)
+	l.staysClosed("sequencer-0", "waiting to hear from")
+	l.File = whole
+	l.start(l.sequencers[1:]...)
+	l.says("", l.sequencers...)
+	if got := l.save().Position; got != want {
+		t.Errorf("the log went on at position %d, not %d", got, want)
+	}
+}
+
+// The folder of its cluster file goes back too, so the machine is just as if the network had never grown.
+func TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog(t *testing.T) {
+	known.Bug(t, 4).FailsWith("given out a second time")
+	l, first, old := grown(t)
+	l.stop(l.sequencers...)
+	l.File = first
+	l.dropGrowthNote()
+	l.putBack(old)
+	if head, err := l.try(time.Minute); err == nil {
+		t.Errorf("position %d was given out a second time", head.Position)
+	}
+}

@@ -1,0 +1,245 @@
+package roles_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
+)
+
+const otherLog = "belongs to another log"
+
+func (l *lineage) must(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+// store starts some nodes, and returns once each has a new transaction.
+func (l *lineage) store(names ...string) {
+	l.t.Helper()
+	l.start(names...)
+	l.says("", names...)
+	head := l.save()
+	for _, name := range names {
+		l.until(name+" has it", func() bool {
+			health, err := protocol.Health.Call(l.t.Context(), l.operator.Member(name).Peer, &protocol.None{})
+			return err == nil && health.Position >= head.Position
+		})
+	}
+}
+
+func (l *lineage) change(request *protocol.ChangeRequest) *protocol.Roster {
+	l.t.Helper()
+	ctx, cancel := context.WithTimeout(l.t.Context(), time.Minute)
+	defer cancel()
+	roster, _, err := peers.AskLeader(ctx, l.operator, protocol.ChangeNodes, request)
+	l.must(err)
+	return roster
+}
+
+// addLane changes the list of nodes. The lane never runs.
+func (l *lineage) addLane(number int) *protocol.Roster {
+	l.t.Helper()
+	addr := func(i int) string { return fmt.Sprintf("127.0.0.1:%d", 2*number+i) }
+	return l.change(&protocol.ChangeRequest{Add: []cluster.Node{{Name: fmt.Sprint("lane-", number), Role: cluster.Lane, Addr: addr(1), Ops: addr(2)}}})
+}
+
+// beginAnew gives the sequencers and some other nodes empty disks, and has the sequencers found another log. It returns the disks of the first.
+func (l *lineage) beginAnew(others ...string) (old map[string]vfs.FS) {
+	l.t.Helper()
+	old = l.stop(slices.Concat(others, l.sequencers)...)
+	for name := range old {
+		l.SetFS(name, vfs.NewCrashableMem())
+	}
+	l.must(cluster.AllowFounding(filepath.Dir(l.Path), l.File.Nodes))
+	l.start(l.sequencers...)
+	l.says("", l.sequencers...)
+	return old
+}
+
+// layOver copies one store of a folder into another.
+func (l *lineage) layOver(from, to vfs.FS, store string) {
+	l.t.Helper()
+	_, err := vfs.Clone(from, to, nodetest.Dir+"/"+store, nodetest.Dir+"/"+store)
+	l.must(err)
+}
+
+// unmark makes a store one of an earlier release.
+func (l *lineage) unmark(disk vfs.FS, store string) {
+	l.t.Helper()
+	names, err := disk.List(nodetest.Dir + "/" + store)
+	l.must(err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "owner-") {
+			l.must(disk.Remove(disk.PathJoin(nodetest.Dir, store, name)))
+		}
+	}
+}
+
+// serve runs a node as its process does, and returns how it ends.
+func (l *lineage) serve(ctx context.Context, name string, disk vfs.FS) error {
+	self, err := l.File.Node(name)
+	if err != nil {
+		return err
+	}
+	return roles.Serve(ctx, node.Config{Self: self, Cluster: l.File, Certs: certs.Beside(l.Path), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)})
+}
+
+// refuses demands that a node does not run on a disk.
+func (l *lineage) refuses(name string, disk vfs.FS, words string) {
+	l.t.Helper()
+	ctx, cancel := context.WithTimeout(l.t.Context(), time.Minute)
+	defer cancel()
+	if err := l.serve(ctx, name, disk); err == nil || !strings.Contains(err.Error(), words) {
+		l.t.Errorf("%s ended with %v, and not with %q", name, err, words)
+	}
+}
+
+func TestAnotherGroupsStoreIsRefused(t *testing.T) {
+	l := newLineage(t, cluster.Shape{Groups: 2})
+	l.store("sequencer-0", "host-0-0", "host-1-0")
+	disks := l.stop("host-0-0", "host-1-0")
+	for _, disk := range []vfs.FS{vfs.NewMem(), disks["host-0-0"]} {
+		l.layOver(disks["host-1-0"], disk, "state")
+		l.refuses("host-0-0", disk, "another group")
+	}
+}
+
+func TestAnotherNetworksStoreIsRefused(t *testing.T) {
+	for name, store := range map[string]string{"host-0-0": "state", "relay-0": "relay", "sequencer-0": "raft"} {
+		t.Run(store, func(t *testing.T) {
+			l := newLineage(t, cluster.Shape{Relays: 1})
+			l.store("sequencer-0", "host-0-0", "relay-0")
+			old := l.beginAnew("host-0-0", "relay-0")[name]
+			l.store("host-0-0", "relay-0")
+			own := l.stop(name)[name]
+			l.must(own.RemoveAll(nodetest.Dir + "/" + store))
+			l.layOver(old, own, store)
+			l.refuses(name, own, "another log")
+			if store == "state" {
+				l.unmark(own, store)
+				l.refuses(name, own, "another log")
+			}
+
+			alone := vfs.NewMem()
+			l.layOver(old, alone, store)
+			l.File = new(*l.File)
+			l.File.ChainID++
+			l.refuses(name, alone, "another genesis")
+		})
+	}
+}
+
+func TestAFolderWithoutItsLabelJoinsNoOtherLog(t *testing.T) {
+	for _, release := range []string{"this release", "an earlier release"} {
+		t.Run(release, func(t *testing.T) {
+			l, stores := newLineage(t, cluster.Shape{Relays: 1}), map[string]string{"host-0-0": "state", "relay-0": "relay"}
+			l.store("sequencer-0", "host-0-0", "relay-0")
+			old := l.beginAnew("host-0-0", "relay-0")
+			l.store("host-0-0", "relay-0")
+			own := l.stop("host-0-0", "relay-0")
+			for name, store := range stores {
+				for words, disk := range map[string]vfs.FS{otherLog: old[name], "": own[name]} {
+					if l.must(disk.Remove(nodetest.Dir + "/label")); release != "this release" {
+						l.unmark(disk, store)
+					}
+					l.putBack(map[string]vfs.FS{name: disk})
+					l.says(words, name)
+					l.stop(name)
+				}
+			}
+			l.save()
+		})
+	}
+}
+
+func TestAnEarlierReleasesStoreAloneNamesItsLog(t *testing.T) {
+	const host = "host-0-0"
+	l, alone := newLineage(t, cluster.Shape{}), vfs.NewMem()
+	l.store("sequencer-0", host)
+	l.layOver(l.beginAnew(host)[host], alone, "state")
+	l.unmark(alone, "state")
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = l.serve(t.Context(), host, alone) })
+	l.until("the host keeps to its store's log", func() bool {
+		health, err := protocol.Health.Call(t.Context(), l.operator.Member(host).Peer, &protocol.None{})
+		return err == nil && strings.Contains(health.NotReady, otherLog)
+	})
+}
+
+func TestAnEarlierReleasesStoreShowsItsGroupByItsResults(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r.Run(100)
+	r.Check()
+	l, alone := &lineage{Cluster: r.Cluster, t: t}, vfs.NewMem()
+	disks := l.stop("host-0-0", "host-1-0")
+	l.unmark(disks["host-1-0"], "state")
+	l.layOver(disks["host-1-0"], alone, "state")
+	l.refuses("host-0-0", alone, "another group")
+
+	r.SetFS("host-1-0", disks["host-1-0"])
+	r.StartHost("host-1-0")
+	r.Ready("host-1-0")
+}
+
+func TestAnEarlierReleasesArchiveOfAnotherLogIsRefused(t *testing.T) {
+	known.Bug(t, 415).FailsWith("has taken the other log's archive")
+	const relay = "relay-0"
+	l := newLineage(t, cluster.Shape{Relays: 1})
+	l.store("sequencer-0", relay)
+	old := l.beginAnew(relay)[relay]
+	l.store(relay)
+	own := l.stop(relay)[relay]
+	l.must(own.RemoveAll(nodetest.Dir + "/relay"))
+	l.layOver(old, own, "relay")
+	l.unmark(own, "relay")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if err := l.serve(ctx, relay, own); err == nil || !strings.Contains(err.Error(), "another log") {
+		t.Error("the relay has taken the other log's archive")
+	}
+}
+
+func TestAnEmptyNodeLearnsNothingFromAnotherLog(t *testing.T) {
+	for empty, stranger := range map[string]string{"host-0-0": "relay-0", "sequencer-3": "sequencer-0"} {
+		t.Run(empty, func(t *testing.T) {
+			l := newLineage(t, cluster.Shape{Sequencers: 5, Relays: 1})
+			l.start(l.sequencers...)
+			l.addLane(0)
+			l.store("relay-0")
+			for range 500 { // more records than the next log will have
+				l.save()
+			}
+			old := l.beginAnew("relay-0")
+			l.putBack(map[string]vfs.FS{stranger: old[stranger]})
+			l.says(otherLog, stranger)
+			l.save()
+
+			l.putBack(map[string]vfs.FS{empty: vfs.NewCrashableMem()})
+			l.says("", empty)
+			if roster, _ := l.envs[empty].Roster(); roster.Version != 0 {
+				t.Errorf("%s has the other log's list of nodes", empty)
+			}
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package roles_test
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
+)
+
+// staysClosed demands that a sequencer comes to say some words, and is never ready before.
+func (l *lineage) staysClosed(name, words string) {
+	l.t.Helper()
+	l.until(name+" says "+words, func() bool {
+		why := l.envs[name].NotReady()
+		if why == "" {
+			l.t.Fatalf("%s goes on with a log that has gone back", name)
+		}
+		return strings.Contains(why, words)
+	})
+}
+
+// meet starts some nodes, and returns once each sequencer's disk knows that they follow the log.
+func (l *lineage) meet(names ...string) {
+	l.t.Helper()
+	l.start(names...)
+	for _, sequencer := range l.sequencers {
+		l.until(sequencer+" has noted them", func() bool {
+			var notes struct{ Keepers []string }
+			return l.envs[sequencer].LoadNote("continuity", &notes) == nil && len(notes.Keepers) == len(names)
+		})
+	}
+}
+
+func TestAfterARebootTheLogWaitsForMostNodesThatKeepData(t *testing.T) {
+	const waiting = "nodes that keep data"
+	l, keepers := newLineage(t, cluster.Shape{Groups: 2, Relays: 1}), []string{"host-0-0", "host-1-0", "relay-0"}
+	l.start(l.sequencers...)
+	l.meet(keepers...)
+	old := l.stop(l.sequencers...)
+	l.start(l.sequencers...)
+	l.show("host-0-0")
+	l.stop(keepers...)
+	newer := l.stop(l.sequencers...)
+
+	l.putBack(old)
+	l.staysClosed("sequencer-0", waiting)
+	l.start("host-0-0")
+	l.mustBeStopped()
+
+	l.stop("host-0-0")
+	l.putBack(newer)
+	l.staysClosed("sequencer-0", waiting)
+	l.must(membership.GiveUp(t.Context(), l.Path, keepers, io.Discard))
+	l.save()
+
+	l.putBack(l.stop(l.sequencers...))
+	l.start(keepers[1:]...)
+	l.save()
+}
+
+// The empty sequencer can't yet tell whether the holder's log is the network's, but must not forget how far it went.
+func TestACommitIsOwedThoughItsLogWasConfirmedOnlyLater(t *testing.T) {
+	const holder, wiped, laggard = "sequencer-0", "sequencer-1", "sequencer-2"
+	l := newLineage(t, cluster.Shape{Sequencers: 3})
+	l.store(l.sequencers...)
+	l.stop(laggard)
+	l.outgrow(l.save().Seq + 5)
+	l.stop(wiped)
+	l.says("no sequencer leads", holder)
+	l.putBack(map[string]vfs.FS{wiped: vfs.NewCrashableMem()})
+	l.until("it has heard the holder", func() bool {
+		var notes struct{ CommitsHeard map[uint64]uint64 }
+		return l.envs[wiped].LoadNote("continuity", &notes) == nil && notes.CommitsHeard != nil
+	})
+	disks := l.stop(wiped)
+	disks[holder] = vfs.NewCrashableMem()
+	l.putBack(disks)
+	l.start(laggard)
+	l.staysClosed(wiped, "no sequencer that has it leads")
+}
+
+// Nothing that the sequencer hears differs from a healthy network in which one group is down.
+func TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued(t *testing.T) {
+	known.Bug(t, 96).FailsWith("given out a second time")
+	l := newLineage(t, cluster.Shape{})
+	l.start(l.sequencers...)
+	l.meet("host-0-0")
+	old := l.stop(l.sequencers...)
+	l.start(l.sequencers...)
+	l.show("host-0-0")
+	l.stop("host-0-0")
+	l.putBack(old)
+	if head, err := l.try(time.Minute); err == nil {
+		t.Errorf("position %d was given out a second time", head.Position)
+	}
+}
+
+func TestAMachinesMemoryNoticesALostChange(t *testing.T) {
+	for what, change := range map[string]func(*lineage){
+		"of nodes": func(l *lineage) { l.addLane(0) },
+		"of teams": func(l *lineage) {
+			ctx, cancel := context.WithTimeout(l.t.Context(), time.Minute)
+			defer cancel()
+			_, _, err := peers.AskLeader(ctx, l.operator, protocol.ChangeTeam, &protocol.TeamChange{Name: "acme", Add: true})
+			l.must(err)
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			l := withMemos(t)
+			l.saveOnAll()
+			old := l.stop(l.sequencers...)
+			l.start(l.sequencers...)
+			change(l)
+			head, err := l.operator.Latest(t.Context())
+			l.must(err)
+			l.awaitApplied(head.Seq + 1)
+			l.putBack(old)
+			l.says(lostRecords, l.sequencers...)
+		})
+	}
+}
+
+// restartWithClocks restarts the sequencers, and returns how far the next block's time is ahead of the true one.
+func (l *lineage) restartWithClocks(ahead time.Duration) time.Duration {
+	l.t.Helper()
+	disks := l.stop(l.sequencers...)
+	l.ClockError = func(string) time.Duration { return ahead }
+	l.putBack(disks)
+	return time.Until(time.Unix(int64(l.save().Time), 0))
+}
+
+func TestAHostThatKeptRunningMeasuresAnOutageOfTheSequencers(t *testing.T) {
+	l, running := newLineage(t, cluster.Shape{Sequencers: 3, Relays: 1}), []string{"host-0-0", "relay-0"}
+	l.start(l.sequencers...)
+	l.meet(running...) // so that the log waits for one of them, however slow the machine is
+	for _, name := range running {
+		l.until(name+" has had the time from a leader", func() bool {
+			said, err := protocol.AskProof.Call(t.Context(), l.envs["sequencer-0"].Network.Member(name).Peer, &protocol.Testimony{})
+			return err == nil && said.ReckonedMs != 0
+		})
+	}
+	for _, wrong := range []time.Duration{30 * time.Minute, 24 * time.Hour} {
+		if ahead := l.restartWithClocks(wrong); ahead.Abs() > 5*time.Minute {
+			t.Fatalf("with clocks %v ahead, the log's time is %v ahead", wrong, ahead)
+		}
+	}
+}
+
+func TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped(t *testing.T) {
+	known.Bug(t, 175).FailsWith("the log.s time is .* ahead")
+	l := newLineage(t, cluster.Shape{Sequencers: 3})
+	l.store(l.sequencers...)
+	if ahead := l.restartWithClocks(30 * time.Minute); ahead > 5*time.Minute {
+		t.Errorf("the log's time is %v ahead", ahead)
+	}
+}

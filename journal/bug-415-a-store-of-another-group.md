@@ -1,0 +1,28 @@
+# Bug 415: a node took another group's or another network's store for its own
+
+## How it showed
+Found by a tester of an operator's slips. A host was given only the `state` of another group's host, or of another network's. It was ready, and gave wrong receipts that stayed. Another network's `relay` stopped the log.
+
+## Cause
+Only the label of the whole folder said whose the data was.
+
+## Fix
+`state`, `relay` and `raft` each have *owner marks*: empty files whose names give the role, genesis, group and log (`platform/node/owner.go`). A node that finds a mark which differs exits, and changes nothing.
+They are names, and not a key in the database, so that a store which was laid over another shows both owners, and so that the check needs no open database. Earlier releases ignore them.
+
+A host's snapshot carries all marks but the log's, since a recovery uses it for the next log. A restore marks what it has checked. A host also refuses a store whose proof names a log that is neither its own nor one that its own stems from.
+
+## Tests
+`TestAnotherGroupsStoreIsRefused` and `TestAnotherNetworksStoreIsRefused` fail without the fix. The tester's cases on real processes were run once more, and passed.
+
+## Cost
+Up to four empty files for each store. An archive host's store that this release has marked, and that the second release then keeps through a recovery, is refused after the next upgrade until its file `owner-log-…` is deleted.
+
+## Attempts that failed
+At first a host compared an older log's store with the last block that the roster gives for that log. That refused an honest recovery (`TestARecoveryKeepsWhatHistoryHadNotSealed`): the roster has the end of what was *sealed*, and a recovery may keep more.
+
+## What is left
+A store that no node of this release has opened has no marks. A host's then shows its log by its proof, and its group by its results (`TestAnEarlierReleasesStoreShowsItsGroupByItsResults`). These wrong copies still pass:
+- such an archive: `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` is expected to fail;
+- such a store of another group, if all its results are pruned;
+- such a store, or a snapshot, from beyond a recovery's end, if it is put under the host's new label.
