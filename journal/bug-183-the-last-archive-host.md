@@ -22,3 +22,10 @@ In a network without history, or while that is down, the last archive host of a 
 A tester tried it on separate processes. The removal was refused while history was paused, after history was dropped, and while the other archive host had not started, was down, or had been restored from a backup (also with the leaving one down).
 It went ahead beside a whole archive host, and so did `weft node replace`; old reads worked after both. The test fails without the fix.
 Two removals at once both went ahead: that is [bug 192](bug-192-two-archive-hosts-removed-at-once.md).
+
+## History's word was taken unread
+A reviewer suspected this, and a tester showed it. With one flipped bit in a segment that no scrub had met yet, the last archive host was removed without `--force`, and no other could be built.
+`checkArchive` took a history node's claim, which rests on its listing. That node now reads its store through first, as it does before another history node goes. So the removal may take hours, unless another archive host has the state.
+That host's word still rests on its own scrub.
+
+`TestTheLastArchiveHostStaysWhileHistoryIsDamaged` fails without the fix.

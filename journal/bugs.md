@@ -389,6 +389,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [410](bug-410-bearer-in-lower-case.md) | A key after "bearer" in lower case was ignored | fixed |
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
+| [418](bug-418-a-ready-history-node-had-read-nothing.md) | Replacing a history disk by the manual deleted the only good copy | fixed |
 | [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed |
 | [434](bug-434-filters-never-caught-up.md) | Filters that fell behind together never caught up | fixed |
 | [439](bug-439-a-backfill-dropped-sockets.md) | A client's backfill got its prompt sockets dropped | fixed |

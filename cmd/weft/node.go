@@ -20,7 +20,7 @@ func nodeCommand() *cobra.Command {
 		Long: "Change a live network's nodes through the log, and bring the cluster file up to date.\n" +
 			"On a dev network, addresses are chosen and processes started and stopped as well.",
 	}
-	cmd.AddCommand(nodeListCommand(), nodeAddCommand(), nodeRemoveCommand(), nodeReplaceCommand(), nodeClearCommand(), nodeGiveUpCommand())
+	cmd.AddCommand(nodeListCommand(), nodeAddCommand(), nodeRemoveCommand(), nodeReplaceCommand(), nodeCheckCommand(), nodeClearCommand(), nodeGiveUpCommand())
 	return cmd
 }
 
@@ -107,6 +107,17 @@ func nodeRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Remove a node, unless that would lose a quorum or a last copy", Args: cobra.ExactArgs(1)}
 	force := forceFlag(cmd)
 	return editing(cmd, func(e *membership.Editor, args []string) error { return e.Remove(cmd.Context(), args[0], *force) })
+}
+
+func nodeCheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check NAME",
+		Short: "Before a node's disk is emptied, make sure that it has no last copy of history or of old state",
+		Long: "Before the disk of a history node or an archive host is emptied, make sure that it has no last copy.\n" +
+			"Another history node reads its whole store for that, which may take hours. Nothing is changed.",
+		Args: cobra.ExactArgs(1),
+	}
+	return editing(cmd, func(e *membership.Editor, args []string) error { return e.Check(cmd.Context(), args[0]) })
 }
 
 func nodeClearCommand() *cobra.Command {

@@ -51,8 +51,6 @@ const (
 	restRounds = 4
 	// While another writes, the rest doubles with each failure, so often. A node whose uploads hang would otherwise keep the lead most of the time.
 	mostDoublings = 6
-	// A scrub reads a megabyte at each step. Between passes it rests for the relistInterval.
-	scrubStep = 100 * time.Millisecond
 )
 
 func sealInterval(file *cluster.File) time.Duration { return file.SealInterval() }
@@ -82,6 +80,7 @@ type historian struct {
 	heard     sync.Map // from each other node's name to its last confirmed claim
 	ableUntil atomic.Pointer[time.Time]
 	merges    atomic.Bool
+	unread    atomic.Bool // the node has a store of its own, and its firstReading has not ended
 
 	// The rest belongs to the loop.
 	relaysBegin uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
@@ -129,6 +128,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	defer h.stopWriting()
 	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Small) })
 	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Large) })
+	h.unread.Store(!h.shared)
 	upkeep.Go(func() { h.scrub(ctx) })
 	upkeep.Go(func() { h.keepProof(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
@@ -422,6 +422,7 @@ func (h *historian) report(err error) {
 	if err == nil {
 		err = h.standing.failure() // the step may have been long
 	}
+	unread := h.unread.Load() // before what the reading finds
 	switch gaps, damaged := h.catalog.Gaps(), h.damageToMend(); {
 	case err != nil:
 		h.env.SetBroken(strings.ReplaceAll(err.Error(), "\n", "; "))
@@ -435,6 +436,8 @@ func (h *historian) report(err error) {
 		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place or, if the relays still have its blocks, delete it", damaged[0].Name()))
 	case h.lacking != "":
 		h.env.SetNotReady(h.lacking)
+	case unread:
+		h.env.SetNotReady("reading its store through")
 	case h.catalog.DroppedUnmerged():
 		h.env.SetNotReady("it is making an index of the blocks before history.droppedBeforeBlock: don't delete their segments yet")
 	default:
@@ -468,27 +471,5 @@ func (h *historian) mergeIndexes(ctx context.Context, levels catalog.Levels) {
 			}
 			more = more && err == nil
 		}
-	}
-}
-
-// scrub reads the store through, again and again. Of the nodes that share one, the writer does.
-func (h *historian) scrub(ctx context.Context) {
-	goesOn := func() bool { return wait.For(ctx, scrubStep) && (!h.shared || h.merges.Load()) }
-	for wait.For(ctx, relistInterval(h.env.Cluster)) {
-		if !goesOn() {
-			continue
-		}
-		if err := h.catalog.Scrub(ctx, goesOn); err != nil && ctx.Err() == nil {
-			h.env.Log.Warn("can't scrub the store", "error", err)
-		}
-	}
-}
-
-// recheck notices that a damaged object has been put right, or that the fault has passed.
-func (h *historian) recheck(ctx context.Context) {
-	for took := time.Duration(0); wait.For(ctx, restRounds*h.round+10*took); { // an index may be very large
-		began := time.Now()
-		h.catalog.Recheck(ctx)
-		took = time.Since(began)
 	}
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ func (e *Editor) checkArchive(ctx context.Context, request *protocol.ChangeReque
 	if !leaving.Archive || keepsDisk {
 		return nil
 	}
+	read := map[string]uint64{}
+	var unread error
 	for began := time.Now(); ; {
 		archives := slices.DeleteFunc(slices.Clone(e.network.Hosts(leaving.Group)), func(m *peers.Member) bool { return !m.Archive })
 		stocks := health.AskAll(archives, protocol.Stock, &protocol.StockRequest{At: entry.Forever})
@@ -31,16 +34,29 @@ func (e *Editor) checkArchive(ctx context.Context, request *protocol.ChangeReque
 		if own := stocks[leaving.Name]; own != nil {
 			oldest = own.Oldest
 		}
-		for name, said := range health.AskAll(slices.Concat(archives, e.network.History()), protocol.Health, &protocol.None{}) {
-			stock, claim := stocks[name], claims[name]
-			if name != leaving.Name && said.NotReady == "" && (stock != nil && stock.Oldest <= oldest || claim != nil && claim.Confirmed && !claim.Dropped) {
+		states := health.AskAll(slices.Concat(archives, e.network.History()), protocol.Health, &protocol.None{})
+		isReady := func(name string) bool { return states[name] != nil && states[name].NotReady == "" }
+		for name, stock := range stocks {
+			if name != leaving.Name && isReady(name) && stock.Oldest <= oldest {
 				request.Keeper = name
 				return nil
 			}
 		}
+		for _, m := range e.network.History() {
+			claim, before := claims[m.Name], read[m.Name]
+			if claim == nil || !claim.Confirmed || claim.Dropped || !isReady(m.Name) {
+				continue
+			}
+			if read[m.Name], unread = e.readThrough(ctx, m, before, claim.EndBlock); unread == nil { // its scrub may be days behind
+				request.Keeper = m.Name
+				return nil
+			} else if read[m.Name] > before {
+				began = time.Now()
+			}
+		}
 		if time.Since(began) > archivePatience || !wait.For(ctx, pollInterval) {
-			return fmt.Errorf("refused: without %s the old state of group %d could be lost, as no other archive host has it, "+
-				"and no history node has every block to build one from. Add another archive host first, or use --force", leaving.Name, leaving.Group)
+			return errors.Join(fmt.Errorf("refused: without %s the old state of group %d could be lost, as no other archive host has it, "+
+				"and no history node has every block to build one from. Add another archive host first, or use --force", leaving.Name, leaving.Group), unread)
 		}
 	}
 }

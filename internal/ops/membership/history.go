@@ -21,6 +21,26 @@ const (
 	blocksPerReport = 36_000
 )
 
+// Check fails if a node's disk may have the last whole copy of history, or of a group's old state. It changes nothing.
+func (e *Editor) Check(ctx context.Context, name string) error {
+	if _, err := e.File.Node(name); err != nil {
+		return err
+	}
+	if err := e.findKeeper(ctx, &protocol.ChangeRequest{Remove: name}); err != nil {
+		return err
+	}
+	fmt.Fprintf(e.out, "%s has no last copy of history or of old state.\n", name)
+	return nil
+}
+
+// findKeeper names in a request the node that has what would go with the one that is removed, if any is needed.
+func (e *Editor) findKeeper(ctx context.Context, request *protocol.ChangeRequest) (err error) {
+	if request.Keeper, err = e.checkHistory(ctx, request.Remove); err != nil {
+		return err
+	}
+	return e.checkArchive(ctx, request)
+}
+
 // checkHistory makes sure, before a history node with a store of its own goes, that another has read all of its own copy through.
 // It returns that node's name. The leader then checks that it is still there, and that its copy reaches to where the relays begin.
 // The leader can't wait for the reading, which may take hours.
@@ -45,12 +65,9 @@ func (e *Editor) checkHistory(ctx context.Context, name string) (keeper string, 
 			if err == nil && !aimed { // its own end too, since a claim stops short of a fault that may be mended by the time the leader looks
 				last, aimed = max(last, furthest(claims), claims[m.Name].EndBlock), true
 			}
-			for err == nil && read[m.Name] < last {
-				before := read[m.Name]
-				blocks := protocol.ReadThroughRequest{First: before + 1, Last: min(before+blocksPerReport, last), Dropped: true}
-				if read[m.Name], err = peers.ReadThrough(ctx, m, blocks); read[m.Name] > before {
+			if before := read[m.Name]; err == nil {
+				if read[m.Name], err = e.readThrough(ctx, m, before, last); read[m.Name] > before {
 					movedAt = time.Now()
-					fmt.Fprintf(e.out, "%s has read its copy of history through, up to block %d of %d.\n", m.Name, read[m.Name], last)
 				}
 			}
 			if err == nil { // the reading passes over an index that has been set aside meanwhile
@@ -63,6 +80,17 @@ func (e *Editor) checkHistory(ctx context.Context, name string) (keeper string, 
 		}
 	}
 	return "", fmt.Errorf("refused: without %s old receipts could be lost, as no other history node has a whole copy: %w", name, errors.Join(why, ctx.Err()))
+}
+
+// readThrough has a history node read its blocks after one, up to another. It returns the last that was whole.
+func (e *Editor) readThrough(ctx context.Context, m *peers.Member, read, last uint64) (_ uint64, err error) {
+	for err == nil && read < last {
+		blocks := protocol.ReadThroughRequest{First: read + 1, Last: min(read+blocksPerReport, last), Dropped: true}
+		if read, err = peers.ReadThrough(ctx, m, blocks); read >= blocks.First {
+			fmt.Fprintf(e.out, "%s has read its copy of history through, up to block %d of %d.\n", m.Name, read, last)
+		}
+	}
+	return read, err
 }
 
 func checkClaim(m *peers.Member, claim *protocol.SealedReply, mostUnindexed uint64) error {

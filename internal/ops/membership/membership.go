@@ -232,11 +232,7 @@ func nextPort(nodes []cluster.Node, machine string, rpc bool) string {
 // change asks the leader, and then updates the files.
 func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) error {
 	if request.Remove != "" && !request.Force {
-		var err error
-		if request.Keeper, err = e.checkHistory(ctx, request.Remove); err != nil {
-			return err
-		}
-		if err := e.checkArchive(ctx, request); err != nil {
+		if err := e.findKeeper(ctx, request); err != nil {
 			return err
 		}
 	}

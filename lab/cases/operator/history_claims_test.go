@@ -142,7 +142,7 @@ func TestAHistoryNodeIsRemovedOnlyForACopyThatHasBeenReadThrough(t *testing.T) {
 	n.expectReceipts(receipt)
 }
 
-// oldHistory returns a network whose history nodes have their own stores, and alone have a receipt. No scrub runs in it.
+// oldHistory returns a network whose history nodes have their own stores, and alone have a receipt. No scrub runs in it once they are ready.
 func oldHistory(t *testing.T, nodes int, whileStopped func(*network, gjson.Result)) (*network, gjson.Result) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: nodes}, Retention: 4 * time.Second})
 	receipt := n.count(n.deployCounter())
