@@ -397,6 +397,10 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [441](bug-441-a-backfill-shut-out-recent-blocks.md) | While history was away, a backfill shut out its client's recent blocks | fixed |
 | [442](bug-442-traces-waited-for-another-group.md) | Traces that waited for a group shut out their client's other traces | fixed |
 | [443](bug-443-a-filter-failed-for-ever.md) | A filter whose events were gone failed for ever with "try again" | fixed |
+| [435](bug-435-a-bad-sector-kept-a-node-down.md) | One bad sector made a node exit at each start | fixed |
+| [436](bug-436-a-bad-sector-failed-a-recovery.md) | One bad sector in a survivor failed the whole recovery | fixed |
+| [437](bug-437-a-restore-could-not-link.md) | `weft restore` failed on a backup that another user had made | fixed |
+| [444](bug-444-a-folders-placeholder-stopped-history.md) | An empty "folder" object in the bucket stopped history | fixed |
 | [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
 | [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |

@@ -33,6 +33,8 @@ func Labels(ctx context.Context, store objects.Store) ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A hidden file is some tool's, such as the ".keep" that preserves a folder.
+	found = slices.DeleteFunc(found, func(o objects.Object) bool { return strings.HasPrefix(o.Name, LabelsDirectory+"/.") })
 	logs := make([]uint64, len(found))
 	for i, object := range found {
 		if _, err := fmt.Sscanf(object.Name, LabelsDirectory+"/%x", &logs[i]); err != nil {

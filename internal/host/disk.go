@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
@@ -58,7 +58,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		Uncompacted:  lastTry || h.uncompactable,
 	})
 	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
-	unread := errors.Is(err, syscall.EIO)
+	unread := sector.IsBad(err)
 	h.retrying = errors.Is(err, store.ErrCorrupt) && (!lastTry || unread) && !(&replica{host: h}).canReplaceUnopened(ctx)
 	if h.retrying {
 		if !unread {

@@ -60,6 +60,9 @@ func (r *Relay) open() error {
 	}
 	scrubber := database.NewScrubber(r.env.FS, r.path(""), r.env.Log)
 	a, err := r.openArchive("", scrubber.Report)
+	if len(r.env.Network.Relays()) > 1 { // the only archive stays in place, since its disk may yet come back
+		err = database.ConfirmBadSector(r.env.FS, r.path(""), err)
+	}
 	if database.IsDamage(err) {
 		r.env.Log.Warn("the relay sets its damaged archive aside", "error", err.Error())
 		if err = r.setAside(); err == nil {

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sector/sectortest"
 )
 
 // flipTransaction flips a bit of one transaction in a disk's Raft log.
@@ -72,4 +73,22 @@ func TestADamagedDiskDoesNotCountInGivingUp(t *testing.T) {
 	g.start(gone)
 	g.submit(1)
 	g.checkAll()
+}
+
+func TestASequencerWithABadSectorCatchesUp(t *testing.T) {
+	for _, file := range []string{"raft/log-", "raft/snapshot-", "relay/MANIFEST-", "label", "continuity"} {
+		t.Run(file, func(t *testing.T) {
+			g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+			g.submit(5)
+			leader, followers := g.roles()
+			victim := followers[0]
+			g.check(victim)
+			g.Stop(victim)
+			g.restart(victim, sectortest.Spoil(t, g.FS(victim), nodetest.Dir+"/"+file))
+			g.ready(victim)
+			g.Stop(leader) // from here on nothing is saved without the victim
+			g.submit(5)
+			g.check(victim)
+		})
+	}
 }

@@ -7,7 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/internal/sequencer/table"
@@ -22,11 +24,15 @@ const (
 // openDisk opens the Raft log, and the files of the table that its snapshot lists.
 // Damage to one of those is damage to the snapshot: the other sequencers will supply both.
 func openDisk(ctx context.Context, env *node.Env) (*raftlog.Log, *table.Table, consensus.Stored, error) {
-	t, err := table.Open(env.FS, env.FS.PathJoin(env.Dir, tableFolder))
+	disk := env.FS
+	if env.Network != nil && len(env.Network.WithRole(cluster.Sequencer)) > 1 { // the only log stays in place, since its disk may yet come back
+		disk = sector.AsZeros(disk)
+	}
+	t, err := table.Open(disk, env.FS.PathJoin(env.Dir, tableFolder))
 	if err != nil {
 		return nil, nil, consensus.Stored{}, err
 	}
-	log, stored, err := raftlog.OpenChecked(env.FS, env.FS.PathJoin(env.Dir, raftFolder), env.Log, func(s *pb.Snapshot) error {
+	log, stored, err := raftlog.OpenChecked(disk, env.FS.PathJoin(env.Dir, raftFolder), env.Log, func(s *pb.Snapshot) error {
 		env.SetNotReady("reading the table of nonces")
 		err := fetchTable(ctx, t, s, nil)
 		if errors.Is(err, table.ErrDamaged) {

@@ -168,6 +168,9 @@ func (b *bucket) List(ctx context.Context, directory, after string) (listed []Ob
 		if moved(); object.Err != nil {
 			return nil, cmp.Or(context.Cause(ctx), object.Err)
 		}
+		if strings.HasSuffix(object.Key, "/") { // some tools make an empty object for each folder
+			continue
+		}
 		listed = append(listed, Object{directory + "/" + strings.TrimPrefix(object.Key, options.Prefix), object.Size})
 	}
 	return listed, context.Cause(ctx) // the listing just ends when the context does

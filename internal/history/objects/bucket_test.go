@@ -190,3 +190,15 @@ func TestTheMachinesRoleWorksAtAnyEndpoint(t *testing.T) {
 		t.Errorf("the request was not signed with the role's key: %v", err)
 	}
 }
+
+// Mounted buckets and some tools make an empty object for each folder.
+func TestAFoldersPlaceholderIsNoObject(t *testing.T) {
+	b := newFrontedBucket(t)
+	b.put(func(w http.ResponseWriter, r *http.Request) bool {
+		fmt.Fprint(w, "<ListBucketResult><Contents><Key>ours/a/</Key></Contents><Contents><Key>ours/a/1</Key><Size>5</Size></Contents></ListBucketResult>")
+		return true
+	})
+	if listed, err := b.List(t.Context(), "a", ""); err != nil || len(listed) != 1 || listed[0] != (Object{"a/1", 5}) {
+		t.Errorf("got %v, %v", listed, err)
+	}
+}

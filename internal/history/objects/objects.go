@@ -12,11 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/platform/sector"
 )
 
 // Labels is the directory in which a store that is in use has at least one object.
@@ -27,8 +27,7 @@ var ErrShort = errors.New("the object is too short")
 
 // IsUnreadable reports whether a read failed because the object is there, but not whole.
 func IsUnreadable(err error) bool {
-	const needsCleaning = syscall.Errno(117) // Linux's EUCLEAN. It and EBADMSG come from a damaged file system, and EIO from a bad sector
-	return slices.ContainsFunc([]error{ErrShort, syscall.EIO, syscall.EBADMSG, needsCleaning}, func(kind error) bool { return errors.Is(err, kind) })
+	return errors.Is(err, ErrShort) || sector.IsBad(err)
 }
 
 // A Store is safe for concurrent use.

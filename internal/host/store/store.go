@@ -15,7 +15,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,6 +26,7 @@ import (
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sector"
 )
 
 var (
@@ -100,7 +100,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	defer tuned.Cache.Unref()
 	compactionEnd := tuned.EventListener.CompactionEnd
 	tuned.EventListener.CompactionEnd = func(info pebble.CompactionInfo) {
-		if database.IsCorruption(info.Err) && !errors.Is(info.Err, syscall.EIO) { // a disk's errors may pass
+		if database.IsCorruption(info.Err) && !sector.IsBad(info.Err) { // a disk's errors may pass
 			s.uncompactable.Store(true)
 		}
 		compactionEnd(info)
@@ -111,7 +111,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	s.blocks, s.maxBufferBytes = tuned.Cache, int(options.CacheBytes/8)
 	db, err := database.Open(dir, compat.Store, tuned)
 	if err != nil {
-		return nil, classify(err)
+		return nil, classify(database.ConfirmBadSector(fs, dir, err))
 	}
 	s.db, s.buffer.filter.full = db, options.Unfiltered
 	h := &head{epochs: []entry.Position{0}}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"weft.dev/weft/internal/history"
@@ -12,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -56,7 +56,7 @@ func (b *Backup) isWhole(ctx context.Context, snapshot, scratch folder) (bool, e
 // copyWhole copies a snapshot, and reports whether the copy is whole.
 func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, error) {
 	err := snapshot.copyTo(to)
-	if err != nil && !errors.Is(err, syscall.EIO) {
+	if err != nil && !sector.IsBad(err) {
 		return false, err
 	}
 	if err == nil {
@@ -74,7 +74,7 @@ func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, erro
 
 // isDamagedSnapshot reports whether an error of inspect is the snapshot's fault. Of the system's errors, only a missing file and a bad sector are.
 func isDamagedSnapshot(ctx context.Context, err error) bool {
-	return ctx.Err() == nil && (database.IsDamage(err) || errors.Is(err, syscall.EIO))
+	return ctx.Err() == nil && (database.IsDamage(err) || sector.IsBad(err))
 }
 
 // scrubHistory reads all of the copy through, and has the history nodes replace what is damaged or missing.

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"syscall"
 
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
@@ -87,7 +87,7 @@ func (f folder) writeTwice(write func(folder) error) error {
 // readEither reads a file or, if that is damaged or missing, its spare. If both fail, the error is the first.
 func (f folder) readEither(read func(folder) error) error {
 	err := read(f)
-	if (database.IsDamage(err) || errors.Is(err, syscall.EIO)) && read(f.spare()) == nil {
+	if (database.IsDamage(err) || sector.IsBad(err)) && read(f.spare()) == nil {
 		return nil
 	}
 	return err

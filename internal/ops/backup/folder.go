@@ -31,6 +31,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
@@ -108,7 +110,12 @@ func (f folder) numbers(prefix string) (numbers []uint64, err error) {
 }
 
 // copyTo copies the files of a database that nobody has open. Only its large files, which Pebble never changes, may be shared.
-func (f folder) copyTo(to folder) error {
+func (f folder) copyTo(to folder) error { return f.copyThrough(f.fs, to) }
+
+// salvageTo is copyTo for a folder of which anything is better than nothing. Bad sectors become zeros.
+func (f folder) salvageTo(to folder) error { return f.copyThrough(sector.AsZeros(f.fs), to) }
+
+func (f folder) copyThrough(reader vfs.FS, to folder) error {
 	names, err := f.list()
 	if err := errors.Join(err, to.remove(), to.make()); err != nil {
 		return err
@@ -119,9 +126,9 @@ func (f folder) copyTo(to folder) error {
 			continue
 		}
 		if from.fs == to.fs && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
-			err = vfs.LinkOrCopy(f.fs, from.path, to.path)
+			err = database.LinkOrCopy(reader, from.path, to.path)
 		} else {
-			err = vfs.CopyAcrossFS(from.fs, from.path, to.fs, to.path)
+			err = vfs.CopyAcrossFS(reader, from.path, to.fs, to.path)
 		}
 		if err != nil {
 			return err

@@ -126,7 +126,7 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 	}
 	for _, name := range append([]string{archiveFolder}, sequencer.RaftFolders...) {
 		if from.in(name).exists() {
-			if err := from.in(name).copyTo(work.in(name)); err != nil {
+			if err := from.in(name).salvageTo(work.in(name)); err != nil {
 				return nil, err
 			}
 		}
@@ -146,7 +146,8 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		}
 	}
 	options := logstore.Options{FS: work.fs, Dir: work.in(archiveFolder).path, Log: b.Log, Damaged: func(error) {}} // reads report it
-	if r.archive, err = logstore.Open(options); database.IsDamage(err) {
+	r.archive, err = logstore.Open(options)
+	if database.IsDamage(database.ConfirmBadSector(options.FS, options.Dir, err)) {
 		b.Log.Warn("going without a survivor's archive, which can't be opened", "folder", from.path, "error", err.Error())
 		r.unreadable, options.Dir = true, work.in("empty").path
 		r.archive, err = logstore.Open(options)

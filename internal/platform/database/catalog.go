@@ -140,7 +140,7 @@ func keepFiles(disk vfs.FS, dir string, names []string) error {
 		if name == "LOCK" {
 			continue
 		}
-		if err := vfs.LinkOrCopy(disk, disk.PathJoin(dir, name), disk.PathJoin(kept, name)); err != nil {
+		if err := LinkOrCopy(disk, disk.PathJoin(dir, name), disk.PathJoin(kept, name)); err != nil {
 			return err
 		}
 	}

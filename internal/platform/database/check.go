@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -19,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/platform/sector"
 )
 
 // checksAtOnce is how many files Verify reads side by side.
@@ -57,7 +58,7 @@ func Verify(ctx context.Context, disk vfs.FS, dir string) error {
 
 // asDamage marks the failure of a check, unless it is a trouble of the machine that passes. A bad sector does not pass.
 func asDamage(what string, err error) error {
-	if IsDamage(err) || errors.Is(err, syscall.EIO) {
+	if IsDamage(err) || sector.IsBad(err) {
 		return fmt.Errorf("%w: %s: %w", ErrDamaged, what, err)
 	}
 	return err

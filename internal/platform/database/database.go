@@ -22,6 +22,7 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/format"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -111,14 +112,31 @@ var errBlob = errors.New("the blob file is damaged")
 
 // IsCorruption reports whether a read failed because of damage. A bad sector counts, though not for Pebble.
 func IsCorruption(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, errBlob) || errors.Is(err, syscall.EIO)
+	return pebble.IsCorruptionError(err) || errors.Is(err, errBlob) || sector.IsBad(err)
 }
 
 // IsDamage tells damage to a folder that would not open from the troubles of a
 // machine, which pass, and from another release's format. Pebble marks only some of the former.
 func IsDamage(err error) bool {
 	_, system := errors.AsType[syscall.Errno](err)
-	return err != nil && !errors.Is(err, compat.ErrUnknown) && (!system || errors.Is(err, fs.ErrNotExist))
+	return err != nil && !errors.Is(err, compat.ErrUnknown) && (!system || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged))
+}
+
+// ConfirmBadSector takes a failure to open a database, and makes it one that IsDamage if some file still can't be read.
+func ConfirmBadSector(disk vfs.FS, dir string, err error) error {
+	if sector.IsBad(err) && sector.AnyBad(disk, dir) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// LinkOrCopy gives a file a second name or, if that fails for any reason, a copy. Pebble's own gives up
+// if the link is not permitted, as for another user's file, or on a file system without links.
+func LinkOrCopy(disk vfs.FS, from, to string) error {
+	if err := disk.Link(from, to); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return vfs.Copy(disk, from, to)
 }
 
 // A blobGuard finds a missing blob file, a damaged footer or another database's file before Pebble does,

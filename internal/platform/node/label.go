@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -168,7 +169,7 @@ func (f *Folder) Bind() error {
 func (f *Folder) Close() error { return f.lock.Close() }
 
 func (e *Env) readLabel() (*label, error) {
-	f, err := e.FS.Open(e.FS.PathJoin(e.Dir, labelFile))
+	f, err := sector.AsZeros(e.FS).Open(e.FS.PathJoin(e.Dir, labelFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

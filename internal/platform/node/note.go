@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/platform/sector"
 )
 
 // SaveNote makes a small value durable in a file of the node's folder, all or nothing, as a line of JSON and its checksum.
@@ -33,7 +34,7 @@ func (e *Env) SaveNote(name string, value any) error {
 
 // LoadNote reads what SaveNote wrote. A damaged note counts as none, like one on a disk that was lost.
 func (e *Env) LoadNote(name string, value any) error {
-	f, err := e.FS.Open(e.FS.PathJoin(e.Dir, name))
+	f, err := sector.AsZeros(e.FS).Open(e.FS.PathJoin(e.Dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

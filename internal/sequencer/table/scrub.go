@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -36,7 +36,7 @@ func (t *Table) scrubRun(ctx context.Context, r *run, pause time.Duration) error
 		return nil
 	}
 	err := t.reread(ctx, r.File, pause)
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, os.ErrNotExist) || sector.IsBad(err) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if errors.Is(err, ErrDamaged) && r.file == nil {
