@@ -373,6 +373,14 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [433](bug-433-a-second-logs-commit.md) | A second log's commit stopped the true log for good | fixed |
 | [447](bug-447-a-leader-dies-amid-a-removal.md) | Losing the leader as a sequencer was removed stopped the log | fixed |
 | [448](bug-448-a-sequencer-that-never-ran.md) | A sequencer that was added and never ran stopped a restart of all five voters | fixed |
+| [404](bug-404-a-receipt-went-with-its-void-attempt.md) | A kept transaction lost its receipt by hash with a dropped void attempt | fixed |
+| [405](bug-405-a-trace-went-with-a-deployment.md) | A kept call lost its trace with a dropped deployment | fixed |
+| [421](bug-421-a-drop-took-the-headers.md) | A drop of history took the archive hosts' old state out of reach | fixed |
+| [422](bug-422-a-drop-took-the-nonces.md) | A drop of history took the nonces at kept blocks | fixed |
+| [423](bug-423-a-drop-outlived-a-recovery.md) | A recovered network gave up its new blocks | fixed |
+| [425](bug-425-a-repeated-recovery-lost-an-index.md) | A repeated recovery lost the index of dropped blocks | fixed |
+| [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
+| [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |

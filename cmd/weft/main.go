@@ -20,7 +20,7 @@ func main() {
 	}
 	root.AddCommand(benchCommand(), verifyCommand())
 	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand())
-	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), timeCommand(), versionCommand())
+	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), historyCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), timeCommand(), versionCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -85,7 +85,10 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next.Nodes, next.History.VouchedBeforeBlock = recovery.Nodes, b.Cluster.History.VouchedBeforeBlock
+		if lowered := b.Cluster.History.DroppedBeforeBlock; lowered < next.History.DroppedBeforeBlock {
+			fmt.Printf("history.droppedBeforeBlock is lowered to %d, where the new log begins.\n", lowered)
+		}
+		next.Nodes, next.History = recovery.Nodes, b.Cluster.History
 		if err := b.Rehome(context.WithoutCancel(cmd.Context()), &next, out); err != nil {
 			fmt.Printf("History could not be moved into %s: %v\nThe new network keeps it in %s, so don't delete that.\n", out, err, next.History.Store)
 		}

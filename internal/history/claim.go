@@ -104,7 +104,8 @@ func (h *historian) claim() *protocol.SealedReply {
 	if reply.Confirmed {
 		intact, until := h.catalog.Intact(), h.ableUntil.Load() // after the end, which sealing may move meanwhile
 		reply.Block, reply.Position, reply.EndBlock = intact.LastBlock, intact.Last, max(reply.EndBlock, intact.LastBlock)
-		reply.Unindexed, reply.Dropped = blocksIn(h.catalog.Unindexed()), h.env.Cluster.History.DroppedBeforeBlock > 1
+		reply.Unindexed, reply.Dropped = blocksIn(h.catalog.Unindexed()), h.catalog.DroppedBefore() > 1
+		reply.NotedDrop = h.catalog.NotedDrop()
 		reply.Able = until != nil && time.Now().Before(*until)
 	}
 	return reply
@@ -129,7 +130,7 @@ func (h *historian) surveyRelays() (begin, end uint64) {
 // hasWhatIsPruned is for a node.Lag. A relay that is cut off does not know what the others have pruned, so one must have reached the head.
 func (h *historian) hasWhatIsPruned(head *protocol.Head) bool {
 	begin, end := h.surveyRelays()
-	return end >= head.Block && begin <= max(h.catalog.End().LastBlock+1, h.env.Cluster.History.DroppedBeforeBlock)
+	return end >= head.Block && begin <= max(h.catalog.End().LastBlock+1, h.catalog.DroppedBefore())
 }
 
 // lacks says why the store may not be whole, though it shows no gap: one that is empty, or ends too early, has none.
@@ -139,7 +140,7 @@ func (h *historian) lacks() string {
 	switch {
 	case h.relaysBegin == 0:
 		return "no relay has said yet how much of the log its store must have"
-	case h.relaysBegin > max(end+1, h.env.Cluster.History.DroppedBeforeBlock):
+	case h.relaysBegin > max(end+1, h.catalog.DroppedBefore()):
 		return fmt.Sprintf("its store ends at block %d, but the relays have pruned up to block %d: it waits for a copy of those", end, h.relaysBegin-1)
 	}
 	if source := h.mayGiveIndex(h.relaysBegin - 1); source != "" {
@@ -238,7 +239,7 @@ func (h *historian) readThrough(ctx context.Context, request *protocol.ReadThrou
 			return nil, err
 		}
 	}
-	if through >= request.Last && request.LastHash != 0 && request.Last >= h.env.Cluster.History.DroppedBeforeBlock {
+	if through >= request.Last && request.LastHash != 0 && request.Last >= h.catalog.DroppedBefore() {
 		if b, err := h.catalog.Block(ctx, request.Last); err != nil {
 			return nil, err
 		} else if b.Hash != request.LastHash {

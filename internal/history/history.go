@@ -81,16 +81,18 @@ type historian struct {
 	ableUntil atomic.Pointer[time.Time]
 	merges    atomic.Bool
 	unread    atomic.Bool // the node has a store of its own, and its firstReading has not ended
+	drops     sync.Map    // from the block of each drop that has not been reported yet to a channel with its outcome
 
 	// The rest belongs to the loop.
-	relaysBegin uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
-	lacking     string // what keeps this store from standing in for the others', apart from gaps and damage
-	writer      *running
-	failure     error // the last writer's, until something is sealed again or, if it is a silence, that is over
-	failedAt    time.Time
-	failedEnd   uint64
-	relapses    int  // failures that have each come soon after another
-	cutOff      bool // a writer has failed, and no relay has given this node the log since
+	relaysBegin  uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
+	lacking      string // what keeps this store from standing in for the others', apart from gaps and damage
+	needsDropped bool   // an index has yet to be made of segments that the operator has given up
+	writer       *running
+	failure      error // the last writer's, until something is sealed again or, if it is a silence, that is over
+	failedAt     time.Time
+	failedEnd    uint64
+	relapses     int  // failures that have each come soon after another
+	cutOff       bool // a writer has failed, and no relay has given this node the log since
 
 	warnedOf []segment.Ref // the damaged indexes of dropped blocks that the node's log has named
 }
@@ -122,6 +124,9 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
 	h.serve()
+	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
+		return h.drop(ctx, request)
+	})
 
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
@@ -205,7 +210,8 @@ func (h *historian) step(ctx context.Context) error {
 		h.startWriting(ctx)
 	}
 	h.metrics.writing.Set(one(writes))
-	h.merges.Store(err == nil && (writes || !h.shared || h.catalog.DroppedUnmerged())) // the writer may not have that setting yet
+	h.needsDropped = err == nil && h.catalog.NeedsDropped(ctx)
+	h.merges.Store(err == nil && (writes || !h.shared || h.needsDropped)) // the writer may not have that setting yet
 	return errors.Join(err, h.failure)
 }
 
@@ -315,6 +321,8 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 	if err := h.catalog.ShareDamage(ctx); err != nil {
 		return err
 	}
+	roster, _ := h.env.Roster()
+	h.catalog.FollowDrops(ctx, others, roster.Log)
 	err := h.catalog.CheckSides(ctx)
 	if err == nil && relist {
 		err = h.checkEnd(ctx)
@@ -438,7 +446,7 @@ func (h *historian) report(err error) {
 		h.env.SetNotReady(h.lacking)
 	case unread:
 		h.env.SetNotReady("reading its store through")
-	case h.catalog.DroppedUnmerged():
+	case h.needsDropped:
 		h.env.SetNotReady("it is making an index of the blocks before history.droppedBeforeBlock: don't delete their segments yet")
 	default:
 		h.env.SetReady()
@@ -453,7 +461,7 @@ func (h *historian) damageToMend() []segment.Ref {
 		return damaged
 	}
 	return slices.DeleteFunc(damaged, func(ref segment.Ref) bool {
-		isOfDropped := ref.Level > 0 && ref.FirstBlock < h.env.Cluster.History.DroppedBeforeBlock
+		isOfDropped := ref.Level > 0 && ref.FirstBlock < h.catalog.DroppedBefore()
 		if isOfDropped && !slices.Contains(h.warnedOf, ref) {
 			h.warnedOf = append(h.warnedOf, ref)
 			h.env.Log.Warn("an index of dropped blocks is damaged, so unknown hashes get errors: put a good copy in its place", "index", ref.Name())

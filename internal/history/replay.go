@@ -14,8 +14,8 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// windowBlocks of outcomes stay in memory. The sequencer names no writer that is over four seconds old.
-const windowBlocks = 5 * int(entry.BlocksPerSecond)
+// WindowBlocks of outcomes stay in memory. The sequencer names no writer that is over four seconds old.
+const WindowBlocks = 5 * int(entry.BlocksPerSecond)
 
 // errInputLost means that an entry depends on one in a gap of history.
 var errInputLost = errors.New("an input is lost")
@@ -37,7 +37,8 @@ type results struct {
 	outcomes []*entry.Outcome // nil where one is not known
 }
 
-// replay returns a block's records, and the code that it brought or created. behind is as for pool.run.
+// replay returns a block's records, and the code that it brought, created or took from an earlier block, which may be dropped before it.
+// behind is as for pool.run.
 func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*segment.Record, [][]byte, error) {
 	r.library.add(b.code)
 	jobs := make([]*job, len(b.entries))
@@ -52,7 +53,7 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*seg
 	}
 
 	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
-	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
+	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-WindowBlocks, 0)), present)
 	records, code := make([]*segment.Record, len(b.entries)), b.code
 	var lost error
 	for i, j := range jobs {
@@ -66,7 +67,7 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*seg
 			}
 		}
 		o := j.outcome
-		records[i], code = segment.RecordOf(j.Work, o), append(code, o.Code...)
+		records[i], code = segment.RecordOf(j.Work, o), append(append(code, o.Code...), j.Code...)
 		present.outcomes[i] = &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
 	}
 	r.metrics.entries.Add(float64(len(records)))

@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -25,7 +24,7 @@ const (
 )
 
 // A Library finds code in history, which has what contracts have created, and else
-// at the relays, which have all that has been witnessed. It is safe for concurrent use.
+// at the relays, which have all that has been witnessed, or at the hosts. It is safe for concurrent use.
 type Library struct {
 	// Known is more code by its hash, such as what came in blocks that history has dropped. Set it before the first use.
 	Known map[common.Hash][]byte
@@ -47,7 +46,7 @@ func (l *Library) add(code [][]byte) {
 	}
 }
 
-func (l *Library) code(ctx context.Context, hash common.Hash) ([]byte, error) {
+func (l *Library) code(ctx context.Context, w *entry.Work, hash common.Hash) ([]byte, error) {
 	if code, ok := l.Known[hash]; ok {
 		return code, nil
 	}
@@ -58,10 +57,10 @@ func (l *Library) code(ctx context.Context, hash common.Hash) ([]byte, error) {
 	if err != nil && l.network != nil {
 		ctx, cancel := context.WithTimeout(ctx, codeTimeout)
 		defer cancel()
-		if reply, failure := peers.Ask(ctx, l.network.Relays(), protocol.Code, &protocol.CodeRequest{Hash: hash}, 10*peers.Patience); failure == nil {
-			code, err = reply.Code, nil
+		if found, failure := l.network.OldCode(ctx, w, hash); failure == nil {
+			code, err = found, nil
 		} else {
-			err = fmt.Errorf("%w, and no relay gives it: %v", err, failure)
+			err = fmt.Errorf("%w, and no relay or host gives it: %v", err, failure)
 		}
 	}
 	if err == nil {
@@ -92,7 +91,7 @@ func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error)
 	}
 	var failure error
 	outcome := r.executor.Run(w, message, func(hash common.Hash) ([]byte, bool) {
-		code, err := r.library.code(ctx, hash)
+		code, err := r.library.code(ctx, w, hash)
 		failure = errors.Join(failure, err)
 		return code, err == nil
 	})

@@ -2,10 +2,12 @@ package history
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -13,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -77,8 +80,9 @@ func (h *historian) serve() {
 	firstNonces := h.env.Cluster.GenesisNonces()
 	handle(h, protocol.Sender, func(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
 		began := time.Now()
-		sent, err := h.catalog.Linked().Sent(ctx, request.Address, request.At)
-		sent = max(sent, firstNonces[request.Address]) // no segment has those
+		sent, err := h.catalog.Linked().Nonce(ctx, request.Address, request.At, firstNonces[request.Address], func(end segment.Ref) (uint64, error) {
+			return h.relayedNonce(ctx, request.Address, end)
+		})
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
 	handle(h, protocol.Entries, h.entries)
@@ -149,6 +153,22 @@ func (h *historian) record(ctx context.Context, p entry.Position) (*segment.Reco
 		h.env.FollowRules(r.Entry.Rules)
 	}
 	return r, err
+}
+
+// relayedNonce asks the relays for an account's nonce at the end of a segment.
+func (h *historian) relayedNonce(ctx context.Context, account common.Address, end segment.Ref) (uint64, error) {
+	last, err := h.catalog.EndOf(ctx, end)
+	if err != nil {
+		return 0, err
+	}
+	reply, err := peers.Ask(ctx, h.env.Network.Relays(), protocol.Sender, &protocol.SenderRequest{Seq: last.Seq, Address: account, At: end.Last}, peers.Patience)
+	if err == nil && len(reply.Unsettled) > 0 {
+		err = errors.New("one lacks a settlement that history has")
+	}
+	if err != nil {
+		return 0, rpc.Errorf(rpc.NotReady, "asking the relays for a nonce: %v", err)
+	}
+	return reply.Nonce, nil
 }
 
 func (h *historian) events(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
@@ -257,16 +277,20 @@ func resultPage(count, cores int, newWorker func() func(int) (protocol.Result, e
 func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
 	number := request.Number
 	if request.At != 0 {
-		r, err := h.record(ctx, request.At)
+		b, err := h.catalog.Linked().HeaderAt(ctx, request.At)
 		if err != nil {
 			return nil, err
 		}
-		number = r.Entry.Block
+		number = b.Number
 	}
 	if number == 0 {
 		return &protocol.BlockReply{First: 1}, nil
 	}
-	b, err := h.catalog.Linked().Block(ctx, number)
+	find := h.catalog.Linked().Header
+	if request.List {
+		find = h.catalog.Linked().Block
+	}
+	b, err := find(ctx, number)
 	if err != nil {
 		return nil, err
 	}

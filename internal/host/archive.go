@@ -34,7 +34,7 @@ func (r *replica) catchUpArchive(ctx context.Context, ahead []peer) error {
 			return err
 		}
 		later := slices.DeleteFunc(slices.Clone(ahead), func(p peer) bool { return !p.Archive })
-		if r.position() == 0 && r.historyDropped && len(later) > 0 {
+		if r.position() == 0 && r.historyDropped.Load() && len(later) > 0 {
 			slices.SortFunc(later, func(a, b peer) int { return cmp.Compare(a.Oldest, b.Oldest) })
 			if err := r.copyFrom(ctx, later); err != nil {
 				return err
@@ -82,8 +82,9 @@ func (r *replica) applyHistory(ctx context.Context) error {
 // replayNext returns a page of the results that follow the store's. History nodes with stores of their own may end at
 // different positions, or have gaps. So it asks one after another, first the one that has given the last page.
 func (r *replica) replayNext(ctx context.Context) (*protocol.OutcomesReply, error) {
-	nodes := r.env.Network.History()
-	if r.historyDropped = true; len(nodes) == 0 {
+	nodes, dropped := r.env.Network.History(), true
+	defer func() { r.historyDropped.Store(dropped) }()
+	if len(nodes) == 0 {
 		return nil, errNoHistory
 	}
 	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
@@ -92,7 +93,7 @@ func (r *replica) replayNext(ctx context.Context) (*protocol.OutcomesReply, erro
 	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {
 		call, cancel := context.WithTimeout(ctx, replayTimeout)
 		page, err := protocol.Replay.Call(call, m.Peer, request)
-		r.historyDropped = r.historyDropped && rpc.CodeOf(err) == rpc.Pruned
+		dropped = dropped && rpc.CodeOf(err) == rpc.Pruned
 		if cancel(); err == nil && page.Through > request.After {
 			r.replayer = m.Name
 			return page, nil

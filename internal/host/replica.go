@@ -42,9 +42,9 @@ type replica struct {
 	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
 
-	historyLacks   error  // why the last replay of history failed
-	historyDropped bool   // every history node said then that it no longer has that part
-	replayer       string // the history node that has given the last page
+	historyLacks   error       // why the last replay of history failed
+	historyDropped atomic.Bool // every history node said then that it no longer has that part
+	replayer       string      // the history node that has given the last page
 }
 
 // run returns errCopied, errMended, the store's failure or the context's.

@@ -16,8 +16,8 @@ import (
 
 func (h *host) serve() {
 	handle(h, protocol.Witness, (*engine).witness)
-	handle(h, protocol.Read, (*engine).read)
-	handle(h, protocol.Code, (*engine).ownCode)
+	handleOld(h, protocol.Read, (*engine).read, (*replica).readStranded)
+	handleOld(h, protocol.Code, (*engine).ownCode, (*replica).storedCode)
 	handle(h, protocol.Logs, (*engine).logs)
 	handle(h, protocol.Scan, (*engine).scan)
 	handle(h, protocol.Owners, (*engine).owners)
@@ -54,6 +54,20 @@ func handle[Request, Reply any](h *host, method *rpc.Method[Request, Reply], ans
 			return nil, h.notReady()
 		}
 		return answer(e, ctx, request)
+	})
+}
+
+// handleOld is handle for a question that an archive host also answers while it is stranded. It may have the last copy of that state.
+func handleOld[Request, Reply any](h *host, method *rpc.Method[Request, Reply],
+	answer func(*engine, context.Context, *Request) (*Reply, error), stranded func(*replica, context.Context, *Request) (*Reply, error)) {
+	method.Handle(h.env.Server, func(ctx context.Context, request *Request) (*Reply, error) {
+		if e := h.engine.Load(); e != nil {
+			return answer(e, ctx, request)
+		}
+		if r := h.replica.Load(); r != nil && h.env.Self.Archive && r.stranded.Load() && !r.disputed.Load() {
+			return stranded(r, ctx, request)
+		}
+		return nil, h.notReady()
 	})
 }
 
@@ -163,13 +177,20 @@ func (e *engine) arriving(placed *placement.Map, address common.Address, p entry
 
 // valueOf answers only for a position at which the group hosted the key. So every witness is true, whoever was asked.
 func (e *engine) valueOf(placed *placement.Map, k entry.Key, v schedule.Version) (common.Hash, error) {
-	if g, _ := placed.At(k.Address, v.AsOf); g != e.env.Self.Group {
-		return common.Hash{}, rpc.Errorf(rpc.Moved, "group %d hosts %s at position %d, not group %d", g, k.Address, v.AsOf, e.env.Self.Group)
+	if err := e.checkHosted(placed, k.Address, v.AsOf); err != nil {
+		return common.Hash{}, err
 	}
 	if v.Stored {
 		return e.store.Get(k, v.AsOf)
 	}
 	return v.Value, nil
+}
+
+func (h *host) checkHosted(placed *placement.Map, address common.Address, at entry.Position) error {
+	if g, _ := placed.At(address, at); g != h.env.Self.Group {
+		return rpc.Errorf(rpc.Moved, "group %d hosts %s at position %d, not group %d", g, address, at, h.env.Self.Group)
+	}
+	return nil
 }
 
 // await is on the way of every receipt and every input, so it takes no goroutine

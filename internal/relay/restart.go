@@ -65,11 +65,11 @@ func (r *Relay) durablePositions(ctx context.Context) []entry.Position {
 		})
 	}
 	calls.Wait()
-	return lowest(all, r.env.Network.Groups())
+	return RestartPositions(all, r.env.Network.Groups())
 }
 
-// lowest returns each group's lowest position among those that were heard last.
-func lowest(all []protocol.Restart, groups int) []entry.Position {
+// RestartPositions returns each group's lowest position among those that were heard last.
+func RestartPositions(all []protocol.Restart, groups int) []entry.Position {
 	heard := map[entry.Group]uint64{}
 	for _, r := range all {
 		heard[r.Group] = max(heard[r.Group], r.Block)

@@ -11,7 +11,7 @@ import (
 func TestAHostWithNothingDurableHoldsAllOfItsGroupsLog(t *testing.T) {
 	all := []protocol.Restart{{Durable: 0, Block: 10}, {Durable: 500, Block: 10}}
 	for range 2 {
-		if got := lowest(all, 1); got[0] != 0 {
+		if got := RestartPositions(all, 1); got[0] != 0 {
 			t.Errorf("of %v, the lowest is %d", all, got[0])
 		}
 		slices.Reverse(all)
@@ -34,7 +34,7 @@ func TestAGroupRestartsWhereItsSlowestLiveHostWould(t *testing.T) {
 			b.reports.note(2, at, block)
 		}
 	}
-	got, want := lowest(slices.Concat(a.restarts(), b.restarts()), 4), []entry.Position{195_000, 120_000, 195_000, 0}
+	got, want := RestartPositions(slices.Concat(a.restarts(), b.restarts()), 4), []entry.Position{195_000, 120_000, 195_000, 0}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -49,7 +49,7 @@ func TestPruningGoesOnWhileTheLogsTimeStandsStill(t *testing.T) {
 		request := &protocol.FollowRequest{Durable: entry.Position(block)}
 		m.follow(&poll{FollowRequest: request, reply: func(*protocol.FollowReply, error) {}})
 	}
-	if got := lowest(m.restarts(), 1)[0]; got < entry.Position(blocks-2*graceBlocks) {
+	if got := RestartPositions(m.restarts(), 1)[0]; got < entry.Position(blocks-2*graceBlocks) {
 		t.Errorf("the log is kept from position %d, though the group's disk has %d", got, blocks)
 	}
 }

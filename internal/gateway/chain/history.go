@@ -27,7 +27,7 @@ func (c *Chain) SealedState(ctx context.Context, p entry.Position, cached *lru.S
 	if err := share.Reserve(ctx, sealedClaimBytes*len(reply.Inputs)); err != nil {
 		return nil, err
 	}
-	code := map[common.Hash][]byte{}
+	work, code := &entry.Work{Entry: reply.Entry, Inputs: reply.Inputs}, map[common.Hash][]byte{}
 	for i, hash := range reply.Inputs {
 		if reply.Entry.Claims[i].Kind != entry.Code || hash == (common.Hash{}) || code[hash] != nil {
 			continue
@@ -35,10 +35,10 @@ func (c *Chain) SealedState(ctx context.Context, p entry.Position, cached *lru.S
 		if code[hash], _ = cached.Get(hash); code[hash] != nil {
 			continue
 		}
-		request := &protocol.CodeRequest{Hash: hash}
-		found, err := peers.AskHistory(ctx, c.network, protocol.Code, request)
+		found, err := peers.AskHistory(ctx, c.network, protocol.Code, &protocol.CodeRequest{Hash: hash})
 		if err != nil { // it may have come in a block that has been dropped
-			found, err = peers.Ask(ctx, c.network.Relays(), protocol.Code, request, peers.Patience)
+			found = new(protocol.CodeReply)
+			found.Code, err = c.network.OldCode(ctx, work, hash)
 		}
 		if err != nil {
 			return nil, err
@@ -49,7 +49,7 @@ func (c *Chain) SealedState(ctx context.Context, p entry.Position, cached *lru.S
 		code[hash] = found.Code
 		cached.Add(hash, found.Code)
 	}
-	return execute.StateOf(&entry.Work{Entry: reply.Entry, Inputs: reply.Inputs}, func(hash common.Hash) ([]byte, bool) {
+	return execute.StateOf(work, func(hash common.Hash) ([]byte, bool) {
 		return code[hash], code[hash] != nil
 	}), nil
 }

@@ -6,7 +6,7 @@
 // Each segment has its own index. Merge joins those four at a time, so a search reads a number
 // of indexes that grows with the logarithm of history's size.
 //
-// A read that needs a missing block fails, whether the block was lost or the operator has dropped it. Dropping only
+// A read that needs more of a missing block than its index keeps fails, whether the block was lost or dropped. To give a block up only
 // tells the catalog to stop reporting the gap and trying to fill it.
 //
 // Errors have the codes of package rpc: NotReady for what is not sealed yet, and Pruned for what is missing.
@@ -50,10 +50,11 @@ type Catalog struct {
 // state is what a catalog shares with its view.
 type state struct {
 	store   objects.Store
-	from    uint64 // the first block that the operator wants kept; no read may depend on it
 	genesis map[common.Hash][]byte
 
-	vouchedBefore uint64 // gaps before this block cut nothing off, by the operator's word
+	droppedByFile uint64        // see DroppedBefore
+	droppedByNote atomic.Uint64 // it only rises, under the lock
+	vouchedBefore uint64        // gaps before this block cut nothing off, by the operator's word
 
 	listed atomic.Bool // until then, to have no segments says nothing about the store
 
@@ -78,7 +79,7 @@ type state struct {
 func New(store objects.Store, file *cluster.File) *Catalog {
 	c := &Catalog{state: &state{
 		vouchedBefore: file.History.VouchedBeforeBlock,
-		store:         store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
+		store:         store, droppedByFile: file.History.DroppedBeforeBlock, genesis: map[common.Hash][]byte{},
 		adding:  make(chan struct{}, 1),
 		wholeAt: lru.NewCache[segment.Ref, time.Time](cachedFiles),
 		files:   lru.NewCache[segment.Ref, *segment.File](cachedFiles),
@@ -206,10 +207,12 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	if err != nil {
 		return err
 	}
-	if all { // after the segments, since a copy brings the disputes first
-		if err := c.refreshDisputes(ctx); err != nil {
+	if all { // after the segments, since the notes are written before those are copied or deleted
+		noted, err := NotedDrop(ctx, c.store)
+		if err := errors.Join(c.explain(err), c.refreshDisputes(ctx)); err != nil {
 			return err
 		}
+		c.droppedByNote.Store(max(c.droppedByNote.Load(), noted))
 	}
 	for _, bad := range c.Damaged() { // forget those that have been deleted
 		if bad.Level > 0 && !slices.Contains(merged, bad) || bad.Level == 0 && all && !slices.Contains(added, bad) {
@@ -269,8 +272,8 @@ func (c *Catalog) End() segment.Ref { return c.current.Load().end() }
 // Gaps returns the blocks before the end that are in no segment, but for those that the operator has dropped.
 func (c *Catalog) Gaps() (gaps []Gap) {
 	for _, gap := range c.current.Load().gaps {
-		if gap.Last >= c.from {
-			gaps = append(gaps, Gap{max(gap.First, c.from), gap.Last})
+		if gap.Last >= c.DroppedBefore() {
+			gaps = append(gaps, Gap{max(gap.First, c.DroppedBefore()), gap.Last})
 		}
 	}
 	return gaps
@@ -291,7 +294,7 @@ func (c *Catalog) Intact() segment.Ref {
 		firstFault = min(firstFault, gaps[0].First)
 	}
 	for _, bad := range c.Damaged() {
-		if bad.Level == 0 && bad.LastBlock >= c.from {
+		if bad.Level == 0 && bad.LastBlock >= c.DroppedBefore() {
 			firstFault = min(firstFault, bad.FirstBlock)
 		}
 	}

@@ -75,7 +75,7 @@ func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segmen
 		failure = cmp.Or(err, failure)
 		return err != nil
 	}
-	wanted := append([]Gap{{max(c.End().LastBlock+1, c.from), math.MaxUint64}}, c.Gaps()...)
+	wanted := append([]Gap{{max(c.End().LastBlock+1, c.DroppedBefore()), math.MaxUint64}}, c.Gaps()...)
 	for _, gap := range wanted {
 		if stops(c.copyGap(ctx, from, gap, false, progress)) {
 			return failure
@@ -128,7 +128,7 @@ func (c *Catalog) copyGap(ctx context.Context, from *rpc.Peer, gap Gap, indexes 
 	var passedOver error
 	var failingSince time.Time // the end of the first failure since the last success
 	fetch := func(ref segment.Ref) error {
-		if indexes && ref.Level == 0 && ref.LastBlock >= c.from { // it has just been tried as a segment
+		if indexes && ref.Level == 0 && ref.LastBlock >= c.DroppedBefore() { // it has just been tried as a segment
 			return nil
 		}
 		if progress(ref); ref.Level == 0 {

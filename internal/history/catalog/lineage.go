@@ -46,7 +46,7 @@ func (l Lineage) Has(ref segment.Ref) bool {
 	return ref.Log == l.Log || isPast && ref.LastBlock <= last
 }
 
-// In returns a store without the segments, indexes and disputes that are no part of the log's history, whenever and however they got there.
+// In returns a store without the segments, indexes and notes that are no part of the log's history, whenever and however they got there.
 func (l Lineage) In(store objects.Store) objects.Store { return lineageStore{store, l} }
 
 type lineageStore struct {
@@ -59,6 +59,9 @@ func (s lineageStore) List(ctx context.Context, directory, after string) ([]obje
 	return slices.DeleteFunc(listed, func(object objects.Object) bool {
 		if d, ok := parseDispute(object.Name); ok {
 			return !s.lineage.Has(segment.Ref{Log: d.log, LastBlock: d.block})
+		}
+		if d, ok := parseDropNote(object.Name); ok {
+			return !s.lineage.Has(segment.Ref{Log: d.log, LastBlock: d.before - 1})
 		}
 		ref, ok := segment.ParseRef(object.Name, object.Bytes)
 		return ok && !s.lineage.Has(ref)

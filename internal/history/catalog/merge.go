@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 )
 
@@ -31,7 +32,7 @@ var (
 	All   = Levels{0, math.MaxInt}
 )
 
-// Merge joins a few indexes into one, and reports whether there were any to join.
+// Merge joins a few indexes into one, and reports whether there were any to join. If not, it adds missing headers to one.
 // First it deletes the indexes of those levels that are no longer needed.
 func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err error) {
 	if _, err := persist(ctx, c, func(*contents) (bool, error) { return true, c.tidy(ctx, levels) }); err != nil {
@@ -40,9 +41,15 @@ func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err er
 	return persist(ctx, c, func(s *contents) (bool, error) {
 		parts := c.mergeable(s.indexes, levels)
 		if parts == nil {
-			return false, nil
+			var err error
+			if parts, err = c.withoutHeaders(ctx, s, levels); parts == nil || err != nil {
+				return parts != nil, err
+			}
 		}
-		return true, c.merge(ctx, parts)
+		if err := c.mergeInto(ctx, c.store, parts); err != nil {
+			return true, err
+		}
+		return true, c.refreshMerged(ctx)
 	})
 }
 
@@ -60,19 +67,14 @@ func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref 
 		}
 	}
 	i := slices.IndexFunc(indexes, func(r segment.Ref) bool { return r.Level == 0 && levels.have(r) && !c.isDamaged(r) })
-	if i >= 0 && (indexes[i].LastBlock < c.from || slices.ContainsFunc(indexes[i:], func(r segment.Ref) bool { return r.Level > 0 })) {
+	if i >= 0 && (indexes[i].LastBlock < c.DroppedBefore() || slices.ContainsFunc(indexes[i:], func(r segment.Ref) bool { return r.Level > 0 })) {
 		return indexes[i : i+1]
 	}
 	return nil
 }
 
-// DroppedUnmerged reports whether a whole segment of blocks that the operator has given up is in no merged index yet.
-// To delete it now would leave those blocks without an index.
-func (c *Catalog) DroppedUnmerged() bool {
-	return slices.ContainsFunc(c.current.Load().indexes, func(r segment.Ref) bool { return r.Level == 0 && r.LastBlock < c.from && !c.isDamaged(r) })
-}
-
-func (c *Catalog) merge(ctx context.Context, parts []segment.Ref) (err error) {
+// mergeInto writes one index of the parts. Of a single merged index it makes one that takes its place.
+func (c *Catalog) mergeInto(ctx context.Context, to objects.Store, parts []segment.Ref) (err error) {
 	files := make([]*segment.File, len(parts))
 	for i, part := range parts {
 		if files[i], err = c.open(ctx, part); err != nil {
@@ -86,26 +88,29 @@ func (c *Catalog) merge(ctx context.Context, parts []segment.Ref) (err error) {
 	}
 	first, last := parts[0], parts[len(parts)-1]
 	ref := segment.Ref{FirstBlock: first.FirstBlock, LastBlock: last.LastBlock, First: first.First, Last: last.Last, Level: first.Level + 1, ID: rand.Uint64(), Log: last.Log}
+	if len(parts) == 1 && first.Level > 0 {
+		ref.Level, ref.ID = first.Level, rand.N(max(first.ID, 1)) // chain prefers the lower ID
+	}
 	data, pipe := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
 		out := bufio.NewWriterSize(pipe, 1<<20)
-		err := segment.Merge(ctx, out, files)
+		err := segment.Merge(ctx, out, files, c.headersOf(ctx, parts, files))
 		if err == nil {
 			err = out.Flush()
 		}
 		pipe.CloseWithError(err)
 		written <- err
 	}()
-	err = c.store.Put(ctx, ref.Name(), data, -1)
+	err = to.Put(ctx, ref.Name(), data, -1)
 	data.Close()
-	if bad, ok := errors.AsType[*segment.PartError](<-written); ok {
+	unwritten := <-written
+	if bad, ok := errors.AsType[*segment.PartError](unwritten); ok {
 		return c.blame(parts[bad.Part], bad.Err)
+	} else if unwritten != nil && !errors.Is(unwritten, io.ErrClosedPipe) { // a header could not be read
+		return unwritten
 	}
-	if err != nil {
-		return c.explain(err)
-	}
-	return c.refreshMerged(ctx)
+	return c.explain(err)
 }
 
 func (c *Catalog) refreshMerged(ctx context.Context) error {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -161,9 +162,9 @@ func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []seg
 	return slices.Compact(values), through, nil
 }
 
-// lookUp passes the values of a hash's term to a function, until that says that it has what it wants. If it
+// lookUp passes each value of a hash's term to a function, which says whether it has what it wants. If it
 // never does, lookUp succeeds only if it has searched every block up to through: "no such thing" must be certain.
-func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, take func(values []uint64) (found bool, err error)) error {
+func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, take func(value uint64) (found bool, err error)) error {
 	_, err := persist(ctx, c, func(s *contents) (found bool, err error) {
 		indexes, unread := c.linkedIndexes(ctx, s) // an index that is unlinked or damaged matters only if the others don't have the hash
 		for first, last := uint64(0), uint64(0); last != math.MaxUint64; first = last + 1 {
@@ -175,11 +176,16 @@ func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, ta
 				unread, indexes = err, slices.DeleteFunc(slices.Clone(indexes), c.isDamaged)
 				values, last, err = c.search(ctx, indexes, []segment.Term{t}, first, math.MaxUint64, maxCandidates)
 			}
-			some, err := take(values)
-			if err != nil {
-				return false, err
+			for _, value := range values {
+				switch some, err := take(value); {
+				case rpc.CodeOf(err) == rpc.Pruned || errors.Is(err, segment.ErrDamaged) || errors.Is(err, errUnlinked):
+					unread = err // likewise for a segment
+				case err != nil:
+					return false, err
+				default:
+					found = found || some
+				}
 			}
-			found = found || some
 		}
 		if !found && unread != nil {
 			return false, unread
@@ -195,47 +201,44 @@ func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, ta
 	return err
 }
 
-// Attempts returns a transaction's, oldest first, or the latest that fit in a reply.
+// Attempts returns a transaction's, oldest first, or the latest that fit in a reply. It leaves out void ones that history has lost or dropped.
 // Unless one of them has run, it fails if a block up to through is missing.
 //
 // It gives nothing of a later block, and neither does Locate. The caller has searched those in the log itself,
 // and only a block that relays have pruned is known to be the log's: a later one may be of a fork's wrong side.
 func (c *Catalog) Attempts(ctx context.Context, hash common.Hash, through uint64) (attempts []*entry.Entry, _ error) {
 	size, ran := 0, false
-	err := c.lookUp(ctx, segment.Transaction(hash), through, func(positions []uint64) (bool, error) {
-		err := c.Each(ctx, positions, func(r *segment.Record) bool {
-			if r.Entry.Hash == hash && r.Entry.Block <= through && (attempts == nil || r.Entry.Position > attempts[len(attempts)-1].Position) {
-				attempts, size, ran = append(attempts, r.Entry), size+r.Entry.Msgsize(), r.Verdict != entry.Void
-			}
-			for ; size > limits.ListBytes && len(attempts) > 1; attempts = slices.Delete(attempts, 0, 1) {
-				size -= attempts[0].Msgsize()
-			}
-			return true
-		})
-		return ran, err
+	err := c.lookUp(ctx, segment.Transaction(hash), through, func(position uint64) (bool, error) {
+		r, err := c.Record(ctx, entry.Position(position))
+		if err != nil {
+			return false, err
+		}
+		if r.Entry.Hash == hash && r.Entry.Block <= through && (attempts == nil || r.Entry.Position > attempts[len(attempts)-1].Position) {
+			attempts, size, ran = append(attempts, r.Entry), size+r.Entry.Msgsize(), r.Verdict != entry.Void
+		}
+		for ; size > limits.ListBytes && len(attempts) > 1; attempts = slices.Delete(attempts, 0, 1) {
+			size -= attempts[0].Msgsize()
+		}
+		return ran, nil
 	})
 	return attempts, err
 }
 
 // Locate finds a block by its hash, or by that of one of its system transactions. Block 0 means none.
 func (c *Catalog) Locate(ctx context.Context, hash common.Hash, through uint64) (number uint64, _ error) {
-	err := c.lookUp(ctx, segment.InBlock(hash), through, func(numbers []uint64) (bool, error) {
-		for _, candidate := range numbers {
-			if candidate > through {
-				continue
-			}
-			if has, err := c.blockHas(ctx, candidate, hash); has || err != nil {
+	err := c.lookUp(ctx, segment.InBlock(hash), through, func(candidate uint64) (has bool, err error) {
+		if number == 0 && candidate <= through {
+			if has, err = c.blockHas(ctx, candidate, hash); has {
 				number = candidate
-				return has, err
 			}
 		}
-		return false, nil
+		return number != 0, err
 	})
 	return number, err
 }
 
 func (c *Catalog) blockHas(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
-	block, err := c.Block(ctx, number)
+	block, err := c.Header(ctx, number)
 	if err != nil || block.Ancestry.Hash() == hash || entry.Opening(number, block.Ancestry).Hash == hash {
 		return err == nil, err
 	}
@@ -247,41 +250,6 @@ func (c *Catalog) blockHas(ctx context.Context, number uint64, hash common.Hash)
 	return false, nil
 }
 
-// Sent returns one more than the nonce of an account's last transaction up to a position, or 0 if it had sent none.
-func (c *Catalog) Sent(ctx context.Context, sender common.Address, at entry.Position) (uint64, error) {
-	return persist(ctx, c, func(s *contents) (uint64, error) {
-		if at > s.end().Last {
-			return 0, unsealed("position", uint64(at))
-		}
-		// It searches backwards. Everything after rest has been searched.
-		for i, rest := len(s.indexes)-1, at; rest > 0; {
-			for i >= 0 && s.indexes[i].First > rest {
-				i--
-			}
-			if i < 0 || s.indexes[i].Last < rest {
-				return 0, missing("position", uint64(rest))
-			}
-			p, err := read(ctx, c, s.indexes[i], func(f *segment.File) (uint64, error) { return f.Last(ctx, segment.Sender(sender), uint64(rest)) })
-			if err != nil {
-				return 0, err
-			}
-			if p == 0 {
-				rest = s.indexes[i].First - 1
-				continue
-			}
-			r, err := c.Record(ctx, entry.Position(p))
-			if err != nil {
-				return 0, err
-			}
-			if r.Entry.Sender == sender {
-				return r.Entry.Nonce + 1, nil
-			}
-			rest = entry.Position(p) - 1 // another account has the same term
-		}
-		return 0, nil
-	})
-}
-
 // Code returns the code with a hash, if the genesis or a sealed block has it.
 func (c *Catalog) Code(ctx context.Context, hash common.Hash) (code []byte, _ error) {
 	if code, ok := c.genesis[hash]; ok {
@@ -290,17 +258,15 @@ func (c *Catalog) Code(ctx context.Context, hash common.Hash) (code []byte, _ er
 	if code, ok := c.code.Get(hash); ok {
 		return code, nil
 	}
-	err := c.lookUp(ctx, segment.Code(hash), 0, func(numbers []uint64) (bool, error) {
-		for i := len(numbers) - 1; i >= 0 && code == nil; i-- { // the newest is the least likely to have been dropped
-			all, err := inSegment(ctx, c, (*contents).withBlock, (*segment.File).Code, numbers[i])
-			if err != nil {
-				return false, err
-			}
-			if k := slices.IndexFunc(all, func(one []byte) bool { return crypto.Keccak256Hash(one) == hash }); k >= 0 {
-				code = all[k]
-			}
+	err := c.lookUp(ctx, segment.Code(hash), 0, func(number uint64) (bool, error) {
+		if code != nil {
+			return true, nil
 		}
-		return code != nil, nil
+		all, err := inSegment(ctx, c, (*contents).withBlock, (*segment.File).Code, number)
+		if k := slices.IndexFunc(all, func(one []byte) bool { return crypto.Keccak256Hash(one) == hash }); k >= 0 {
+			code = all[k]
+		}
+		return code != nil, err
 	})
 	if code == nil && err == nil {
 		err = rpc.Errorf(rpc.Pruned, "history has no code with hash %s", hash)

@@ -53,8 +53,8 @@ func (c *Catalog) Scrub(ctx context.Context, rest func() bool) error {
 // ReadThrough makes sure that the store has a block whole, by reading its segment, unless it has within maxAge.
 // It returns the last block of which that is then known. A block that the operator has dropped passes unread.
 func (c *Catalog) ReadThrough(ctx context.Context, block uint64, maxAge time.Duration) (through uint64, _ error) {
-	if block < c.from {
-		return c.from - 1, nil
+	if block < c.DroppedBefore() {
+		return c.DroppedBefore() - 1, nil
 	}
 	return persist(ctx, c, func(s *contents) (uint64, error) {
 		ref, err := s.withBlock(block)
@@ -70,10 +70,10 @@ func (c *Catalog) ReadThrough(ctx context.Context, block uint64, maxAge time.Dur
 func (c *Catalog) ReadDropped(ctx context.Context, block uint64, maxAge time.Duration) (through uint64, _ error) {
 	return persist(ctx, c, func(s *contents) (uint64, error) {
 		i := slices.IndexFunc(s.indexes, func(r segment.Ref) bool { return r.LastBlock >= block })
-		if block >= c.from || i < 0 || s.indexes[i].FirstBlock >= c.from {
-			return c.from - 1, nil
+		if block >= c.DroppedBefore() || i < 0 || s.indexes[i].FirstBlock >= c.DroppedBefore() {
+			return c.DroppedBefore() - 1, nil
 		}
-		return min(s.indexes[i].LastBlock, c.from-1), c.confirm(ctx, s.indexes[i], maxAge)
+		return min(s.indexes[i].LastBlock, c.DroppedBefore()-1), c.confirm(ctx, s.indexes[i], maxAge)
 	})
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
+	"slices"
 	"sort"
 	"sync"
 
@@ -279,7 +281,7 @@ func VerifyIndex(ctx context.Context, source Reader, size int64, rest func() boo
 	if err != nil {
 		return err
 	}
-	s, unrestedBytes := &scanner{source: source, pages: f.Index}, 0
+	s, unrestedBytes := &scanner{source: source, pages: slices.Concat(f.headerPages(), f.Index)}, 0
 	for len(s.pages) > 0 {
 		unrestedBytes += s.pages[0].Bytes
 		if err := s.nextPage(ctx); err != nil {
@@ -303,15 +305,24 @@ type PartError struct {
 
 func (e *PartError) Error() string { return e.Err.Error() }
 
-// Merge writes one index with the postings of a few files, which are in order.
-func Merge(ctx context.Context, out io.Writer, parts []*File) error {
-	return merge(ctx, out, parts, parts[len(parts)-1].End(), func(Posting) bool { return true })
+// Merge writes one index with the postings of a few files, which are in order, and with these headers.
+func Merge(ctx context.Context, out io.Writer, parts []*File, headers iter.Seq2[*Block, error]) error {
+	return merge(ctx, out, parts, headers, parts[len(parts)-1].End(), func(Posting) bool { return true })
 }
 
-// Cut writes an index with those of a file's postings that lie in the blocks up to one, which ends at a position.
+// Cut writes an index with those of a file's postings and headers that lie in the blocks up to one, which ends at a position.
 // Of that block, end has what End returns.
 func Cut(ctx context.Context, out io.Writer, f *File, lastBlock uint64, last entry.Position, end *Block) error {
-	return merge(ctx, out, []*File{f}, end, func(p Posting) bool {
+	headers := func(yield func(*Block, error) bool) {
+		for _, p := range f.footer.headerPages() {
+			for number := p.Key; number <= min(p.Value, lastBlock); number++ {
+				if !yield(f.Block(ctx, number)) {
+					return
+				}
+			}
+		}
+	}
+	return merge(ctx, out, []*File{f}, headers, end, func(p Posting) bool {
 		if p.Term.leadsToBlocks() {
 			return p.Value <= lastBlock
 		}
@@ -319,12 +330,15 @@ func Cut(ctx context.Context, out io.Writer, f *File, lastBlock uint64, last ent
 	})
 }
 
-func merge(ctx context.Context, out io.Writer, parts []*File, end *Block, keep func(Posting) bool) error {
+func merge(ctx context.Context, out io.Writer, parts []*File, headers iter.Seq2[*Block, error], end *Block, keep func(Posting) bool) error {
 	w, count := &fileWriter{out: out}, uint64(0)
 	w.endWith(end)
 	var err error
 	if w.footer.Parent, err = parts[0].parent(ctx); err != nil {
 		return &PartError{0, err}
+	}
+	if w.headers(headers); w.err != nil {
+		return w.err
 	}
 	scanners := make([]*scanner, len(parts)) // nil once at its end
 	advance := func(i int) {

@@ -1,7 +1,7 @@
 // Package segment is the format of history's objects. It does no I/O of its own.
 //
 // A segment holds a run of whole blocks, in four tables: the blocks, the code that each brought,
-// a record of each entry, and an index. A merged index is the same file with only that last table.
+// a record of each entry, and an index. A merged index is the same file with only that last table, and the blocks' headers.
 //
 //	page, page, …   each compressed with zstd and checksummed, so that one is read without the rest
 //	footer          each table's pages, with the key that they start at; the last batch, and the log's tenures up to it; the teams that changed

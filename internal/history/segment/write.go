@@ -196,10 +196,14 @@ func (b *Builder) append(t *table, number uint64, item msgp.Marshaler) {
 		t.first = number
 	}
 	b.item, _ = item.MarshalMsg(b.item[:0]) // every item encodes
-	t.plain = append(binary.AppendUvarint(t.plain, uint64(len(b.item))), b.item...)
+	t.plain = appendItem(t.plain, b.item)
 	if b.plainBytes += len(b.item); len(t.plain) >= pageBytes {
 		b.flush(t)
 	}
+}
+
+func appendItem(plain, item []byte) []byte {
+	return append(binary.AppendUvarint(plain, uint64(len(item))), item...)
 }
 
 func (b *Builder) flush(t *table) {

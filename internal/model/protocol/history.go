@@ -27,7 +27,19 @@ var (
 	// ReadThrough has the node read some blocks' segments from its store, and compare them with their checksums.
 	// Whoever is about to delete another copy of those blocks asks for that first.
 	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, host, operator)
+	// DropHistory has the node give up the blocks before one, and delete their segments. The caller repeats it until it is done.
+	DropHistory = rpc.Define[DropRequest, DropReply](138, "DropHistory", operator)
 )
+
+// A DropRequest names the first block to keep.
+type DropRequest struct {
+	BeforeBlock uint64
+}
+
+// A DropReply says whether the segments are gone.
+type DropReply struct {
+	Done bool
+}
 
 // A SealedReply says how much of the log a history node's store has.
 // It is a claim about the present, which nobody may rely on for more than a few seconds.
@@ -40,6 +52,8 @@ type SealedReply struct {
 	Position entry.Position
 	// Dropped says that the operator has given up some blocks, so that there may be gaps before Block.
 	Dropped bool
+	// NotedDrop is the block before which DropHistory has given history up, or 0. The other stores take that over.
+	NotedDrop uint64 `msg:",omitempty"`
 	// EndBlock is the last block in the store.
 	EndBlock uint64
 	// Unindexed is how many blocks before the end no index covers.

@@ -2476,6 +2476,110 @@ func (z DigestRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z DropReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Done"
+	o = append(o, 0x81, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendBool(o, z.Done)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DropReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Done":
+			z.Done, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Done")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DropReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DropRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "BeforeBlock"
+	o = append(o, 0x81, 0xab, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.BeforeBlock)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DropRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "BeforeBlock":
+			z.BeforeBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BeforeBlock")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DropRequest) Msgsize() (s int) {
+	s = 1 + 12 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *EchoRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -12414,28 +12518,46 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SealedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Confirmed"
-	o = append(o, 0x87, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Confirmed)
-	// string "Block"
-	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.Block)
-	// string "Position"
-	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	// string "Dropped"
-	o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Dropped)
-	// string "EndBlock"
-	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.EndBlock)
-	// string "Unindexed"
-	o = append(o, 0xa9, 0x55, 0x6e, 0x69, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x64)
-	o = msgp.AppendUint64(o, z.Unindexed)
-	// string "Able"
-	o = append(o, 0xa4, 0x41, 0x62, 0x6c, 0x65)
-	o = msgp.AppendBool(o, z.Able)
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.NotedDrop == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Confirmed"
+		o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Confirmed)
+		// string "Block"
+		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.Block)
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Position))
+		// string "Dropped"
+		o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Dropped)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "NotedDrop"
+			o = append(o, 0xa9, 0x4e, 0x6f, 0x74, 0x65, 0x64, 0x44, 0x72, 0x6f, 0x70)
+			o = msgp.AppendUint64(o, z.NotedDrop)
+		}
+		// string "EndBlock"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendUint64(o, z.EndBlock)
+		// string "Unindexed"
+		o = append(o, 0xa9, 0x55, 0x6e, 0x69, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x64)
+		o = msgp.AppendUint64(o, z.Unindexed)
+		// string "Able"
+		o = append(o, 0xa4, 0x41, 0x62, 0x6c, 0x65)
+		o = msgp.AppendBool(o, z.Able)
+	}
 	return
 }
 
@@ -12485,6 +12607,12 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Dropped")
 				return
 			}
+		case "NotedDrop":
+			z.NotedDrop, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NotedDrop")
+				return
+			}
 		case "EndBlock":
 			z.EndBlock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -12517,7 +12645,7 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SealedReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.BoolSize + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8 + msgp.BoolSize + 9 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.BoolSize
+	s = 1 + 10 + msgp.BoolSize + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8 + msgp.BoolSize + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.BoolSize
 	return
 }
 

@@ -32,7 +32,7 @@ var (
 	// LastEntries says which groups have entries in a stretch of the log's last second or so.
 	LastEntries = rpc.Define[LastEntriesRequest, LastEntriesReply](55, "LastEntries", gateway)
 	// Sender counts a sender's transactions.
-	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, lane, operator)
+	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, lane, history, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
 	// has witnessed, for ever; hosts answer too, for their own contracts.
 	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, lane, history, operator)

@@ -1,17 +1,27 @@
 package backup_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/objects/objectstest"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node"
@@ -67,6 +77,16 @@ func sealMore(t *testing.T, r *hosttest.Rig) {
 	for range 3 {
 		awaitSealed(t, r, r.Last()+50)
 	}
+}
+
+// awaitCompaction waits until the sequencer's folder no longer has the log's start, from which a recovery would seal dropped blocks again.
+func awaitCompaction(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
+	r.Until("the Raft log has a snapshot", func() bool {
+		left, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: r.File, FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir, Log: b.Log})
+		time.Sleep(time.Second) // each look derives the whole log
+		return err == nil && len(left.Batches) > 0 && left.Batches[0].Seq > 1
+	})
+	r.Pruned(0, 1)
 }
 
 func TestADropUpToTheLastSnapshotsLeavesEnoughToRecover(t *testing.T) {
@@ -128,12 +148,7 @@ func TestARecoveryTakesTheNoncesFromASequencerIfHistoryDoesNotReachTheLedger(t *
 			sealMore(t, r)
 			moved := r.Last()
 			r.Until("the snapshots are after the moves", func() bool { backUp(t, r, b); return lastSnapshots(b) >= moved })
-			r.Until("the Raft log no longer fills the gap", func() bool {
-				left, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: r.File, FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir, Log: b.Log})
-				time.Sleep(time.Second) // each look derives the whole log
-				return err == nil && len(left.Batches) > 0 && left.Batches[0].Seq > 1
-			})
-			r.Pruned(0, moved)
+			awaitCompaction(t, r, b)
 			r.Stop("history-0")
 			r.Run(100)
 			r.Check()
@@ -156,5 +171,97 @@ func TestARecoveryTakesTheNoncesFromASequencerIfHistoryDoesNotReachTheLedger(t *
 			bringBack(t, r, afterPowerLoss(b))
 			checkSums(t, r, recovery.Position)
 		})
+	}
+}
+
+func TestARecoveryGivesUpAndVouchesForNoBlockOfTheNewLog(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	outrunHistory(t, r, b)
+	b.Cluster = new(*r.File)
+	b.Cluster.History.DroppedBeforeBlock, b.Cluster.History.VouchedBeforeBlock = 1_000_000, 1_000_000
+	recovery, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+	saved, err := b.FS.Open("/backup/" + cluster.FileName)
+	mustSucceed(t, err)
+	defer saved.Close()
+	var file cluster.File
+	mustSucceed(t, json.NewDecoder(saved).Decode(&file))
+	for _, got := range []cluster.HistorySettings{b.Cluster.History, file.History} {
+		if got.DroppedBeforeBlock != recovery.Block+1 || got.VouchedBeforeBlock != recovery.Block+1 {
+			t.Errorf("the new log begins after block %d, with the settings %+v", recovery.Block, got)
+		}
+	}
+}
+
+// restoredHistory returns what a restore gives a history node.
+func restoredHistory(t *testing.T, b *backup.Backup, disk vfs.FS) *catalog.Catalog {
+	_, err := b.RestoreNode(t.Context(), b.Cluster.WithRole(cluster.History)[0], disk, nodetest.Dir)
+	mustSucceed(t, err)
+	c := catalog.New(objects.Folder(disk, nodetest.Dir+"/"+history.OwnStore), b.Cluster)
+	mustSucceed(t, c.Refresh(t.Context(), true))
+	return c
+}
+
+func TestARestoreBringsDroppedSegmentsBackOnlyForArchiveHostsAndIfTheyFit(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b := newBackup(t, r)
+	sealMore(t, r)
+	backUp(t, r, b)
+	wipeAll(r)
+	segments := catalogOf(t, b).Segments(0)
+	last := segments[len(segments)-1]
+	b.Cluster = new(*r.File)
+	b.Cluster.History.DroppedBeforeBlock = last.FirstBlock
+	expect := func(when string, c *catalog.Catalog, want []segment.Ref) {
+		if !slices.Equal(c.Segments(0), want) || c.Unindexed() != nil {
+			t.Errorf("%s, the node has %d of %d segments, and no index of %v", when, len(c.Segments(0)), len(segments), c.Unindexed())
+		}
+	}
+	expect("without archive hosts", restoredHistory(t, b, vfs.NewMem()), []segment.Ref{last})
+
+	b.Cluster.Nodes = append(slices.Clone(b.Cluster.Nodes), cluster.Node{Name: "archive", Role: cluster.Host, Archive: true})
+	expect("with an archive host", restoredHistory(t, b, vfs.NewMem()), segments)
+	disk := vfs.NewMem()
+	small := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpCreate || !strings.Contains(op.Path, "unfinished") {
+			return nil
+		}
+		if held, _ := disk.List(nodetest.Dir + "/history/segments"); len(held) >= 2 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	expect("on a small disk", restoredHistory(t, b, small), []segment.Ref{last})
+}
+
+func TestARepeatedRecoveryKeepsTheIndexOfDroppedBlocks(t *testing.T) {
+	r, b := withBucket(t)
+	awaitCompaction(t, r, b)
+	backUp(t, r, b)
+	logs := outrunHistory(t, r, b)
+	dropByHand(t, b, lastSnapshots(b))
+	_, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+
+	// As if a history node of that try had merged the indexes, and so given them its log's name.
+	store, err := b.Segments()
+	mustSucceed(t, err)
+	labels, err := history.Labels(t.Context(), store)
+	mustSucceed(t, err)
+	dropped := b.Cluster.History.DroppedBeforeBlock
+	indexes, err := store.List(t.Context(), segment.Indexes, "")
+	mustSucceed(t, err)
+	for _, index := range indexes {
+		data, err := store.Read(t.Context(), index.Name, 0, int(index.Bytes))
+		ref, _ := segment.ParseRef(index.Name, index.Bytes)
+		ref.Log = labels[0]
+		mustSucceed(t, errors.Join(err, store.Put(t.Context(), ref.Name(), bytes.NewReader(data), ref.Bytes), store.Delete(t.Context(), index.Name)))
+	}
+
+	_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs})
+	mustSucceed(t, err)
+	if attempts, err := catalogOf(t, b).Linked().Attempts(t.Context(), common.Hash{1}, dropped); attempts != nil || err != nil || dropped == 0 {
+		t.Errorf("with history dropped before block %d, an unknown hash has %v, %v", dropped, attempts, err)
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -316,6 +317,7 @@ func (k *keeper) renewLedger(ctx context.Context) error {
 // copyHistory takes from each history node what the copy lacks. It fails if none would give that.
 func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error {
 	nodes, shown := k.net.History(), time.Now()
+	copied.FollowDrops(ctx, health.AskAll(nodes, protocol.Sealed, &protocol.None{}), k.id.Log)
 	var failures []error
 	for _, m := range nodes {
 		err := copied.Copy(ctx, m.Peer, func(next segment.Ref) {

@@ -107,36 +107,39 @@ func (b *Backup) restoreHistory(ctx context.Context, id identity, own *node.Fold
 	if err := catalog.CopyDisputes(ctx, copied, store); err != nil {
 		return "", err
 	}
-	return result, b.copyObjects(ctx, copied, store)
+	if err := catalog.NoteDrop(ctx, store, sealed.NotedDrop(), id.Log); err != nil {
+		return "", err
+	}
+	return result, b.copyKept(ctx, sealed, copied, store)
 }
 
-// copyObjects copies those of history's objects that a store lacks, or has with damage.
-func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store) error {
+// copyObjects copies those of the wanted objects that a store lacks, or has with damage. It returns them, also if it fails.
+func (b *Backup) copyObjects(ctx context.Context, from, to objects.Store, wanted func(segment.Ref) bool) (copied []segment.Ref, _ error) {
 	offered, err := listRefs(ctx, from, segment.Segments, segment.Indexes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	present, err := listRefs(ctx, to, segment.Segments, segment.Indexes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	has, shown := map[segment.Ref]bool{}, time.Now()
 	for _, ref := range present {
 		has[ref] = true
 	}
 	for _, ref := range offered {
-		if has[ref] && verify(ctx, to, ref) == nil {
+		if !wanted(ref) || has[ref] && verify(ctx, to, ref) == nil {
 			continue
 		}
 		if err := copyObject(ctx, from, to, ref); err != nil {
-			return fmt.Errorf("copying %s from %v: %w", ref.Name(), from, err)
+			return copied, fmt.Errorf("copying %s from %v: %w", ref.Name(), from, err)
 		}
-		if time.Since(shown) > showEvery {
+		if copied = append(copied, ref); time.Since(shown) > showEvery {
 			b.Log.Info("copying history", "from", from, "block", ref.LastBlock)
 			shown = time.Now()
 		}
 	}
-	return ctx.Err()
+	return copied, ctx.Err()
 }
 
 func copyObject(ctx context.Context, from, to objects.Store, ref segment.Ref) error {

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"weft.dev/weft/internal/history"
@@ -119,6 +117,9 @@ func (p *plan) gather(ctx context.Context) error {
 		if err := p.all.add(ctx, store, p.base.lineage()); err != nil {
 			return err
 		}
+	}
+	if err := p.takeTriedIndexes(ctx); err != nil {
+		return err
 	}
 	p.remnants = slices.DeleteFunc(slices.Clone(p.survivors), func(r *remnant) bool { return r.log != p.base.Log && r.log != 0 })
 	var err error
@@ -272,18 +273,13 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, erro
 	if err != nil {
 		return 0, err
 	}
-	for _, position := range positions[firstUpTo(positions, p.certain.Last):] {
+	return lastWhole(positions, p.certain.Last, func(position uint64) (_ bool, err error) {
 		snapshot := p.root().snapshot(g, position)
 		if _, read := p.snapshots[snapshot]; !read {
-			if p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot")); err != nil {
-				return 0, err
-			}
+			p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot"))
 		}
-		if p.snapshots[snapshot] {
-			return entry.Position(position), nil
-		}
-	}
-	return 0, nil
+		return p.snapshots[snapshot], err
+	})
 }
 
 // next returns the new log's lineage.
@@ -306,11 +302,11 @@ func (p *plan) fill(ctx context.Context) error {
 	}
 	for _, o := range p.all.inUse() {
 		// The index of dropped blocks is their only record. Other indexes can be merged again.
-		needed := o.ref.Level == 0 || slices.ContainsFunc(gaps, func(gap catalog.Gap) bool { return o.ref.FirstBlock <= gap.Last && gap.First <= o.ref.LastBlock })
+		needed := o.ref.Level == 0 || overlapsAny(o.ref, gaps)
 		var err error
 		switch {
 		case needed && o.ref.Level > 0 && !next.Has(o.ref):
-			err = p.cutIndex(ctx, o)
+			err = cutIndex(ctx, o, p.sealed, p.certain, p.own)
 		case needed && o.store != p.own:
 			err = copyObject(ctx, o.store, p.own, o.ref)
 		default:
@@ -336,29 +332,6 @@ func (p *plan) fill(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// cutIndex gives the backup's store the part of an index that lies before the old log's end.
-func (p *plan) cutIndex(ctx context.Context, whole *replica) error {
-	if whole.ref.FirstBlock > p.certain.LastBlock {
-		return nil
-	}
-	file, err := segment.Open(ctx, uncached{whole.store, whole.ref}, whole.ref.Bytes)
-	if err != nil {
-		return err
-	}
-	end, err := p.sealed.EndOf(ctx, p.certain)
-	if isDamage(err) { // a restore may not need that segment
-		end = new(segment.Block)
-	} else if err != nil {
-		return err
-	}
-	ref := whole.ref
-	ref.LastBlock, ref.Last, ref.Log, ref.ID = p.certain.LastBlock, p.certain.Last, p.certain.Log, rand.Uint64()
-	data, pipe := io.Pipe()
-	defer data.Close()
-	go func() { pipe.CloseWithError(segment.Cut(ctx, pipe, file, ref.LastBlock, ref.Last, end)) }()
-	return p.own.Put(ctx, ref.Name(), data, -1)
 }
 
 // setSnapshotsAside renames those that are damaged, or not certain to be part of the new log's past, and publishes the rest.

@@ -88,6 +88,7 @@ type recovery struct {
 	stores    []objects.Store // all that are read; own is the first
 	recent    []objects.Store // that have only unsealed batches
 	survivors remnants
+	tries     []identity                // the logs that earlier runs of this recovery have made
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 	heard     []protocol.Proof          // of those hosts
 }
@@ -226,6 +227,7 @@ func (r *recovery) choose(ctx context.Context, id identity) (_ *plan, former ide
 		}
 		return p, p.base, nil, nil
 	}
+	r.tries = tries
 	base := former
 	base.Past = catalog.Ends{id.Log: 0}
 	for log := range id.Past { // those of earlier tries count for nothing
@@ -344,6 +346,10 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	for _, unfinished := range p.ledger.Unfinished {
 		r.Unfinished += len(unfinished)
 	}
+	file := *p.Cluster
+	if file.History, err = p.historySettings(ctx); err != nil {
+		return nil, err
+	}
 	if err := p.markVersion(); err != nil {
 		return nil, err
 	}
@@ -383,9 +389,8 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		r.Nodes = p.Cluster.Nodes
 	}
 	r.Nodes, r.NewGroups = withHostsFor(p.groups(), r.Nodes)
-	p.Cluster = p.vouching(head.Block)
-	if p.JoinGaps || !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
-		file := *p.Cluster
+	if file.History != p.Cluster.History || !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
+		p.Cluster = new(file)
 		file.Nodes = r.Nodes
 		err = p.saveCluster(&file)
 	}

@@ -63,8 +63,9 @@ func backUp(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
 	r.Until("the backup's history has passed its snapshots", func() bool {
 		mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
 		names, _ := b.FS.List(b.Dir)
+		waiting, _ := b.FS.List(b.Dir + "/work")
 		end := catalogOf(t, b).End().Last
-		return !slices.ContainsFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(append(names, waiting...), func(name string) bool {
 			var g, position entry.Position
 			_, err := fmt.Sscanf(name, "group-%d-%d", &g, &position)
 			return err == nil && position > end

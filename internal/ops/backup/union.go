@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,6 +108,14 @@ func (u *union) Put(ctx context.Context, name string, data io.Reader, size int64
 	ref, isObject := segment.ParseRef(name, size)
 	if err := u.Store.Put(ctx, name, data, size); err != nil || !isObject {
 		return err
+	}
+	if size < 0 {
+		indexes, err := listRefs(ctx, u.Store, segment.Indexes)
+		i := slices.IndexFunc(indexes, func(index segment.Ref) bool { return index.Name() == name })
+		if i < 0 {
+			return cmp.Or(err, fs.ErrNotExist)
+		}
+		ref = indexes[i]
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -38,4 +39,22 @@ func (n *Network) Code(ctx context.Context, address common.Address, hash common.
 			return nil, ErrNoCode
 		}
 	}
+}
+
+// OldCode returns code among an old entry's inputs, for which history has lost or dropped the block.
+// Relays have it if it was ever witnessed, and the contract's hosts in any case.
+func (n *Network) OldCode(ctx context.Context, w *entry.Work, hash common.Hash) ([]byte, error) {
+	relays := n.Relays()
+	members := slices.Clone(relays[:min(len(relays), maxAsked/2)])
+	for i := range w.Entry.Claims {
+		if c := &w.Entry.Claims[i]; c.Kind == entry.Code && w.Inputs[i] == hash {
+			members = append(members, n.Hosts(n.Placement().GroupOf(c.Address))...)
+			members = append(members, n.Hosts(c.Group)...) // not every node follows the moves
+		}
+	}
+	reply, err := Ask(ctx, members, protocol.Code, &protocol.CodeRequest{Hash: hash}, Patience)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Code, nil
 }

@@ -3,6 +3,9 @@
 package operator_test
 
 import (
+	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,4 +39,38 @@ func TestAllThatIsGivenUpCanBeDeletedOnceHistoryIsReady(t *testing.T) {
 		receipt, err := n.client.Try("eth_getTransactionReceipt", common.Hash{1})
 		return err == nil && receipt.Raw == "null"
 	})
+}
+
+func TestANetworkIsRecoveredAfterTheCommandHasDroppedHistory(t *testing.T) {
+	t.Parallel()
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
+	n.Weft("node", "add", "archive-0", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
+	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
+	old := n.count(counter)
+	n.awaitSealed(old)
+	n.Do(launch.Kill, "archive-0")
+	if said, err := n.TryWeft("history", "drop", "--dir", n.Dir, "--no-backup", "--before", "2"); err == nil || !strings.Contains(said, "archive-0") {
+		t.Fatalf("while an archive host is away, the command gives %v: %s", err, said)
+	}
+	n.Do(launch.Start, "archive-0")
+	stop := n.Background("backup", "--cluster", n.ClusterFile, "--to", backup, "--every", "2s")
+	n.Until("the old block is dropped", func() bool {
+		time.Sleep(time.Second) // each try reads the snapshots
+		_, err := n.TryWeft("history", "drop", "--dir", n.Dir, "--backup", backup, "--before", fmt.Sprint(min(n.sealed("history-0"), n.sealed("history-1"))))
+		return err == nil && segmentWith(n.store(), blockOf(old)) == ""
+	})
+	n.Restart("role:history,role:gateway")
+	n.AwaitReady(launch.All)
+	n.Until("the archive host answers for a dropped block", func() bool {
+		value, err := n.client.Try("eth_getStorageAt", counter, "0x0", old.Get("blockNumber").Str)
+		return err == nil && common.HexToHash(value.Str) == common.Hash{31: 1}
+	})
+	kept := n.count(counter)
+	stop()
+	n.Stop()
+
+	n.recoverFrom(backup, "--log", n.Dir)
+	n.AwaitReady(launch.All)
+	n.expectReceipts(kept)
+	n.expectCount(counter, 2)
 }

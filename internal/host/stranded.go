@@ -1,0 +1,51 @@
+package host
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// readStranded answers for the positions that the store holds, although the log no longer reaches back to it.
+func (r *replica) readStranded(ctx context.Context, request *protocol.ReadRequest) (_ *protocol.ReadReply, err error) {
+	if end := r.position(); request.At > end {
+		if r.isLost(ctx, request.At) {
+			return nil, rpc.Errorf(rpc.Pruned, "position %d has been pruned: the archive of %s ends at position %d", request.At, r.env.Self.Name, end)
+		}
+		return nil, r.notReady()
+	}
+	if err := r.env.Network.Cover(ctx, request.At); err != nil {
+		return nil, err
+	}
+	placed, reply := r.env.Network.Placement(), &protocol.ReadReply{Values: make([]common.Hash, len(request.Keys))}
+	for i, k := range request.Keys {
+		if err := r.checkHosted(placed, k.Address, request.At); err != nil {
+			return nil, err
+		}
+		if reply.Values[i], err = r.store.Get(k, request.At); err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
+}
+
+// isLost reports whether a position beyond the store is of no use to wait for: neither history nor the log leads there, and no archive host that may have it is away.
+func (r *replica) isLost(ctx context.Context, p entry.Position) bool {
+	if !r.historyDropped.Load() || rpc.CodeOf(r.findLog(ctx, p, false)) != rpc.Pruned {
+		return false
+	}
+	archives := slices.DeleteFunc(r.others(), func(m *peers.Member) bool { return !m.Archive })
+	return len(health.AskAll(archives, protocol.Stock, &protocol.StockRequest{At: p})) == len(archives)
+}
+
+func (r *replica) storedCode(_ context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
+	code, err := r.store.Code(request.Hash)
+	return &protocol.CodeReply{Code: code}, err
+}

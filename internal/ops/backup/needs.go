@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// A Need is what a backup needs of history: every entry after a position, and every block from one on.
+type Need struct {
+	After     entry.Position
+	FromBlock uint64
+}
+
+// Needs returns what the backup needs of a running network's history. It may run beside Keep.
+// It reads the ledger and the snapshots through, and fails if the backup could not bring that network back.
+func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
+	id, err := b.identity()
+	if err != nil {
+		return Need{}, err
+	}
+	if live, err := lineageOf(ctx, net); err != nil {
+		return Need{}, err
+	} else if live.Log != id.Log {
+		return Need{}, fmt.Errorf("it is the backup of log %016x, but the network follows log %016x", id.Log, live.Log)
+	}
+	// These come before history's listing, since a running backup moves them on.
+	l := b.loadLedger(id)
+	teams, err := b.loadTeams()
+	if err != nil {
+		return Need{}, err
+	}
+	sealed, err := b.history(ctx, id)
+	if err != nil {
+		return Need{}, err
+	}
+	if err := errors.Join(checkLedger(sealed, l, sealed.End()), b.checkLedgerSide(ctx, sealed, l)); err != nil {
+		return Need{}, err
+	}
+	first := l.Head.Position
+	if accounts := lastUpTo(sealed.End().Last, teams.Passed, teams.Export); accounts != nil {
+		first = min(first, accounts.Position)
+	}
+	for g := range entry.Group(net.Groups()) {
+		start, err := b.lastUsable(ctx, sealed, g)
+		if err == nil {
+			start, err = checkGroupFrom(sealed, l, g, start)
+		}
+		if err != nil {
+			return Need{}, err
+		}
+		first = min(first, start)
+	}
+	// The teams may have changed since they were saved, in blocks without entries.
+	sinceTeams := uint64(max(int64(l.Head.Time+1)-teams.Export.ClockMs/1000, 0)) * entry.BlocksPerSecond
+	return Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams)}, nil
+}
+
+// lastUsable returns the position of a group's last whole snapshot that history has passed, or 0.
+func (b *Backup) lastUsable(ctx context.Context, sealed *catalog.Catalog, g entry.Group) (start entry.Position, err error) {
+	const tries = 3 // a running backup may replace a snapshot while it is copied
+	scratch := b.root().in(workFolder).numbered("read-", rand.Uint64())
+	for i, isReplaced := 0, true; i < tries && isReplaced; i++ {
+		positions, unlisted := b.root().numbers(groupPrefix(g))
+		if err := errors.Join(unlisted, sealed.Refresh(ctx, false)); err != nil {
+			return 0, err
+		}
+		isReplaced = false
+		start, err = lastWhole(positions, sealed.End().Last, func(position uint64) (bool, error) {
+			snapshot := b.root().snapshot(g, position)
+			whole, err := b.isWhole(ctx, snapshot, scratch)
+			isReplaced = isReplaced || !whole && !snapshot.exists()
+			return whole, err
+		})
+	}
+	return start, err
+}
