@@ -81,3 +81,12 @@ Three things were mended.
   On real processes, a note was put into a network that the release had made. After the upgrade that receipt was an error, and the next in its block was given.
 
 While one entry stays unsettled, history saves only the first minute or 128 MiB after it. Relays keep the rest, as they prune nothing that is unsealed. A move's steps were tried only by the drill.
+
+## The third fix: a restore checks what a recovery has sealed
+A reader of the known limits pointed out that a recovery seals entries unchecked if no survivor has their settlements. A test that changes such a record confirmed it: the hosts were restored, and nothing noticed.
+
+A restore runs those entries again anyway, on each host's own machine. It now compares each result with history's record, and fails if they differ (`history.CheckRecord`). So a network starts only on receipts that two runs have given.
+`TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise` fails without that. It costs a checksum for each entry.
+
+Nothing can compare with the receipt that a client was given, once every copy of its settlement is lost. Entries that a snapshot already has are not run again.
+Records of version 1 are left out: one of those may be wrong though its client and the hosts were right, and to refuse it would refuse an honest restore.

@@ -66,3 +66,22 @@ A recovery knows only what it is given. If the sequencers were restored from ano
 A reviewer read it, saw the new test fail without `named`, and ran the case of the old disk again.
 After a restore from another copy of the backup, the named position is still true of the log that was recovered. But the other network may have given receipts at or below it, and those are lost without a word.
 No input of the recovery differs from that of a first recovery, so no rule can tell. The guide now says to repeat a recovery from the same copy.
+
+## The third fix: repeated recoveries
+A tester who followed up a review showed two more wrong reports, on real processes.
+
+**A second run doubted what the first had confirmed.** It built on the first try, and so read history's unsealed batches of that try's log, which has none. It now takes its evidence from those of the log that ran.
+`TestARepeatedRecoveryVouchesForTheSameBlocks` fails without that, and the tester's case passes.
+
+**A recovery from another copy of the backup vouched for positions at which a recovered network had given other receipts.** A bucket already stops that, since it has the other log's label. A shared folder was only passed over.
+Its mark that the log has ended now counts as a restored try does: the command warns, and names only what both logs share (`findRival`). `TestHistorysFolderTellsOfARecoveryFromAnotherCopy` fails without that.
+
+**Still open** is the tester's own case, in which that folder is lost too. Every byte that the recovery is given is then the same as for a first recovery, which must vouch for those positions.
+
+| Option | Why not |
+|---|---|
+| Mark the survivors at the first recovery | This survivor turns up late, so the first recovery never sees it |
+| Have a backup notice that it is a copy | The first recovery may have used the copy, and the second the original |
+| Never vouch beyond the backup's own end | Nearly every honest recovery would call its receipts unconfirmed |
+
+`TestARecoveryFromAnotherCopyVouchesForNoReplacedReceipt` is expected to fail.

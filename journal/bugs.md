@@ -317,7 +317,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [310](bug-310-an-old-copy-laid-over-a-folder.md) | An old copy laid over a host's folder made it serve other contracts' code | fixed |
 | [311](bug-311-a-lane-could-report-usage.md) | A lane's certificate could report usage, or move a filter's cursor | fixed |
 | [312](bug-312-a-restore-destroyed-old-state.md) | `weft restore` replaced an archive host's store by a pruned one, and a second run deleted it | fixed |
-| [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | fixed |
+| [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | fixed, but [open](../docs/known-issues.md#for-operators) for a second copy of a backup |
 | [314](bug-314-commands-overwrote-others-files.md) | `weft backup` took over any folder, and `weft certs` replaced the authority's key if `ca.crt` was missing | fixed |
 | [315](bug-315-a-poll-ended-early.md) | A poll was empty or short, though earlier receipts had events for it | fixed |
 | [316](bug-316-a-flipped-bit-in-a-relays-code.md) | One flipped bit in a relay's archive made its node panic at every start | fixed |
@@ -386,6 +386,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
 | [406](bug-406-refused-after-it-ran.md) | A transaction that had run was refused once `allowUnprotectedTxs` was turned off | fixed |
 | [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
+| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed |
 | [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |

@@ -13,9 +13,6 @@ import (
 // If they differ, some node is faulty, and history can't tell which. So the writer stops, and drops all that it has
 // not stored yet. The next writer tries again, and gets past the block if the fault was this one's.
 func compareBlock(b *block, records []*segment.Record) error {
-	describe := func(s *entry.Settlement) string {
-		return fmt.Sprintf("verdict %d, gas %d and logs with checksum %016x", s.Verdict, s.GasUsed, s.Receipt)
-	}
 	for i, r := range records {
 		given := b.notes[i]
 		if given == nil {
@@ -27,6 +24,20 @@ func compareBlock(b *block, records []*segment.Record) error {
 		}
 	}
 	return nil
+}
+
+// CheckRecord fails unless another run of a record's entry has given the same receipt.
+// For a record that a recovery has sealed without its settlement, that is the only check.
+func CheckRecord(r *segment.Record, rerun *entry.Outcome) error {
+	sealed, own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce), rerun.Settlement(r.Entry.Sender, r.Entry.Nonce)
+	if !agree(&own, &sealed) {
+		return fmt.Errorf("history's receipt at position %d, in block %d, has %s, but this machine computes %s", r.Entry.Position, r.Entry.Block, describe(&sealed), describe(&own))
+	}
+	return nil
+}
+
+func describe(s *entry.Settlement) string {
+	return fmt.Sprintf("verdict %d, gas %d and logs with checksum %016x", s.Verdict, s.GasUsed, s.Receipt)
 }
 
 func agree(own, given *entry.Settlement) bool {

@@ -49,10 +49,15 @@ func MarkEnded(ctx context.Context, store objects.Store, log uint64) error {
 	return store.Put(ctx, endedMark(log), strings.NewReader(""), 0)
 }
 
+// IsEnded reports whether a store has that mark.
+func IsEnded(ctx context.Context, store objects.Store, log uint64) (bool, error) {
+	marks, err := store.List(ctx, EndedDirectory, "")
+	return slices.ContainsFunc(marks, func(mark objects.Object) bool { return mark.Name == endedMark(log) }), err
+}
+
 // holdsLog reports whether a store's objects say what its label would: some are of the log, and no recovery has ended that.
 func holdsLog(ctx context.Context, store objects.Store, log uint64) bool {
-	marks, err := store.List(ctx, EndedDirectory, "")
-	if err != nil || slices.ContainsFunc(marks, func(mark objects.Object) bool { return mark.Name == endedMark(log) }) {
+	if ended, err := IsEnded(ctx, store, log); ended || err != nil {
 		return false
 	}
 	return slices.ContainsFunc([]string{segment.Indexes, segment.Segments}, func(directory string) bool { // indexes are far fewer

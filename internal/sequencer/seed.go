@@ -15,8 +15,11 @@ import (
 	"weft.dev/weft/internal/sequencer/order"
 )
 
-// NewRecount is order.NewRecount, for the tools that recover a network.
-func NewRecount(settings, accounts *protocol.TeamsExport) (*order.Recount, error) {
+// A Recount is an order.Recount, for the tools that recover a network.
+type Recount = order.Recount
+
+// NewRecount is order.NewRecount, likewise.
+func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
 	return order.NewRecount(settings, accounts)
 }
 

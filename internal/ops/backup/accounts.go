@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -49,6 +51,9 @@ func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 		for at := base.Position + 1; at <= end && yield(at); at++ {
 		}
 	}
+	library := history.NewLibrary(p.sealed, nil)
+	library.Known = p.ledger.Code
+	runner := history.NewRunner(p.Cluster.ChainID, library)
 	var file *segment.File // of segments[0], once it is opened
 	var unread int
 	segments, opened := p.sealed.Segments(0), false
@@ -65,6 +70,9 @@ func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 			unread++
 		} else {
 			recount.Charge(r.Entry, r.Verdict, r.GasUsed, &r.Growth)
+			if err := rememberCreations(ctx, recount, runner, r); err != nil {
+				p.Log.Warn(`a team can't sponsor the contracts that this entry has created: use "weft team sponsor"`, "position", at, "error", err)
+			}
 		}
 	}
 	if unread > 0 {
@@ -72,6 +80,22 @@ func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 	}
 	teams.Export, teams.Passed = recount.Export(end), nil
 	return teams
+}
+
+// rememberCreations runs an entry again if it may have created contracts, since its record does not name them.
+func rememberCreations(ctx context.Context, recount *sequencer.Recount, runner *history.Runner, r *segment.Record) error {
+	if r.Verdict != entry.Committed || !slices.ContainsFunc(r.Entry.Claims, func(c entry.Claim) bool { return c.Write && c.Kind == entry.Code }) {
+		return nil
+	}
+	outcome, err := runner.Run(ctx, r.Work())
+	if err != nil || len(outcome.Growth.Created) == 0 {
+		return err
+	}
+	tx, err := evm.Decode(r.Entry.Raw, r.Entry.Sender)
+	if err == nil {
+		recount.Remember(r.Entry, outcome.Growth.Created, tx.To == nil && !evm.IsUnprotected(tx.Raw))
+	}
+	return err
 }
 
 // openWhole returns nil if the segment can't be read.

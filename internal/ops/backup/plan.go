@@ -27,11 +27,13 @@ type plan struct {
 
 	remnants remnants
 	unsealed [][]*entry.Batch // from each store
-	all      *union
-	sealed   *catalog.Catalog // of all
-	saved    *ledger.Ledger   // the backup's
-	ledger   *ledger.Ledger   // at the end of sealed
-	rescued  *ledger.Ledger   // a survivor's, at the end of sealed, if history does not lead there from saved
+	// unsealedOfRan is the same for the last log that ran, which is not the base if the plan builds on an earlier try.
+	unsealedOfRan [][]*entry.Batch
+	all           *union
+	sealed        *catalog.Catalog // of all
+	saved         *ledger.Ledger   // the backup's
+	ledger        *ledger.Ledger   // at the end of sealed
+	rescued       *ledger.Ledger   // a survivor's, at the end of sealed, if history does not lead there from saved
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
 	// snapshots says of each that has been read whether it is whole.

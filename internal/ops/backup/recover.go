@@ -88,6 +88,7 @@ type recovery struct {
 	stores    []objects.Store // all that are read; own is the first
 	recent    []objects.Store // that have only unsealed batches
 	survivors remnants
+	rivalFrom uint64                    // see findRival
 	tries     []identity                // the logs that earlier runs of this recovery have made
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 	heard     []protocol.Proof          // of those hosts
@@ -134,6 +135,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err != nil {
 		return nil, err
 	}
+	if p.unsealedOfRan, err = p.readUnsealed(ctx, former.Log); err != nil {
+		return nil, err
+	}
 	teams, err := p.newestTeams(former)
 	if err != nil {
 		return nil, err
@@ -158,6 +162,8 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 	}
 	if shared := r.sharedFolder(ctx, id); shared != nil {
 		r.takenOver = append(r.takenOver, shared)
+	} else {
+		r.rivalFrom = r.findRival(ctx, id)
 	}
 	r.stores = slices.Concat([]objects.Store{r.own}, r.takenOver, r.Stores)
 	r.takenOver = append(r.takenOver, r.own)

@@ -288,6 +288,10 @@ func run(ctx context.Context, runners []*history.Runner, g entry.Group, records 
 				if err != nil {
 					return err
 				}
+				// Version 1 sealed before it compared, so its records may be wrong though clients and hosts were right.
+				if err := history.CheckRecord(records[i], outcome); err != nil && records[i].Entry.Rules > compat.Version1 {
+					return fmt.Errorf(`%w. If another machine says the same, take the segments from that block on out of history's stores, and run "weft recover" on a sound machine`, err)
+				}
 				results[i] = protocol.ResultOf(records[i].Entry, outcome, g)
 			}
 			return ctx.Err()

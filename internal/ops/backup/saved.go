@@ -1,8 +1,13 @@
 package backup
 
 import (
+	"context"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -34,9 +39,16 @@ func (p *plan) knownSaved(ran identity) (position entry.Position, block uint64) 
 }
 
 // named is knownSaved, but stops where an earlier try at this recovery ended, if a sequencer was restored from that try.
-// The try's log may have run, given receipts for the positions after its end, and left no trace.
+// The try's log may have run, given receipts for the positions after its end, and left no trace. So may a rival.
 func (p *plan) named(ran identity, tries []identity) (position entry.Position, block uint64, _ error) {
 	position, block = p.knownSaved(ran)
+	stopBefore := func(unshared uint64) {
+		end := p.sealed.Before(unshared)
+		position, block = min(position, end.Last), min(block, end.LastBlock)
+	}
+	if p.rivalFrom > 0 {
+		stopBefore(p.rivalFrom)
+	}
 	for _, try := range tries {
 		seeded, err := p.wasSeeded(try.Log)
 		if err != nil {
@@ -49,16 +61,41 @@ func (p *plan) named(ran identity, tries []identity) (position entry.Position, b
 		if try.Log == p.base.Log { // the plan has all of that try
 			shared = try.FirstBlock - 1
 		}
-		end := p.sealed.Before(shared + 1)
-		position, block = min(position, end.Last), min(block, end.LastBlock)
+		stopBefore(shared + 1)
 	}
 	return position, block, nil
+}
+
+// findRival looks in history's shared folder for a log that a recovery has made from another copy of this backup.
+// It returns the first block in which that log may differ, or 0 if there is no sign of one.
+func (b *Backup) findRival(ctx context.Context, id identity) (first uint64) {
+	if b.Cluster.History.Store == "" || !b.copiesHistory() { // a bucket of a rival is refused
+		return 0
+	}
+	store := objects.Folder(vfs.Default, b.Cluster.HistoryStore())
+	if ended, _ := history.IsEnded(ctx, store, id.Log); !ended { // the folder may be lost
+		return 0
+	}
+	refs, _ := listRefs(ctx, store, segment.Segments) // without those, no block is known to be shared
+	first = 1
+	for _, ref := range refs {
+		if id.lineage().Has(ref) {
+			first = ref.LastBlock + 1
+		}
+	}
+	for _, ref := range refs {
+		if !id.knows(ref.Log) {
+			first = min(first, ref.FirstBlock)
+		}
+	}
+	b.Log.Warn("another copy of this backup has been recovered, and that network's receipts are lost unless you use that copy", "store", store, "fromBlock", first)
+	return first
 }
 
 // savedBatches names the last batch that each survivor knows a log to have saved.
 func (p *plan) savedBatches(log uint64) (proofs []protocol.Proof) {
 	proofs = slices.DeleteFunc(slices.Clone(p.heard), func(seen protocol.Proof) bool { return seen.Log != log })
-	for _, run := range p.unsealed {
+	for _, run := range p.unsealedOfRan {
 		proofs = append(proofs, protocol.ProofOf(run[len(run)-1]))
 	}
 	for _, r := range p.survivors {

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -113,6 +115,16 @@ func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
 func (r *Recount) Charge(e *entry.Entry, verdict entry.Verdict, gas uint64, growth *entry.Growth) {
 	if verdict != entry.Void {
 		r.teams.Count(e, gas, growth)
+	}
+}
+
+// Remember takes the contracts that an entry has created. isDirect is as in protocol.Payer.
+//
+// History does not say whether the client had a key. A team pays for a creation only then. It also pays for keyless calls of
+// contracts that it sponsors, but what those create it can sponsor only tentatively, which stops nobody.
+func (r *Recount) Remember(e *entry.Entry, contracts []common.Address, isDirect bool) {
+	if r.teams.NameOf(e.Payer) != cluster.Anonymous {
+		r.teams.Remember(e, contracts, isDirect)
 	}
 }
 

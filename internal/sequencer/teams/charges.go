@@ -1,6 +1,7 @@
 package teams
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/compat"
@@ -30,9 +31,17 @@ func (r *Registry) Charge(e *entry.Entry, payer *protocol.Payer, gas uint64, gro
 	if payer.IP != "" {
 		t.chargeIP(payer.IP, growth)
 	}
-	for i := 0; i < len(growth.Created) && payer.HasKey; i++ {
+	if payer.HasKey {
+		r.Remember(e, growth.Created, payer.IsDirect)
+	}
+}
+
+// Remember is the part of Charge that lets a team sponsor the contracts that an entry has created. isDirect is as in protocol.Payer.
+func (r *Registry) Remember(e *entry.Entry, contracts []common.Address, isDirect bool) {
+	t := r.team(e.Payer)
+	for i := 0; i < len(contracts) && t != nil; i++ {
 		// Even a creation's init code may call a public factory.
-		if created := growth.Created[i : i+1]; payer.IsDirect && created[0] == crypto.CreateAddress(e.Sender, e.Nonce) {
+		if created := contracts[i : i+1]; isDirect && created[0] == crypto.CreateAddress(e.Sender, e.Nonce) {
 			t.Created = withLatest(t.Created, created)
 		} else {
 			t.Indirect = withLatest(t.Indirect, created)
@@ -40,7 +49,7 @@ func (r *Registry) Charge(e *entry.Entry, payer *protocol.Payer, gas uint64, gro
 	}
 }
 
-// Count is the part of Charge that changes the totals. A recovery calls it alone.
+// Count is the part of Charge that changes the totals. A recovery calls only this and Remember.
 func (r *Registry) Count(e *entry.Entry, gas uint64, growth *entry.Growth) {
 	r.state.Version++
 	added := growth.Added()

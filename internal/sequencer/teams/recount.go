@@ -40,6 +40,7 @@ func (r *Registry) TakeAccounts(earlier *Registry) error {
 		}
 		then.Total.Refused = t.Total.Refused // no log has those
 		t.Total, t.StateByIP, t.ClearedByIP, t.Charged = then.Total, then.StateByIP, then.ClearedByIP, r.state.Version
+		t.Created, t.Indirect = then.Created, then.Indirect
 	}
 	r.state.Groups, r.state.Contracts, r.byContract = earlier.state.Groups, earlier.state.Contracts, earlier.byContract
 	return nil

@@ -1,0 +1,44 @@
+package backup_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+// The test plays a recovery that computes wrongly, and has no settlement to compare with.
+func TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
+	mustSucceed(t, err)
+	c, builder := catalogOf(t, b), segment.NewBuilder()
+	right := c.Segments(0)[slices.IndexFunc(c.Segments(0), func(ref segment.Ref) bool { return ref.Last >= r.Last() })]
+	var changed *segment.Record
+	for number := right.FirstBlock; number <= right.LastBlock; number++ {
+		block, err := c.Block(t.Context(), number)
+		mustSucceed(t, err)
+		var records []*segment.Record
+		mustSucceed(t, c.EachIn(t.Context(), block.First, block.Last, func(record *segment.Record) bool {
+			if records = append(records, record); record.Entry.Position == r.Last() {
+				changed, record.GasUsed = record, record.GasUsed+1
+			}
+			return true
+		}))
+		builder.Add(block, records, nil)
+	}
+	wrong, data := builder.Finish()
+	wrong.Log = right.Log
+	mustSucceed(t, copyOfHistory(b).Put(t.Context(), wrong.Name(), bytes.NewReader(data), wrong.Bytes))
+	mustSucceed(t, copyOfHistory(b).Delete(t.Context(), right.Name()))
+
+	_, err = b.Restore(t.Context(), changed.Entry.Groups[0], vfs.NewMem(), nodetest.Dir)
+	mustFail(t, err, "but this machine computes")
+}
