@@ -30,3 +30,19 @@ func (h *historian) drop(running context.Context, request *protocol.DropRequest)
 		return &protocol.DropReply{}, nil
 	}
 }
+
+// checkSetting keeps the cluster file from giving up blocks that the log does not have yet, as after a slip or a recovery by an earlier release.
+func (h *historian) checkSetting(ctx context.Context) {
+	set := h.env.Cluster.History.DroppedBeforeBlock
+	if h.settingChecked = h.settingChecked || set <= h.catalog.End().LastBlock+1; h.settingChecked {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, h.round)
+	defer cancel()
+	head, err := h.env.Network.Latest(ctx) // the next round asks again
+	if h.settingChecked = err == nil; h.settingChecked && set > head.Block+1 {
+		h.catalog.KeepWhatIsLeft()
+		h.env.Log.Error("history.droppedBeforeBlock is beyond the log's end, so this node keeps all that it has: lower the setting before it next starts",
+			"is", set, "to", h.catalog.DroppedBefore())
+	}
+}

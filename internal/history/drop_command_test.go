@@ -55,8 +55,8 @@ func TestTheCommandDropsOnlyWhatNothingNeeds(t *testing.T) {
 	n.until("nothing needs the old blocks", func() bool {
 		n.send(newSender()(&common.Address{1}, nil))
 		n.must(b.Keep(t.Context(), n.operator, backup.Schedule{}))
-		kept, _ := drop(edge, b)
-		return kept == edge
+		kept, err := drop(edge, b)
+		return kept == edge && err == nil
 	})
 	for _, name := range []string{"history-0", "history-1"} {
 		if _, c := n.stored(name); c.Before(edge).LastBlock > 0 {

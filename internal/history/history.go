@@ -84,15 +84,16 @@ type historian struct {
 	drops     sync.Map    // from the block of each drop that has not been reported yet to a channel with its outcome
 
 	// The rest belongs to the loop.
-	relaysBegin  uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
-	lacking      string // what keeps this store from standing in for the others', apart from gaps and damage
-	needsDropped bool   // an index has yet to be made of segments that the operator has given up
-	writer       *running
-	failure      error // the last writer's, until something is sealed again or, if it is a silence, that is over
-	failedAt     time.Time
-	failedEnd    uint64
-	relapses     int  // failures that have each come soon after another
-	cutOff       bool // a writer has failed, and no relay has given this node the log since
+	relaysBegin    uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
+	lacking        string // what keeps this store from standing in for the others', apart from gaps and damage
+	settingChecked bool   // see checkSetting
+	needsDropped   bool   // an index has yet to be made of segments that the operator has given up
+	writer         *running
+	failure        error // the last writer's, until something is sealed again or, if it is a silence, that is over
+	failedAt       time.Time
+	failedEnd      uint64
+	relapses       int  // failures that have each come soon after another
+	cutOff         bool // a writer has failed, and no relay has given this node the log since
 
 	warnedOf []segment.Ref // the damaged indexes of dropped blocks that the node's log has named
 }
@@ -322,6 +323,7 @@ func (h *historian) catchUp(ctx context.Context, others map[string]*protocol.Sea
 		return err
 	}
 	roster, _ := h.env.Roster()
+	h.checkSetting(ctx)
 	h.catalog.FollowDrops(ctx, others, roster.Log)
 	err := h.catalog.CheckSides(ctx)
 	if err == nil && relist {

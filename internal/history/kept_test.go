@@ -168,3 +168,12 @@ func TestCodeOfADroppedDeploymentComesFromItsHosts(t *testing.T) {
 	_, err := history.NewRunner(n.File.ChainID, library).Run(t.Context(), call)
 	n.must(err)
 }
+
+func TestNoSettingGivesUpBlocksThatTheLogDoesNotHaveYet(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{DroppedBeforeBlock: 1_000_000})
+	n.awaitPruning(n.send(newSender()(&common.Address{1}, nil)))
+	n.restart("sequencer-0") // its memory has more of the log than its disk
+	store, c := n.stored("history-0")
+	n.must(store.Delete(t.Context(), c.Segments(0)[0].Name()))
+	n.awaitState("history-0", "its store lacks blocks 1 to")
+}

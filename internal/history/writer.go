@@ -71,7 +71,7 @@ func (h *historian) newWriter(after uint64) *writer {
 	roster, _ := env.Roster()
 	w := &writer{
 		replayer:      replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
-		droppedBefore: env.Cluster.History.DroppedBeforeBlock, log: env.Log, logName: roster.Log,
+		droppedBefore: h.catalog.DroppedBefore(), log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed, mayGive: h.mayGiveBlock,
 	}

@@ -52,7 +52,7 @@ type state struct {
 	store   objects.Store
 	genesis map[common.Hash][]byte
 
-	droppedByFile uint64        // see DroppedBefore
+	droppedByFile atomic.Uint64 // see DroppedBefore
 	droppedByNote atomic.Uint64 // it only rises, under the lock
 	vouchedBefore uint64        // gaps before this block cut nothing off, by the operator's word
 
@@ -79,7 +79,7 @@ type state struct {
 func New(store objects.Store, file *cluster.File) *Catalog {
 	c := &Catalog{state: &state{
 		vouchedBefore: file.History.VouchedBeforeBlock,
-		store:         store, droppedByFile: file.History.DroppedBeforeBlock, genesis: map[common.Hash][]byte{},
+		store:         store, genesis: map[common.Hash][]byte{},
 		adding:  make(chan struct{}, 1),
 		wholeAt: lru.NewCache[segment.Ref, time.Time](cachedFiles),
 		files:   lru.NewCache[segment.Ref, *segment.File](cachedFiles),
@@ -89,6 +89,7 @@ func New(store objects.Store, file *cluster.File) *Catalog {
 	for _, account := range file.Genesis {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
 	}
+	c.droppedByFile.Store(file.History.DroppedBeforeBlock)
 	c.current.Store(&contents{})
 	c.disputes.Store(new([]dispute))
 	return c

@@ -17,8 +17,9 @@ import (
 type dropNote struct{ before, log uint64 }
 
 const (
-	dropNotes      = "dropped"
-	dropNoteFormat = dropNotes + "/%012d-%016x"
+	// DropNotes is their directory.
+	DropNotes      = "dropped"
+	dropNoteFormat = DropNotes + "/%012d-%016x"
 )
 
 func (d dropNote) name() string { return fmt.Sprintf(dropNoteFormat, d.before, d.log) }
@@ -38,7 +39,7 @@ func NoteDrop(ctx context.Context, store objects.Store, before, log uint64) erro
 
 // NotedDrop returns the furthest block that NoteDrop has recorded in a store, or 0.
 func NotedDrop(ctx context.Context, store objects.Store) (before uint64, _ error) {
-	notes, err := store.List(ctx, dropNotes, "")
+	notes, err := store.List(ctx, DropNotes, "")
 	for _, note := range notes {
 		if d, ok := parseDropNote(note.Name); ok {
 			before = max(before, d.before)
@@ -48,7 +49,18 @@ func NotedDrop(ctx context.Context, store objects.Store) (before uint64, _ error
 }
 
 // DroppedBefore returns the first block that the operator wants kept, by the cluster file or by the store's notes. No read may depend on it.
-func (c *Catalog) DroppedBefore() uint64 { return max(c.droppedByFile, c.droppedByNote.Load(), 1) }
+func (c *Catalog) DroppedBefore() uint64 {
+	return max(c.droppedByFile.Load(), c.droppedByNote.Load(), 1)
+}
+
+// KeepWhatIsLeft takes back the cluster file's word for all blocks after the last gap.
+func (c *Catalog) KeepWhatIsLeft() {
+	var first uint64
+	if gaps := c.current.Load().gaps; len(gaps) > 0 {
+		first = gaps[len(gaps)-1].Last + 1
+	}
+	c.droppedByFile.Store(min(c.droppedByFile.Load(), first))
+}
 
 // NotedDrop is DroppedBefore by the notes alone, or 0.
 func (c *Catalog) NotedDrop() uint64 { return c.droppedByNote.Load() }
@@ -177,7 +189,7 @@ func (c *Catalog) IndexDropped(ctx context.Context, to objects.Store) error {
 			lacks, err = c.lacksHeaders(ctx, s, index)
 		}
 		if lacks && err == nil {
-			err = c.mergeInto(ctx, to, s.indexes[i:i+1])
+			err = c.mergeInto(ctx, to, s, s.indexes[i:i+1])
 		}
 		if err != nil {
 			return err

@@ -51,8 +51,7 @@ func (c *Catalog) indexedHeader(ctx context.Context, gone error, covers func(seg
 }
 
 // headersOf yields those of a merge's parts. What an index lacks it takes from the segments that are still there.
-func (c *Catalog) headersOf(ctx context.Context, parts []segment.Ref, files []*segment.File) iter.Seq2[*segment.Block, error] {
-	s := c.current.Load()
+func (c *Catalog) headersOf(ctx context.Context, s *contents, parts []segment.Ref, files []*segment.File) iter.Seq2[*segment.Block, error] {
 	return func(yield func(*segment.Block, error) bool) {
 		for i, number := 0, parts[0].FirstBlock; i < len(parts); i++ {
 			for ; number <= parts[i].LastBlock; number++ {

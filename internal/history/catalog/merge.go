@@ -46,7 +46,7 @@ func (c *Catalog) Merge(ctx context.Context, levels Levels) (merged bool, err er
 				return parts != nil, err
 			}
 		}
-		if err := c.mergeInto(ctx, c.store, parts); err != nil {
+		if err := c.mergeInto(ctx, c.store, s, parts); err != nil {
 			return true, err
 		}
 		return true, c.refreshMerged(ctx)
@@ -74,7 +74,7 @@ func (c *Catalog) mergeable(indexes []segment.Ref, levels Levels) []segment.Ref 
 }
 
 // mergeInto writes one index of the parts. Of a single merged index it makes one that takes its place.
-func (c *Catalog) mergeInto(ctx context.Context, to objects.Store, parts []segment.Ref) (err error) {
+func (c *Catalog) mergeInto(ctx context.Context, to objects.Store, s *contents, parts []segment.Ref) (err error) {
 	files := make([]*segment.File, len(parts))
 	for i, part := range parts {
 		if files[i], err = c.open(ctx, part); err != nil {
@@ -95,7 +95,7 @@ func (c *Catalog) mergeInto(ctx context.Context, to objects.Store, parts []segme
 	written := make(chan error, 1)
 	go func() {
 		out := bufio.NewWriterSize(pipe, 1<<20)
-		err := segment.Merge(ctx, out, files, c.headersOf(ctx, parts, files))
+		err := segment.Merge(ctx, out, files, c.headersOf(ctx, s, parts, files))
 		if err == nil {
 			err = out.Flush()
 		}

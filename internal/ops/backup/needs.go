@@ -57,14 +57,20 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 		first = min(first, start)
 	}
 	// The teams may have changed since they were saved, in blocks without entries.
-	sinceTeams := uint64(max(int64(l.Head.Time+1)-teams.Export.ClockMs/1000, 0)) * entry.BlocksPerSecond
+	sinceTeams := uint64(max(int64(l.Head.Time+1)-teams.Time.Unix(), 0)) * entry.BlocksPerSecond
 	return Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams)}, nil
 }
 
 // lastUsable returns the position of a group's last whole snapshot that history has passed, or 0.
 func (b *Backup) lastUsable(ctx context.Context, sealed *catalog.Catalog, g entry.Group) (start entry.Position, err error) {
 	const tries = 3 // a running backup may replace a snapshot while it is copied
-	scratch := b.root().in(workFolder).numbered("read-", rand.Uint64())
+	const prefix = "read-"
+	work := b.root().in(workFolder)
+	left, _ := work.numbers(prefix) // by a command that was killed; the next one tries again
+	for _, number := range left {
+		_ = work.numbered(prefix, number).remove() // likewise
+	}
+	scratch := work.numbered(prefix, rand.Uint64())
 	for i, isReplaced := 0, true; i < tries && isReplaced; i++ {
 		positions, unlisted := b.root().numbers(groupPrefix(g))
 		if err := errors.Join(unlisted, sealed.Refresh(ctx, false)); err != nil {

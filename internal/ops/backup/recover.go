@@ -356,6 +356,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if file.History, err = p.historySettings(ctx); err != nil {
 		return nil, err
 	}
+	r.Gaps = slices.DeleteFunc(r.Gaps, func(gap catalog.Gap) bool { return gap.Last < file.History.DroppedBeforeBlock })
 	if err := p.markVersion(); err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func TestANetworkIsRecoveredAfterTheCommandHasDroppedHistory(t *testing.T) {
 	n.Until("the old block is dropped", func() bool {
 		time.Sleep(time.Second) // each try reads the snapshots
 		_, err := n.TryWeft("history", "drop", "--dir", n.Dir, "--backup", backup, "--before", fmt.Sprint(min(n.sealed("history-0"), n.sealed("history-1"))))
-		return err == nil && segmentWith(n.store(), blockOf(old)) == ""
+		return err == nil && strings.Contains(n.differs(old), "pruned history unavailable")
 	})
 	n.Restart("role:history,role:gateway")
 	n.AwaitReady(launch.All)
@@ -71,6 +71,6 @@ func TestANetworkIsRecoveredAfterTheCommandHasDroppedHistory(t *testing.T) {
 
 	n.recoverFrom(backup, "--log", n.Dir)
 	n.AwaitReady(launch.All)
-	n.expectReceipts(kept)
+	n.expectReceipts(old, kept) // the backup has its own copy, which the archive host needs
 	n.expectCount(counter, 2)
 }
