@@ -421,6 +421,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed |
 | [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
 | [477](bug-477-a-damaged-ledger-after-a-drop.md) | One flipped bit in the backup's ledger stopped a recovery, though every folder had survived | fixed |
+| [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
 
 ## Earlier bugs
 

@@ -56,7 +56,7 @@ func (b *notebook) open(env *node.Env, empty bool) error {
 	if _, err := os.Stat(token); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if roster, _ := env.Roster(); empty && roster.Log == 0 {
+	if roster, _ := env.Roster(); empty && roster.Log == 0 && !env.HasHadLog() {
 		b.MayFound = true
 		if err := env.SaveNote(notesFile, b.notes); err != nil {
 			return err

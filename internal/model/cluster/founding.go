@@ -28,6 +28,9 @@ func AllowFounding(dir string, nodes []Node) error {
 		if err := durable.MkdirAll(filepath.Join(dir, FoundingFolder), 0o700); err != nil {
 			return err
 		}
+		if err := os.RemoveAll(HomeNote(dir, n.Name)); err != nil { // which would void the token
+			return err
+		}
 		if err := durable.WriteFile(FoundingToken(dir, n.Name), nil, 0o600); err != nil {
 			return err
 		}
@@ -35,16 +38,16 @@ func AllowFounding(dir string, nodes []Node) error {
 	return nil
 }
 
-const growthSuffix = ".nodes"
+const noteSuffix = ".nodes"
 
-// GrowthNote returns the path at which a sequencer keeps a list of nodes that has more sequencers than its cluster file.
+// HomeNote returns the path at which a sequencer keeps the name of its log, and the list of nodes.
 // It is beside the token, since that is the one place apart from its disk where it may write.
-func GrowthNote(dir, sequencer string) string { return FoundingToken(dir, sequencer) + growthSuffix }
+func HomeNote(dir, sequencer string) string { return FoundingToken(dir, sequencer) + noteSuffix }
 
-// ForbidFounding deletes the tokens beside a cluster file, but no GrowthNote.
+// ForbidFounding deletes the tokens beside a cluster file, but no HomeNote.
 func ForbidFounding(dir string) error {
 	folder := filepath.Join(dir, FoundingFolder)
-	isNote := func(file os.DirEntry) bool { return strings.Contains(file.Name(), growthSuffix) }
+	isNote := func(file os.DirEntry) bool { return strings.Contains(file.Name(), noteSuffix) }
 	files, err := os.ReadDir(folder)
 	if !slices.ContainsFunc(files, isNote) {
 		return os.RemoveAll(folder)

@@ -453,9 +453,9 @@ func grown(t *testing.T) (l *lineage, first *cluster.File, old map[string]vfs.FS
 	return l, first, old
 }
 
-// dropGrowthNote has the folder of the first machine's cluster file go back too.
-func (l *lineage) dropGrowthNote() {
-	l.must(os.Remove(cluster.GrowthNote(filepath.Dir(l.Path), "sequencer-0")))
+// dropHomeNote has the folder of the first machine's cluster file go back too.
+func (l *lineage) dropHomeNote() {
+	l.must(os.Remove(cluster.HomeNote(filepath.Dir(l.Path), "sequencer-0")))
 }
 
 // While the others are down, nobody can tell the first machine that it has gone back. When they return, it must give way.
@@ -469,7 +469,7 @@ func leadApart(t *testing.T, lasts uint64) {
 	whole, want := l.File, l.save().Position+1
 	l.stop(l.sequencers...)
 	l.File = first
-	l.dropGrowthNote()
+	l.dropHomeNote()
 	l.putBack(old)
 	l.says("", "sequencer-0")
 	l.outgrow(l.show("host-0-0") + lasts)
@@ -491,7 +491,7 @@ func TestTheMemoOfAnOutvotedSequencerDoesNotStopTheTrueLog(t *testing.T) {
 	whole, last := l.File, l.save()
 	l.stop(l.sequencers...)
 	l.File, l.Memos = first, true
-	l.dropGrowthNote()
+	l.dropHomeNote()
 	l.putBack(map[string]vfs.FS{"sequencer-0": old["sequencer-0"]})
 	l.outgrow(last.Seq + 3*entry.BlocksPerSecond)
 	astray := l.save()

@@ -1,9 +1,14 @@
 package roles_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/lab/known"
 )
 
@@ -29,9 +34,19 @@ func TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog(t *testing.T) {
 	l, first, old := grown(t)
 	l.stop(l.sequencers...)
 	l.File = first
-	l.dropGrowthNote()
+	l.dropHomeNote()
 	l.putBack(old)
 	if head, err := l.try(time.Minute); err == nil {
 		t.Errorf("position %d was given out a second time", head.Position)
 	}
+}
+
+// The operator's copy of a machine's files keeps its token, and may be copied to the machine again.
+func TestATokenThatIsCopiedAgainFoundsNoSecondLog(t *testing.T) {
+	const name = "sequencer-0"
+	l := newLineage(t, cluster.Shape{})
+	l.store(name)
+	l.must(os.WriteFile(cluster.FoundingToken(filepath.Dir(l.Path), name), nil, 0o600))
+	l.putBack(map[string]vfs.FS{name: vfs.NewCrashableMem()})
+	l.staysClosed(name, "may not found one")
 }

@@ -110,8 +110,7 @@ func (e *Env) poll(ctx context.Context, log uint64, listed, known []cluster.Node
 		case hasIt, leadsIt:
 			v.yes, v.led = v.yes+1, v.led || said == leadsIt
 		}
-		// Those that the other list lacks are heard out, since they may be the true log's.
-		if v.carried() && (len(asked) == v.all || v.yes > v.no+left-1) {
+		if v.carried() && v.yes > v.no+left-1 { // whatever the rest say
 			break
 		}
 	}

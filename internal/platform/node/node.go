@@ -37,6 +37,7 @@ type Env struct {
 	Log     *slog.Logger
 	Metrics promauto.Factory // names start with weft_
 
+	authority  string // see homeNote
 	memoPath   string
 	logOfData  func(*Env) uint64
 	clockError func() time.Duration
