@@ -32,3 +32,12 @@ It also asks those that are behind to store that far, which a quiet host would o
 `TestAHostWaitsUntilAReplicaCanCompareItsWholeStore` fails without the fix, in both its cases. The tester's two cases passed three times each with it.
 
 **Cost:** a host starts up to 3 s later if its only live replicas are behind and can't catch up. A host with an empty store no longer waits at all.
+
+## And again: replicas that start a moment later
+
+A tester of that fix started a whole group as after a power cut, with the wrong host one second ahead. Its replicas refused the connection, so it waited for nobody. A receipt then had the wrong value, 3 times of 3, and that stayed.
+
+The mistake was to sort silent replicas into those that may yet answer and those that are down. Now every replica that gives no answer is waited for, within the same 3 s. The test has a third case, which fails without this.
+
+**Cost:** a host whose replicas are all down starts 3 s later.
+**What is left:** after those 3 s the host answers alone, as a group's last host must. If it has computed wrongly, that is [bug 177](bug-177-a-node-that-computes-wrongly.md).

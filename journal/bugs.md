@@ -382,6 +382,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
 | [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
+| [479](bug-479-a-relay-on-a-narrow-line.md) | A relay on a narrow line never caught up | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
 | [406](bug-406-refused-after-it-ran.md) | A transaction that had run was refused once `allowUnprotectedTxs` was turned off | fixed |

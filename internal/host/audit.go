@@ -19,7 +19,7 @@ const (
 	auditEvery = 2 * time.Second
 	// Other groups are asked in fewer rounds, because that may take a new connection.
 	roundsPerSample = 5
-	// firstVotePatience is how long a host waits for live replicas to compare a store that it has just opened.
+	// firstVotePatience is how long a host waits for its replicas to compare a store that it has just opened.
 	// Then it answers from that store all the same, since it may be the only one of its group that works.
 	firstVotePatience = 3 * time.Second
 	surveyPause       = 50 * time.Millisecond
@@ -87,7 +87,7 @@ func (r *replica) compare(ctx context.Context, at entry.Position) (peers []peer,
 	return peers, busy
 }
 
-// seekVote compares at the store's end. For a while it tries again, if no replica has got that far but one is alive and yet may.
+// seekVote compares at the store's end. For a while it tries again, if no replica has got that far but one yet may.
 func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 	for at, began := r.position(), time.Now(); ; {
 		replicas, busy := r.compare(ctx, at)

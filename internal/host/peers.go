@@ -13,7 +13,6 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
 const surveyTimeout = 500 * time.Millisecond
@@ -84,12 +83,12 @@ func (r *replica) others() []*peers.Member {
 }
 
 // survey returns the peers that answer soon, in random order, so that a bad one is not tried first for ever.
-// busy says that another peer is slow or is opening its store. One that is down refuses the connection at once.
+// busy says that another peer gave no answer. Even one that refuses the connection may be about to start.
 func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []peer, busy bool) {
 	var unheard atomic.Bool
 	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
 		stock, err := protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
-		if err != nil && (ctx.Err() != nil || rpc.CodeOf(err) == rpc.NotReady) {
+		if err != nil {
 			unheard.Store(true)
 		}
 		return stock, err

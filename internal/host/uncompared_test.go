@@ -20,6 +20,7 @@ func TestAHostWaitsUntilAReplicaCanCompareItsWholeStore(t *testing.T) {
 	for name, refusal := range map[string]error{
 		"they have stored less":         nil,
 		"they are opening their stores": rpc.Errorf(rpc.NotReady, "starting"),
+		"they have not started yet":     rpc.Errorf(rpc.Unreachable, "connection refused"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := hosttest.New(t, 2, longRetention)

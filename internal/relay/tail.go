@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A source that is silent for two blocks and a half is left.
+	// A source that is silent for two blocks and a half is left, unless pages have lately been slow.
 	sourcePatience = 250 * time.Millisecond
 	// shunTime is how long a source that failed is tried last.
 	shunTime     = 10 * time.Second
@@ -29,6 +29,7 @@ type tailer struct {
 	*Relay
 	failedAt map[*peers.Member]time.Time
 	failures int             // in a row
+	pageTime time.Duration   // how long the slowest of the last few pages took
 	ahead    []*peers.Member // the sources that have said Pruned in that row
 	due      atomic.Uint64   // a Seq that was saved a while ago: any good source has it
 }
@@ -67,13 +68,14 @@ func (t *tailer) fetch(ctx context.Context) error {
 		return nil
 	}
 	source := slices.MinFunc(sources, func(a, b *peers.Member) int { return t.shunned(a).Compare(t.shunned(b)) })
-	// If every source has failed, the fault may lie with a slow link.
+	// If every source has failed, the fault may lie with a slow link. A page that is given up still crosses that link, in the way of the next.
 	rounds := min(t.failures/len(sources), 8)
-	call, cancel := context.WithTimeout(ctx, sourcePatience*time.Duration(1+rounds))
+	call, cancel := context.WithTimeout(ctx, max(sourcePatience, 2*t.pageTime)+sourcePatience*time.Duration(rounds))
 	defer cancel()
-	due := t.due.Load()
+	due, began := t.due.Load(), time.Now()
 	reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: t.recent.end().Seq})
 	if err == nil && len(reply.Batches) > 0 {
+		t.pageTime = max(time.Since(began), t.pageTime/2)
 		t.recent.extend(ctx, reply.Batches)
 		t.failures, t.ahead = 0, nil
 		if reply.End < due {

@@ -191,7 +191,7 @@ func TestRecoverCanBeRepeatedWithASurvivingStore(t *testing.T) {
 func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 	for _, control := range []bool{true, false} {
 		t.Run(map[bool]string{true: "control, it never arrives", false: "it arrives late"}[control], func(t *testing.T) {
-			var armed atomic.Bool
+			var armed, losing atomic.Bool
 			held, released, stored := make(chan struct{}), make(chan struct{}), make(chan struct{})
 			store := serveBucket(t, func(bucket http.Handler, w http.ResponseWriter, r *http.Request) { // it takes its time over one upload, whose whole body it has got
 				if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/segments/") && armed.CompareAndSwap(true, false) {
@@ -201,6 +201,10 @@ func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 					close(held)
 					<-released
 					defer close(stored)
+				}
+				if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/unsealed/") && losing.Load() {
+					w.WriteHeader(http.StatusForbidden)
+					return
 				}
 				bucket.ServeHTTP(w, r)
 			})
@@ -212,10 +216,13 @@ func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 			backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
 			n.awaitSealed(n.count(counter))
 			armed.Store(true)
+			losing.Store(true) // only the late segment is to have the next call
 			lost := n.count(counter)
 			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
 			<-held
 			n.Do(launch.Wipe, launch.All) // no old node is left
+			losing.Store(false)
+			n.Must(os.RemoveAll(filepath.Join(backup, "recent", "unsealed")))
 
 			out := t.TempDir()
 			n.Weft("recover", "--from", backup, "--out", out)
