@@ -8,9 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
@@ -68,19 +69,36 @@ func certsCommand() *cobra.Command {
 		Use:   "certs --cluster FILE",
 		Short: "Make the certificates that a cluster file's nodes lack",
 		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			if deploy.EditsAnonymous(clusterFile) {
-				fmt.Printf("%s.\n", cluster.AnonymousIsLogged)
-			}
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			edit := deploy.AnonymousEdit(clusterFile)
 			if err := deploy.Refresh(clusterFile); err != nil {
 				return err
 			}
 			fmt.Printf("Every node has its certificate in %s, and each machine's files are up to date.\n", certs.Beside(clusterFile))
+			if edit != nil {
+				applyAnonymousEdit(cmd.Context(), clusterFile, edit)
+			}
 			return nil
 		},
 	}
 	clusterFlag(cmd, &clusterFile)
 	return cmd
+}
+
+// applyAnonymousEdit puts an edit of the cluster file in the log. A network that does not answer may never have run, and then needs none.
+func applyAnonymousEdit(ctx context.Context, clusterFile string, edit *protocol.TeamChange) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	n, err := node.Dial(clusterFile)
+	if err == nil {
+		defer n.Close()
+		_, err = teamadmin.Change(ctx, n, edit)
+	}
+	if err != nil {
+		fmt.Printf("The edit of \"anonymous\" is not known to be in the log: %v.\nIf the network has ever run, make that change with \"weft team set anonymous\" too.\n", err)
+		return
+	}
+	fmt.Println(`The edit of "anonymous" is in the log, and in force.`)
 }
 
 func clusterFlag(cmd *cobra.Command, path *string) {

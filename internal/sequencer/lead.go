@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -318,7 +317,7 @@ func (s *sequencer) prepare() {
 				l.open, l.rules = true, rules
 				s.inbox.openWith(opening)
 				if filed := s.env.Cluster.AnonymousQuota(); filed != anonymous {
-					s.env.Log.Info(cluster.AnonymousIsLogged, "file", filed, "log", anonymous)
+					s.env.Log.Info(`the anonymous quota is the log's, and not the cluster file's: change it with "weft team set anonymous"`, "file", filed, "log", anonymous)
 				}
 			}
 		})

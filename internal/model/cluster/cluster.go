@@ -58,7 +58,8 @@ type File struct {
 	RetentionSeconds int             `json:"retentionSeconds"`
 	Limits           Limits          `json:"limits,omitzero"`
 	History          HistorySettings `json:"history,omitzero"`
-	// Anonymous is the first quota of the clients that show no API key. Without it they have none. It counts only when the log is founded.
+	// Anonymous is the first quota of the clients that show no API key. Without it they have none.
+	// Only the first leader reads it, and puts it in the log. "weft certs" puts a later edit there.
 	Anonymous *Quota `json:"anonymous,omitempty"`
 	// GatewayTLS has the gateways serve HTTPS and WSS, and nothing else, which keeps API keys from eavesdroppers. Its cost was not measured.
 	// It is off because it needs a certificate. Set it if clients cross an open network, and no proxy does this. The journal has no entry on it.

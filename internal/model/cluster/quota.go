@@ -32,9 +32,6 @@ func (q Quota) Validate() error {
 	return nil
 }
 
-// AnonymousIsLogged explains why an edit of File.Anonymous may have no effect.
-const AnonymousIsLogged = `"anonymous" in the cluster file counts only when the log is founded. Once the network has run, change that quota with "weft team set anonymous"`
-
 // AnonymousQuota is what clients without a key may use until "weft team set" changes it.
 func (f *File) AnonymousQuota() Quota {
 	if f.Anonymous == nil {

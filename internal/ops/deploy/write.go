@@ -8,10 +8,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/durable"
 )
@@ -110,14 +110,30 @@ func written(dir string) (machines []string) {
 	return machines
 }
 
-// EditsAnonymous reports whether a cluster file gives clients without a key another quota than it did at the last Refresh.
-func EditsAnonymous(path string) bool {
+// AnonymousEdit returns the change that has been made to a cluster file's quota for clients without a key since the last Refresh, or nil.
+func AnonymousEdit(path string) *protocol.TeamChange {
 	dir := filepath.Dir(path)
 	file, err := cluster.Load(path)
-	return err == nil && slices.ContainsFunc(written(dir), func(machine string) bool {
-		before, err := cluster.Load(filepath.Join(dir, "machines", machine, cluster.FileName))
-		return err == nil && before.AnonymousQuota() != file.AnonymousQuota()
-	})
+	if err != nil {
+		return nil // Refresh will say why
+	}
+	for _, machine := range written(dir) {
+		if earlier, err := cluster.Load(filepath.Join(dir, "machines", machine, cluster.FileName)); err == nil && earlier.AnonymousQuota() != file.AnonymousQuota() {
+			was, is := earlier.AnonymousQuota(), file.AnonymousQuota()
+			return &protocol.TeamChange{
+				Name: cluster.Anonymous, GasPerSecond: ifEdited(was.GasPerSecond, is.GasPerSecond),
+				StateBytes: ifEdited(was.StateBytes, is.StateBytes), Deploy: ifEdited(was.Deploy, is.Deploy),
+			}
+		}
+	}
+	return nil
+}
+
+func ifEdited[T comparable](was, is T) *T {
+	if was == is {
+		return nil
+	}
+	return &is
 }
 
 // ByMachine sorts nodes by the machine that they run on.

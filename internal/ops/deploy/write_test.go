@@ -15,12 +15,12 @@ func TestRefreshFollowsAnEdit(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, cluster.FileName)
 	file, err := place("a sequencer gateway host\nb relay", cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 1, Groups: 1, Replicas: 1})
-	if err := errors.Join(err, Write(dir, file)); err != nil || EditsAnonymous(path) {
+	if err := errors.Join(err, Write(dir, file)); err != nil || AnonymousEdit(path) != nil {
 		t.Fatalf("a new network counts as edited, or: %v", err)
 	}
 	file.Nodes = slices.DeleteFunc(file.Nodes, func(n cluster.Node) bool { return n.Machine() == "b" })
 	file.Anonymous = new(cluster.Quota)
-	if err := file.Save(path); err != nil || !EditsAnonymous(path) {
+	if err := file.Save(path); err != nil || AnonymousEdit(path) == nil {
 		t.Errorf("the edit of the anonymous quota is not noticed (%v)", err)
 	}
 	if err := Refresh(path); err != nil {
