@@ -3,12 +3,14 @@
 package operator_test
 
 import (
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -53,6 +55,7 @@ func TestARecoveryKeepsARevocationThatHasJustBeenMade(t *testing.T) {
 	n.Operate("team", "revoke", "payments")
 	n.Do(launch.Wipe, launch.All) // history's store is not in a node's folder
 	n.Stop()
+	n.Must(os.RemoveAll(filepath.Join(n.LoadFile().HistoryStore(), history.UnsealedDirectory))) // which has it only a moment later
 	n.Weft("recover", "--from", saved, "--out", out)
 	n.Weft("restore", "--cluster", devnet.ClusterFile(out), "--from", saved, "--machine", "127.0.0.1", "--dir", out)
 	n.Launch(devnet.Config{Dir: out})
