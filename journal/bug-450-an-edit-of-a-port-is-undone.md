@@ -13,3 +13,7 @@ It compares them too. The command is refused, and says how to keep the edit. So 
 Taking the command's value would spare that, but the leader can't tell an edit from an old copy, which would undo an edit in turn.
 
 `TestACommandUndoesNoEditOfANode` fails without the fix.
+
+## The same in a backup
+A second tester found that a backup saved the leader's list too, so a recovery put the old port back. A backup now keeps its own file's port if the gateway says that it serves that.
+An edited zone, or the port of a gateway that is down, is still saved as the leader has it. `TestABackupKeepsAnEditOfAGatewaysPort` fails without the fix.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -50,7 +52,10 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	k.useNodes(roster)
 	stale := k.rereadSettings()
 	file := *k.edited
-	file.Version, file.Nodes = roster.Version, roster.Nodes
+	file.Version, file.Nodes = roster.Version, k.withServedPorts(roster.Nodes)
+	if file.Validate() != nil { // the leader may have another node at such a port
+		file.Nodes = roster.Nodes
+	}
 	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
 		if file.History.Store, err = filepath.Abs(k.Cluster.HistoryStore()); err != nil {
 			return err
@@ -67,6 +72,18 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 		teams.Passed = lastUpTo(k.sealed.End().Last, before.Passed, before.Export)
 	}
 	return errors.Join(k.saveTeams(teams), stale)
+}
+
+// withServedPorts gives each gateway the port that its clients use. The leader does not know of an edit that only the gateway's file has.
+func (k *keeper) withServedPorts(listed []cluster.Node) []cluster.Node {
+	nodes, running := slices.Clone(listed), health.AskAll(k.net.WithRole(cluster.Gateway), protocol.Health, &protocol.None{})
+	for i, n := range nodes {
+		edited, err := k.edited.Node(n.Name)
+		if n.RPC = edited.RPC; err == nil && running[n.Name] != nil && slices.Equal(running[n.Name].Addrs, n.Addrs()) && k.edited.Version == k.nodesVersion {
+			nodes[i] = n
+		}
+	}
+	return nodes
 }
 
 // saveCluster writes the backup's own cluster file, and what vouches for it.

@@ -3,11 +3,13 @@
 package operator_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/teamadmin"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -22,5 +24,22 @@ func TestAnEditOfTheAnonymousQuotaReachesTheLog(t *testing.T) {
 	teams, err := teamadmin.List(t.Context(), n.Operator)
 	if n.Must(err); teams.Teams[0].Quota != (cluster.Quota{GasPerSecond: 7, StateBytes: 5000, Deploy: true}) {
 		t.Errorf("the quota is %+v", teams.Teams[0].Quota)
+	}
+}
+
+func TestABackupKeepsAnEditOfAGatewaysPort(t *testing.T) {
+	n := testnet.Start(t, devnet.Config{Shape: oneOfEach})
+	var ports node.Ports
+	defer ports.Release()
+	port, err := ports.Next()
+	n.Must(err)
+	n.EditFile(func(f *cluster.File) { f.Nodes[1].RPC = port })
+	n.Restart("gateway-0")
+	n.AwaitReady("gateway-0")
+	folder := filepath.Join(t.TempDir(), "backup")
+	n.Weft("backup", "--cluster", n.ClusterFile, "--to", folder)
+	saved, err := cluster.Load(filepath.Join(folder, cluster.FileName))
+	if n.Must(err); saved.Nodes[1].RPC != port {
+		t.Errorf("the gateway serves %s, and a recovery would give it %s", port, saved.Nodes[1].RPC)
 	}
 }
