@@ -423,6 +423,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
 | [477](bug-477-a-damaged-ledger-after-a-drop.md) | One flipped bit in the backup's ledger stopped a recovery, though every folder had survived | fixed |
 | [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
+| [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed |
+| [476](bug-476-orphans-filled-the-line.md) | Saved transactions that waited for a group were sent to their gateway again and again | fixed |
 
 ## Earlier bugs
 

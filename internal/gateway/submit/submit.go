@@ -101,8 +101,9 @@ func (p *Pipeline) report(report *protocol.ReportRequest) {
 
 // adoptOrphans finishes what lanes, other gateways, or this one before a restart, left in the log.
 func (p *Pipeline) adoptOrphans(ctx context.Context) {
-	request := &protocol.OrphansRequest{Gateway: p.env.Self.Name, AgeMs: uint32(orphanAge.Milliseconds())}
 	for ; ctx.Err() == nil; time.Sleep(adoptEvery) {
+		request := &protocol.OrphansRequest{Gateway: p.env.Self.Name, AgeMs: uint32(orphanAge.Milliseconds())}
+		p.world.Await(func() { request.Known = p.pool.KnownOrphans() })
 		orphans, _, err := peers.AskLeader(ctx, p.env.Network, protocol.Orphans, request)
 		if err != nil {
 			continue
@@ -111,7 +112,7 @@ func (p *Pipeline) adoptOrphans(ctx context.Context) {
 			p.world.Post(func() { p.pool.AdoptAll(orphans) })
 		}
 		// Under overload all are only slow: don't list them so often.
-		time.Sleep(time.Duration(len(orphans.Entries)) * adoptEvery / 1000)
+		time.Sleep(min(time.Duration(len(orphans.Entries)+len(request.Known))*adoptEvery/1000, 4*adoptEvery))
 	}
 }
 

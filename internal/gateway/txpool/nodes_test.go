@@ -298,7 +298,7 @@ func (g *gateway) flush() { g.settle(g.Flush) }
 
 func (g *gateway) adoptOrphans() {
 	g.n.send(200*ms, g.isStopped, func() {
-		g.AdoptAll(g.n.rules.Orphans(&protocol.OrphansRequest{Gateway: g.name, AgeMs: 600}))
+		g.AdoptAll(g.n.rules.Orphans(&protocol.OrphansRequest{Gateway: g.name, AgeMs: 600, Known: g.KnownOrphans()}))
 		g.adoptOrphans()
 	})
 }

@@ -136,6 +136,9 @@ type Pool struct {
 	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
 	signers lru.BasicLRU[common.Hash, common.Address]
 
+	// orphans have been listed by the sequencers. See KnownOrphans.
+	orphans map[entry.Position]common.Hash
+
 	deadlines deadlines
 	late      lateResults
 	room      room
@@ -161,6 +164,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
 	p.deadlines.due = map[time.Duration][]*Request{}
+	p.orphans = map[entry.Position]common.Hash{}
 	p.room.init(config.Waiting)
 	p.senders.byTag = map[uint64]*sender{}
 	p.writes.byTag = map[uint64]*write{}

@@ -3,8 +3,11 @@ package txpool
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -101,6 +104,9 @@ func (p *Pool) Adopt(e *entry.Entry) {
 func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
 	voids := orphans.Void // in the order of the entries
 	for _, e := range orphans.Entries {
+		if len(p.orphans) < mostKnownOrphans {
+			p.orphans[e.Position] = e.Hash
+		}
 		if len(voids) == 0 || voids[0] != e.Position {
 			p.Adopt(e)
 			continue
@@ -115,6 +121,18 @@ func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
 			p.tryAgain(j)
 		}
 	}
+}
+
+// mostKnownOrphans keeps a request for orphans small.
+const mostKnownOrphans = 1 << 15
+
+// KnownOrphans returns those of AdoptAll's whose jobs know of them, and would gain nothing from hearing of them again. They may wait for as long as a group is down.
+func (p *Pool) KnownOrphans() []entry.Position {
+	maps.DeleteFunc(p.orphans, func(position entry.Position, hash common.Hash) bool {
+		j := p.find(hash)
+		return j == nil || j.replaces != position && (j.state != ordered || j.replaces > position)
+	})
+	return slices.Sorted(maps.Keys(p.orphans))
 }
 
 // adoptVoid is adopt, but it also returns the job of a resend that has yet to hear of this attempt, and is looking for it. That search may need history.

@@ -8557,15 +8557,36 @@ func (z *OrphansReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z OrphansRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *OrphansRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Gateway"
-	o = append(o, 0x82, 0xa7, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79)
-	o = msgp.AppendString(o, z.Gateway)
-	// string "AgeMs"
-	o = append(o, 0xa5, 0x41, 0x67, 0x65, 0x4d, 0x73)
-	o = msgp.AppendUint32(o, z.AgeMs)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Known == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Gateway"
+		o = append(o, 0xa7, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79)
+		o = msgp.AppendString(o, z.Gateway)
+		// string "AgeMs"
+		o = append(o, 0xa5, 0x41, 0x67, 0x65, 0x4d, 0x73)
+		o = msgp.AppendUint32(o, z.AgeMs)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Known"
+			o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
+			for za0001 := range z.Known {
+				o = msgp.AppendUint64(o, uint64(z.Known[za0001]))
+			}
+		}
+	}
 	return
 }
 
@@ -8599,6 +8620,29 @@ func (z *OrphansRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AgeMs")
 				return
 			}
+		case "Known":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Known")
+				return
+			}
+			if cap(z.Known) >= int(zb0002) {
+				z.Known = (z.Known)[:zb0002]
+			} else {
+				z.Known = make([]entry.Position, zb0002)
+			}
+			for za0001 := range z.Known {
+				{
+					var zb0003 uint64
+					zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Known", za0001)
+						return
+					}
+					z.Known[za0001] = entry.Position(zb0003)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8612,8 +8656,8 @@ func (z *OrphansRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z OrphansRequest) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Gateway) + 6 + msgp.Uint32Size
+func (z *OrphansRequest) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Gateway) + 6 + msgp.Uint32Size + 6 + msgp.ArrayHeaderSize + (len(z.Known) * (msgp.Uint64Size))
 	return
 }
 

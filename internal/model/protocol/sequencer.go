@@ -282,6 +282,8 @@ type Output struct {
 type OrphansRequest struct {
 	Gateway string // empty: any
 	AgeMs   uint32
+	// Known are, in order, the attempts that the gateway is dealing with already, so they need not be listed. A sequencer of version 2 lists them all the same.
+	Known []entry.Position `msg:",omitempty"`
 }
 
 // An OrphansReply holds a page of attempts, in nonce order for each sender.

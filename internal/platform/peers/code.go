@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,28 +16,31 @@ import (
 const (
 	// codePatience is short, because the next node is as likely to have the code.
 	codePatience = 5 * time.Millisecond
-	codeWithin   = 100 * time.Millisecond
+	// Whenever code has not come within codeWithin, its group is checked on.
+	codeWithin = 100 * time.Millisecond
+	// A question for code outlasts its last caller by codeWantedFor, and its answer is kept for as long.
+	codeWantedFor = time.Second
 )
 
 // ErrNoCode means that a contract's group is suspected to be down, and that no relay has given its code.
 var ErrNoCode = errors.New("the group that has the code does not answer")
 
 // Code returns the code with a hash, which the address has. It rarely depends on the address's own group, since relays have all code that was ever called.
+// After ErrNoCode the question stays open for a while, so a caller that asks again gets an answer however late that comes.
 func (n *Network) Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {
-	g := n.Placement().GroupOf(address)
 	for {
-		try, cancel := context.WithTimeout(ctx, codeWithin)
-		relays := n.Relays() // none once the network is closed
-		members := slices.Concat(n.Hosts(g), relays[:min(len(relays), 1)])
-		reply, err := Ask(try, members, protocol.Code, &protocol.CodeRequest{Hash: hash}, codePatience)
-		cancel()
-		switch {
-		case err == nil:
-			return reply.Code, nil
-		case ctx.Err() != nil || len(members) == 0:
-			return nil, err
-		case n.GroupSuspected(g):
-			return nil, ErrNoCode
+		q := n.wantCode(address, hash)
+		select {
+		case <-q.done:
+			if !errors.Is(q.err, errUnwanted) {
+				return q.code, q.err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(codeWithin):
+			if n.GroupSuspected(n.Placement().GroupOf(address)) {
+				return nil, ErrNoCode
+			}
 		}
 	}
 }
@@ -57,4 +61,67 @@ func (n *Network) OldCode(ctx context.Context, w *entry.Work, hash common.Hash) 
 		return nil, err
 	}
 	return reply.Code, nil
+}
+
+var errUnwanted = errors.New("nobody waits for the code")
+
+// A codeQuestion is shared by all who want one code.
+type codeQuestion struct {
+	wantedAt atomic.Int64
+	done     chan struct{}
+	code     []byte
+	err      error
+}
+
+func (n *Network) wantCode(address common.Address, hash common.Hash) *codeQuestion {
+	found, isOpen := n.codeQuestions.LoadOrStore(protocol.CodeRef{Address: address, Hash: hash}, &codeQuestion{done: make(chan struct{})})
+	q := found.(*codeQuestion)
+	if q.wantedAt.Store(now()); isOpen {
+		return q
+	}
+	go func() {
+		forget := func() { n.codeQuestions.Delete(protocol.CodeRef{Address: address, Hash: hash}) }
+		if q.code, q.err = n.askForCode(q, address, hash); q.err != nil {
+			forget()
+		} else {
+			time.AfterFunc(codeWantedFor, forget)
+		}
+		close(q.done)
+	}()
+	return q
+}
+
+// askForCode asks for as long as the code is wanted. It begins anew only if other nodes should have it by now.
+func (n *Network) askForCode(q *codeQuestion, address common.Address, hash common.Hash) ([]byte, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	type answer struct {
+		reply *protocol.CodeReply
+		err   error
+	}
+	answers, asked := make(chan answer, 1), n.holdersOfCode(address)
+	Go(ctx, asked, protocol.Code, &protocol.CodeRequest{Hash: hash}, codePatience, func(reply *protocol.CodeReply, err error) { answers <- answer{reply, err} })
+	isNew := func(m *Member) bool { return !slices.Contains(asked, m) }
+	for {
+		select {
+		case a := <-answers:
+			if a.err != nil {
+				return nil, a.err
+			}
+			return a.reply.Code, nil
+		case <-time.After(codeWithin):
+		}
+		if now()-q.wantedAt.Load() > int64(codeWantedFor) {
+			return nil, errUnwanted
+		}
+		if holders := n.holdersOfCode(address); len(holders) == 0 || slices.ContainsFunc(holders, isNew) {
+			cancel()
+			return n.askForCode(q, address, hash)
+		}
+	}
+}
+
+func (n *Network) holdersOfCode(address common.Address) []*Member {
+	relays := n.Relays() // none once the network is closed
+	return slices.Concat(n.Hosts(n.Placement().GroupOf(address)), relays[:min(len(relays), 1)])
 }

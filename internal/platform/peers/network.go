@@ -72,6 +72,8 @@ type Network struct {
 	code         codeUploads
 	log          atomic.Uint64
 	pruned       atomic.Uint64 // see Pruned
+
+	codeQuestions sync.Map // of *codeQuestion, by protocol.CodeRef
 }
 
 type directory struct {

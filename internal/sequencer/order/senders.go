@@ -220,7 +220,7 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 			if size >= limits.OrphansBytes || len(reply.Entries) >= maxOrphans {
 				return reply
 			}
-			if orphaned(a) {
+			if _, isKnown := slices.BinarySearch(request.Known, a.Entry.Position); orphaned(a) && !isKnown {
 				reply.Entries, size = append(reply.Entries, a.Entry), size+a.Entry.Msgsize()
 				if a.Verdict == entry.Void {
 					reply.Void = append(reply.Void, a.Entry.Position)

@@ -1,0 +1,42 @@
+package peers_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+func TestCodeThatComesLateIsTakenAndNotAskedForAgain(t *testing.T) {
+	for name, source := range map[string]string{"from its host": "host-0-0", "from a relay, while its group is down": "sequencer-0"} {
+		t.Run(name, func(t *testing.T) {
+			c := nodetest.New(t, cluster.Shape{Gateways: 1})
+			var open, repeated atomic.Int32
+			far := c.Start(source, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+			protocol.Code.Handle(far.Server, func(context.Context, *protocol.CodeRequest) (*protocol.CodeReply, error) {
+				repeated.Add(open.Add(1) - 1)
+				defer open.Add(-1)
+				time.Sleep(300 * time.Millisecond) // its distance
+				return &protocol.CodeReply{Code: []byte{1}}, nil
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			network, err := c.Dial("gateway-0"), peers.ErrNoCode
+			for errors.Is(err, peers.ErrNoCode) {
+				_, err = network.Code(ctx, common.Address{}, common.Hash{1})
+			}
+			if err != nil || repeated.Load() > 0 {
+				t.Errorf("it ended with %v, after %d questions that overlapped", err, repeated.Load())
+			}
+		})
+	}
+}
