@@ -14,3 +14,8 @@ The request names the attempts that the gateway is dealing with (`Pool.KnownOrph
 
 ## Cost
 `OrphansRequest` has a new field, `Known`, of up to 32,768 positions. A leader of the release before ignores it.
+
+## After the group's return
+With that alone, the tester's network was still not well 45 s after the group had returned. The retries queue on the line for longer than a witness lasts, are turned down, and queue again.
+Now only 256 KiB of the attempts that follow a stale one are on their way at once (`staleBytes`, in `txpool/direct.go`). The same case was then well after 17 s, in one run.
+`TestABacklogThatOutlastsItsWitnessesOnANarrowLineDrains` fails without that. Other calls still wait behind the first round of retries, and a lane's attempts are not paced in this way.

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 )
@@ -20,9 +21,18 @@ const (
 	lightRun = fair.SlowRun / 6
 )
 
+// Attempts that queue on a narrow line for longer than a witness lasts are all turned down, and would queue again. So only staleBytes of those are on their way at once.
+const staleBytes = limits.CodePieceBytes
+
 // submit makes the attempt of a job whose keys are not hot.
 func (p *Pool) submit(j *job) {
 	d, run := j.prepared, j.prepared.run
+	if j.nature.wasStale && p.resubmittedBytes >= staleBytes {
+		p.rest(j, forLine)
+		return
+	} else if j.nature.wasStale {
+		j.resubmittedBytes = len(j.tx.Raw) + keyBytes*len(d.reads)
+	}
 	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer}
 	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
 	a.Time, a.Ancestry = run.Block()
@@ -204,6 +214,9 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 			}
 		}
 		p.sendCode(j, missing)
+	case protocol.Stale:
+		j.nature.wasStale = true
+		p.tryAgain(j)
 	case protocol.OtherBlock:
 		p.arrivedLate(j)
 		p.tryAgain(j)

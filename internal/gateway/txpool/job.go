@@ -75,6 +75,8 @@ type job struct {
 	replaces entry.Position // its last void attempt
 	// voidBytes is about what the sequencers keep of that.
 	voidBytes int
+	// resubmittedBytes is about the size of its last attempt, if that followed a stale one.
+	resubmittedBytes int
 	bill
 
 	nature     nature
@@ -110,6 +112,7 @@ type nature struct {
 	exact      bool          // the sequencers take only an exact attempt
 	insists    bool          // see protocol.Offered
 	isCopy     bool          // the updates had named it before its signature was checked
+	wasStale   bool          // a witness expired on the way to the log. See staleBytes
 	funded     bool          // its sender was seen to have the value
 	dryRuns    int           // that did not confirm a refusal
 	failures   int           // rests so far
@@ -193,6 +196,9 @@ func (p *Pool) count(j *job, n int) {
 	if j.state != ended {
 		p.inState[j.state] += n
 	}
+	if j.state == submitted {
+		p.resubmittedBytes += n * j.resubmittedBytes
+	}
 }
 
 // enqueue puts a job in a state in which it waits its turn.
@@ -236,6 +242,7 @@ const (
 	forRival     cause = "too many transactions are waiting, and another with the same sender and nonce is under way"
 	forLaneGroup cause = "too many transactions are waiting, and a group that this one needs is not answering the lane in time"
 	forBusyLane  cause = "too many transactions are waiting, and the lane could not take this one"
+	forLine      cause = "too many transactions are waiting, and the line to the sequencers is full"
 	forDryRun    cause = "too many transactions are waiting, and what this one would do has yet to be found out"
 	forBlock     cause = "too many transactions are waiting, and the blocks have no room for this one's logs"
 )

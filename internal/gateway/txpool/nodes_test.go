@@ -54,6 +54,8 @@ type node struct {
 	repeats bool
 	// holdsAttempts holds only the submissions that have any, so that the sequencers go on naming its lane.
 	holdsAttempts bool
+	// perSubmittedByte, unless it is 0, makes its line to the leader a narrow one.
+	perSubmittedByte, lineFreeAt time.Duration
 
 	losesReports     bool          // of its lane
 	takesOffersAfter time.Duration // its lane acknowledges them at once all the same
@@ -189,6 +191,10 @@ func (l *loop) Slots(group entry.Group, request *protocol.SlotsRequest, done fun
 func (l *loop) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
 	encoded, _ := request.MarshalMsg(nil) // the sequencer stamps its own copy
 	due := l.n.now + l.n.logTakes
+	if l.perSubmittedByte > 0 {
+		l.lineFreeAt = max(l.lineFreeAt, due) + time.Duration(len(encoded))*l.perSubmittedByte
+		due = l.lineFreeAt
+	}
 	hasAttempts := len(request.Submissions) > 0
 	l.ask(submissions, func() bool { return l.n.now < due || l.n.stalled || l.holdsAttempts && hasAttempts }, func() func() {
 		request := new(protocol.SubmitRequest)

@@ -136,6 +136,8 @@ type Pool struct {
 	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
 	signers lru.BasicLRU[common.Hash, common.Address]
 
+	// resubmittedBytes is the sum over the jobs that are submitted.
+	resubmittedBytes int
 	// orphans have been listed by the sequencers. See KnownOrphans.
 	orphans map[entry.Position]common.Hash
 
