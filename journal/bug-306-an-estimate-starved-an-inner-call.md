@@ -37,3 +37,6 @@ To count only the failed calls would miss a contract that looks at its gas and s
 
 `TestAnEstimateCoversAnInnerCallOfAContractThatRecordsItsGas` has those three cases, and each fails without the fix. An estimate keeps four bytes for each word of its logs.
 A choice that shows only in the very word that holds the gas, and fails no call, can still go unseen.
+
+A tester broke the first form of that, which made only one run with nearly all the gas. Words that follow the gas, such as dice or its lowest byte, were the same there by chance, and the estimate became 16,777,216.
+A word that differs is now looked at in up to 20 runs, with uneven amounts down to half of the gas. It is left out if it changes in the first, or more than once. `TestAnEstimateIsCloseHoweverAContractRecordsItsGas` fails with the first form.

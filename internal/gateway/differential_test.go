@@ -309,3 +309,19 @@ func TestAnEstimateCoversAnInnerCallOfAContractThatRecordsItsGas(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEstimateIsCloseHoweverAContractRecordsItsGas(t *testing.T) {
+	u, coins := newUser(t), program.New().Op(vm.GAS, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.KECCAK256)
+	for i := range 20 {
+		coins.Op(vm.DUP1).Push(i).Op(vm.SHR).Push(1).Op(vm.AND).Push(32 * i).Op(vm.MSTORE)
+	}
+	for name, code := range map[string]*program.Program{
+		"across two words": program.New().Op(vm.GAS).Push(1).Op(vm.MSTORE),
+		"in millions":      program.New().Push(1_000_000).Op(vm.GAS, vm.DIV, vm.PUSH0, vm.MSTORE),
+		"as tossed coins":  coins,
+	} {
+		if gas := number(u.call("eth_estimateGas", object{"to": u.deploy(code.Push(640).Op(vm.PUSH0, vm.LOG0))})); gas > 30_000 {
+			t.Errorf("%s: the estimate is %d", name, gas)
+		}
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -291,17 +290,16 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 	}
 	// Success is not enough, since a caller may go on after an inner call has run out of gas. A try must have the effects of that run.
 	wanted := effectsOf(result)
+	prober := gasProber{most: most, all: wanted, last: wanted, changes: make([]uint8, len(wanted.parts))}
+	prober.run = func(gas uint64) (effects, error) { return s.effectsWith(ctx, gas) }
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
 	short, enough := max(least, result.PeakGas, result.GasUsed)-1, most
-	withNearlyAll := sync.OnceValues(func() (effects, error) { return s.effectsWith(ctx, most-most/128) })
 	for try, step := short+1, short/32; enough-short > max(1, enough/64); try, step = min(short+step, (short+enough)/2), 2*step {
 		got, err := s.effectsWith(ctx, try)
-		isEnough := got.shape == wanted.shape
-		if err == nil && isEnough && got.digest != wanted.digest {
-			var nearly effects
-			nearly, err = withNearlyAll()
-			isEnough = got.differsOnlyInGas(&wanted, &nearly)
+		if err != nil {
+			return 0, nil, err
 		}
+		isEnough, err := prober.isEnough(&got)
 		if err != nil {
 			return 0, nil, err
 		} else if isEnough {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // effects sum up what a run leaves behind, so that runs with different gas can be compared.
@@ -48,16 +49,59 @@ func effectsOf(result *evm.Result) (e effects) {
 	return e
 }
 
-// differsOnlyInGas compares the effects with those of the run with all the gas, which have the same shape. A contract may record the gas
-// that is left, so the parts that differ even with nearly all of it don't count. One of them might hide that a call has failed, so no more may.
-func (e *effects) differsOnlyInGas(all, nearly *effects) bool {
-	if nearly.shape != all.shape || e.failedFrames > all.failedFrames {
-		return false
+// gasProbes are enough that a part with only two values is hardly ever taken for a steady one.
+const gasProbes = 20
+
+// A gasProber finds out which parts of a call's effects merely record the gas that is left. It runs the call with less and less, down to half
+// of the most. A part that changes at once, or more than once, follows the gas. One that changes only once shows that some gas was needed.
+type gasProber struct {
+	run       func(gas uint64) (effects, error)
+	most      uint64
+	all, last effects // with the most gas, and in the last probe
+	probes    uint64
+	changes   []uint8 // of each part
+}
+
+// isEnough reports whether a run had the effects of that with all the gas, but for such parts. One of those might hide that a call has failed, so no more may.
+func (p *gasProber) isEnough(got *effects) (bool, error) {
+	if got.shape == p.all.shape && got.digest == p.all.digest {
+		return true, nil
 	}
-	for i, part := range all.parts {
-		if e.parts[i] != part && nearly.parts[i] == part {
-			return false
+	if !got.isLike(&p.all) {
+		return false, nil
+	}
+	for i, part := range p.all.parts {
+		for got.parts[i] != part && p.changes[i] < 2 {
+			if p.probes == gasProbes {
+				return false, nil
+			}
+			if err := p.probe(); err != nil {
+				return false, err
+			}
 		}
 	}
-	return true
+	return true, nil
+}
+
+func (e *effects) isLike(all *effects) bool {
+	return e.shape == all.shape && e.failedFrames <= all.failedFrames
+}
+
+func (p *gasProber) probe() error {
+	step := p.most / 2 / gasProbes
+	next, err := p.run(p.most - 1 - p.probes*step - entry.Mix(1, p.probes)%(step/2+1)) // so that its low bits vary too
+	if p.probes++; err != nil || !next.isLike(&p.all) {
+		return err
+	}
+	weight := uint8(1)
+	if p.probes == 1 {
+		weight = 2
+	}
+	for i, part := range next.parts {
+		if part != p.last.parts[i] {
+			p.changes[i] += weight
+		}
+	}
+	p.last = next
+	return nil
 }
