@@ -15,3 +15,7 @@ The test found the reverse too. The later nonce can come first, and holds its sh
 
 ## Cost
 Near a full quota, a sender's nonces go one at a time, and one that was overtaken waits for about 0.4 s. What other senders of the team have under way still counts against the quota as it was predicted.
+
+## A gap in the first fix
+A tester sent eight such nonces in random order, and 1 to 5 of 60 senders were still refused. The pool looked for later nonces before the dry run, and one could be admitted during it.
+It now looks in the very step in which the quota refuses. `TestANonceIsNotRefusedForALaterOneThatIsAdmittedDuringItsDryRun` fails without that.

@@ -34,7 +34,7 @@ func (p *Pool) confirmRefusal(j *job) {
 			p.end(j, err)
 		case s.hasPassed(j):
 			p.wake(j)
-		case s.ended < j.tx.Nonce, s.hasSentAhead(j):
+		case s.ended < j.tx.Nonce:
 			p.restForSender(j)
 		default:
 			p.world.DryRun(j.client.name, j.tx, func(run DryRun, err error) {
@@ -51,9 +51,9 @@ func (p *Pool) restForSender(j *job) {
 	p.watchSender(j.sender)
 }
 
-// hasSentAhead reports whether a later nonce is at the lane. It holds a part of the quota which the job has the better claim to, until the lane returns it.
+// hasSentAhead reports whether a later nonce is under way. It holds a part of the quota which the job has the better claim to, until it comes back to wait.
 func (s *sender) hasSentAhead(j *job) bool {
-	return slices.ContainsFunc(s.jobs.From(j.tx.Nonce+1), func(later *job) bool { return later.state == atLane && later.admitted != nil })
+	return slices.ContainsFunc(s.jobs.From(j.tx.Nonce+1), func(later *job) bool { return later.charge != nil && !later.state.isWaiting() })
 }
 
 // A DryRun is what a transaction would do right after a position.
@@ -70,6 +70,9 @@ func (p *Pool) judgeDryRun(j *job, run DryRun, err error) {
 	switch {
 	case refusal == protocol.Postponed:
 		p.postpone(j)
+	case refusal != nil && refusal.OfRun && j.sender.hasSentAhead(j):
+		refusal.Counted.Withdraw()
+		p.restForSender(j)
 	case refusal != nil:
 		p.refuseAsked(j, refusal, p.confirmRefusal)
 	case j.nature.dryRuns == mostDryRuns:

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // The faucet is heavy, appends its caller to a list, and always pays 100 wei.
@@ -76,22 +77,26 @@ func TestACallIsNotRefusedForDeployingWhatExistsAlready(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// Each call writes the same 30 slots of its caller, and the quota has room for that only once.
+// startRecords returns a contract whose calls all write the same 30 slots of their caller. The quota has room for that only once.
+func startRecords(t *testing.T) (*network, *gateway, account, common.Address) {
+	records, code := addressIn(0, "records"), program.New()
+	for slot := range 30 {
+		code.Push(1).Push(slot).Op(vm.CALLER, vm.ADD, vm.SSTORE)
+	}
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{records: {Code: code.Op(vm.PUSH0, vm.SLOAD).Bytes()}}})
+	n.perGas = time.Nanosecond
+	g, a := n.gateways[0], n.newAccount()
+	g.take(n.newAccount().light(0, records, nil)).runs(time.Second)
+	g.take(a.into(0, 0)).runs(time.Second)
+	n.heat(entry.Key{Address: records})
+	g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 9000})
+	return n, g, a, records
+}
+
 func TestANonceIsNotRefusedForStateThatAnotherOfItsSenderAdds(t *testing.T) {
 	for name, order := range map[string][]uint64{"in order": {1, 2}, "the later one first": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
-			records, code := addressIn(0, "records"), program.New()
-			for slot := range 30 {
-				code.Push(1).Push(slot).Op(vm.CALLER, vm.ADD, vm.SSTORE)
-			}
-			n := start(t, setup{contracts: map[common.Address]cluster.Account{records: {Code: code.Op(vm.PUSH0, vm.SLOAD).Bytes()}}})
-			n.perGas = time.Nanosecond
-			g, a := n.gateways[0], n.newAccount()
-			g.take(n.newAccount().light(0, records, nil)).runs(time.Second)
-			g.take(a.into(0, 0)).runs(time.Second)
-			n.heat(entry.Key{Address: records})
-			g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 9000})
-
+			n, g, a, records := startRecords(t)
 			var all []*submission
 			g.holdQuestions[offers] = true
 			for _, nonce := range order {
@@ -106,4 +111,30 @@ func TestANonceIsNotRefusedForStateThatAnotherOfItsSenderAdds(t *testing.T) {
 			n.isLeftEmpty()
 		})
 	}
+}
+
+// The first nonce's prediction is refused for room that is free again by the time that the second comes.
+func TestANonceIsNotRefusedForALaterOneThatIsAdmittedDuringItsDryRun(t *testing.T) {
+	n, g, a, records := startRecords(t)
+	tx := a.light(1, records, nil)
+	_, release, _ := g.meter.Extend(keyless, tx, protocol.Addition{StateBytes: 3000})
+	g.holdAnswers[dryRuns] = true
+	first := g.takeFrom(keyless, tx)
+	n.pass(20 * ms)
+	release()
+	second := g.takeFrom(keyless, a.light(2, records, nil))
+	n.until("the second is offered", promptly, func() bool { return g.Status().InState["lane"] == 1 })
+	g.holdAnswers[dryRuns] = false
+	first.runs(2 * time.Second)
+	second.runs(time.Second)
+}
+
+func TestATrueRefusalComesThoughLaterNoncesAreAdmitted(t *testing.T) {
+	n, g, a, records := startRecords(t)
+	g.takeFrom(keyless, n.newAccount().light(0, records, nil)).runs(time.Second)
+	first := g.takeFrom(keyless, a.light(1, records, nil))
+	for nonce := range uint64(8) {
+		g.takeFrom(keyless, a.light(2+nonce, addressIn(0, "nobody"), nil))
+	}
+	first.isRefused(2*time.Second, "quota exceeded")
 }

@@ -35,6 +35,7 @@ const (
 	outcomes
 	updates
 	coreWork // likewise
+	dryRuns
 	others
 	topics
 )
@@ -414,7 +415,7 @@ func (g *gateway) DryRun(_ string, tx *evm.Tx, done func(txpool.DryRun, error)) 
 		run = txpool.DryRun{Result: predict.OnState(evm.NewMachine(cluster.DevChainID), env, tx, latestState{g}), After: head.Position}
 		return run.Aborted
 	}
-	g.ask(others, meetsGroupThatIsDown, func() func() { return func() { done(run, nil) } })
+	g.ask(dryRuns, meetsGroupThatIsDown, func() func() { return func() { done(run, nil) } })
 }
 
 type latestState struct{ g *gateway }
