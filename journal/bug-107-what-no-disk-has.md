@@ -37,3 +37,18 @@ The same review closed one more way in which a recovery passed over a disk that 
 ## A limit, and no longer a listed bug
 The argument was checked once more, and holds: the signed transactions are on no disk. What could be mended was the position that a recovery names, which is [bug 313](bug-313-a-recovery-vouched-for-replaced-records.md#the-second-fix-no-majority-is-trusted).
 The marked test became `TestARecoveryWithoutAnySurvivorNamesWhatItKeeps`, which asserts what is kept: the recovery claims none of the lost positions, and the restored network has exactly the effects of the receipts up to the one that it names.
+
+## What a surviving disk had got, and had not written
+A tester of recoveries killed all nodes and recovered from a relay's folder, which lacked the last 5 s of receipts, against the manual. Its archive has no write-ahead log.
+The argument above also let history's writer hold up to a minute of the log only in memory, and a running backup wait for the next segment. Each now writes what it has:
+
+| Survivor | Writes | Loses about |
+|---|---|---|
+| A relay | each batch to a journal as it arrives (`relay/journal.go`), which it and a recovery read | one sync |
+| History's writer | its new transactions to `unsealed`, every 200 ms | 250 ms and one upload |
+| A running backup | the unsealed batches in every round, unless each round brings a segment | 5 to 10 s |
+
+Those times are by design, and were not measured. To flush the archive more often would make thousands of small files, and Pebble's own log ends the process on a full disk.
+The cost is that a relay writes the log twice, and that history's store gets it once more, uncompressed: at full load several times the bytes of its segments, in up to five objects a second. No receipt waits for any of it.
+
+`TestARecoveryKeepsWhatAKilledProcessHadGot` and `TestARelayKeepsWhatItHadNotFlushed` fail without these. What no surviving disk has got stays lost, so the bug is listed again, with `TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft`.

@@ -53,3 +53,12 @@ Files that `470fde3b` wrote keep their low numbers until they are compacted away
 The sequencers' own files were read for the same fault: the table's runs have random names, and a Raft segment's checksums continue those of the segment before it.
 
 A reviewer laid old copies over two hosts, a relay and a sequencer with `cp -a` under load, and then each host's replica over that host. With the other replicas down, all of 800 reads were right, and `weft verify` found no mismatch. The test fails without `skipNumbers`.
+
+## The first release's files
+A reader of this page saw that those could still be swapped, and a test showed it: a table or blob file of another copy gave its values.
+
+Each such file now gets a mark when this release first opens it: an empty file whose name has the file's digest (`database/digests.go`). A copy that is laid over the folder can add marks, but change none.
+If a file's own checksums hold and a mark differs, the database is damaged, and does not open. To rewrite the files instead would need room for them twice, and no compaction of Pebble's is sure to rewrite a blob file.
+
+The first opening reads those files twice, and so does any after their times have changed. A folder that was mixed before that first opening can't be told, and neither can a swapped file that has the very same time.
+`TestAnotherCopysFileOfTheFirstReleaseIsDamage` fails without the fix.

@@ -56,3 +56,7 @@ A third developer went through the argument above, and agrees. One more way is t
 The argument was checked once more, and holds: the newer state is on no disk, and the log that made it is pruned. Nothing cheap is left, since the host already turns to history where there is any.
 So the promises state it: without history, a group comes back only from a disk that is no older than the retention.
 The marked test became `TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState`, which asserts what is kept: the host says why it is down, and answers no read at a position that it never reached.
+
+## Listed again
+It loses data, so it is an open bug again, with `TestWithoutHistoryAGroupOutlivesAllButAnOldDisk`. To keep a group's entries for an absent host, up to a budget of bytes, was weighed once more, and was not built.
+It would help a lightly used network, but only moves the point, as above.

@@ -38,7 +38,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | fixed |
 | [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
 | [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
-| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | open |
 | [34](bug-34-a-group-on-other-machines.md) | A group that returned on other machines was never used again | fixed |
 | [35](bug-35-missing-blob-file.md) | One missing blob file crashed a node at every start | fixed |
 | [36](bug-36-a-group-that-answers-only-pings.md) | A group that answered only pings blocked transactions that did not touch it | fixed |
@@ -112,7 +112,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [104](bug-104-a-store-given-up-for-a-history-with-a-gap.md) | A damaged archive host gave up its store although history had a gap | fixed |
 | [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
 | [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
-| [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | open |
 | [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed |
 | [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
 | [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
@@ -415,6 +415,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
+| [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | the procedure is mended |
 | [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
 | [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |
 | [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |

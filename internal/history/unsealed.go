@@ -69,7 +69,7 @@ func (u *unsealed) dropSealed(ctx context.Context, store objects.Store, log, seq
 func (u *unsealed) hasNews() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return slices.ContainsFunc(u.batches, func(b *entry.Batch) bool { return len(b.Entries)+len(b.Settled)+len(b.Teams) > 0 })
+	return slices.ContainsFunc(u.batches, (*entry.Batch).HasNews)
 }
 
 // save gives them to a store, as one more object.

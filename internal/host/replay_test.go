@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/mover"
+	"weft.dev/weft/lab/known"
 )
 
 // A counter leaves its group and comes back, and the other arrives. All that the group then replays, with a loss of power on the way.
@@ -159,8 +160,8 @@ func TestHistoryProvesHowFarItsResultsReach(t *testing.T) {
 	}
 }
 
-// The only disk that is left is older than the retention, and there is no history. So no copy of the newer state exists.
-func TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState(t *testing.T) {
+// withOnlyAnOldDisk leaves a group one disk, which is older than the retention, and no history. So no copy of the newer state exists.
+func withOnlyAnOldDisk(t *testing.T) *hosttest.Rig {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Stop(first)
@@ -171,6 +172,23 @@ func TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState(t *tes
 	}
 	r.Outlast()
 	r.StartHost(first)
+	return r
+}
+
+func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
+	known.Bug(t, 33).FailsWith("the group is lost")
+	r := withOnlyAnOldDisk(t)
+	r.Until("it is ready", func() bool {
+		why := r.Env(first).NotReady()
+		if strings.Contains(why, "the log no longer reaches back there") {
+			t.Fatal("the group is lost: ", why)
+		}
+		return why == ""
+	})
+}
+
+func TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState(t *testing.T) {
+	r := withOnlyAnOldDisk(t)
 	r.Until("it says why it is down", func() bool { return strings.Contains(r.Env(first).NotReady(), "the log no longer reaches back there") })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

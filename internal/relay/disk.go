@@ -75,7 +75,7 @@ func (r *Relay) open() error {
 	}
 	r.disk.Lock()
 	defer r.disk.Unlock()
-	r.archive = a
+	r.archive, r.opened = a, a.Head()
 	r.durable.Store(a.Head().Seq)
 	r.flushedAt.Store(new(time.Now()))
 	r.recent.restart(a.Head(), a.Placements())

@@ -51,6 +51,7 @@ type Relay struct {
 
 	disk    sync.RWMutex      // held for reading while the archive is in use
 	archive *logstore.Archive // nil while it is being replaced
+	opened  protocol.Head     // where it ended when it was opened
 	copying chan struct{}     // holds a value while a copy is under way, or waits to be adopted
 
 	stopped chan struct{}
@@ -204,7 +205,11 @@ func (r *Relay) use(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail, r.scrub, r.mend} {
+	jobs := []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail, r.scrub, r.mend}
+	if r.standalone {
+		jobs = append(jobs, r.keepJournal)
+	}
+	for _, work := range jobs {
 		workers.Go(func() { stop(work(ctx)) })
 	}
 	workers.Wait()

@@ -283,3 +283,6 @@ func (o *Outcome) Keep(g Group) *Outcome {
 	}
 	return &kept
 }
+
+// HasNews is false for the batches by which an idle log makes its empty blocks.
+func (b *Batch) HasNews() bool { return len(b.Entries)+len(b.Settled)+len(b.Teams) > 0 }

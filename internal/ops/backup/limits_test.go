@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/lab/known"
 )
 
 // The last transactions are on no disk that is left. The recovery must not claim them, and must keep all that it names.
@@ -17,4 +18,15 @@ func TestARecoveryWithoutAnySurvivorNamesWhatItKeeps(t *testing.T) {
 	}
 	bringBack(t, r, b)
 	checkSums(t, r, recovery.SavedPosition)
+}
+
+func TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft(t *testing.T) {
+	known.Bug(t, 107).FailsWith("had a receipt")
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	outrunHistory(t, r, b)
+	recovery, err := b.Recover(t.Context(), nil)
+	if mustSucceed(t, err); recovery.Position < r.Last() {
+		t.Errorf("position %d had a receipt, but the recovery ends at %d", r.Last(), recovery.Position)
+	}
 }

@@ -152,7 +152,20 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		r.unreadable, options.Dir = true, work.in("empty").path
 		r.archive, err = logstore.Open(options)
 	}
-	return r, err
+	if err != nil {
+		return nil, err
+	}
+	journal := &logstore.Journal{FS: work.fs, Dir: work.in(archiveFolder).path}
+	for batches, err := range journal.After(r.archive.Head()) {
+		if err != nil {
+			return nil, errors.Join(err, r.archive.Close())
+		}
+		if err := r.archive.Write(batches); err != nil { // which writes only to memory, but reads the archive
+			b.Log.Warn("going without the rest of a survivor's journal", "folder", from.path, "error", err)
+			break
+		}
+	}
+	return r, nil
 }
 
 // fromRaft returns the batches of the Raft log after one, up to another.

@@ -78,6 +78,9 @@ func Open(dir string, f compat.Format, options *pebble.Options) (*pebble.DB, err
 		if err := guard.findMissing(dir); err != nil {
 			return nil, err
 		}
+		if err := checkDigests(guard.FS, dir, guard.live); err != nil {
+			return nil, err
+		}
 	}
 	if err := checkRoom(options.FS, dir); err != nil {
 		return nil, err
@@ -146,7 +149,8 @@ type blobGuard struct {
 	log     pebble.Logger
 	damaged func(error)
 	dir     string
-	missing []string // in dir, as are the others
+	live    []string // in dir, as are the others
+	missing []string
 	strays  []string // no part of the database, but with the number of a file that is
 	sizes   blobSizes
 }
@@ -165,7 +169,7 @@ func (g *blobGuard) findMissing(dir string) error {
 		return err
 	}
 	slices.Sort(present)
-	g.sizes, g.strays = sizes, nil
+	g.live, g.sizes, g.strays = slices.Clone(live), sizes, nil
 	for _, name := range live {
 		number, isBlob := strings.CutSuffix(name, ".blob")
 		twin := number + ".sst"

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/compat"
 )
 
 // get returns nil if the read fails.
@@ -112,6 +114,42 @@ func TestAnotherDatabasesFilesGiveNoWrongValue(t *testing.T) {
 				t.Errorf("with the other's %v files (a copy: %v), the keys have %.5q and %q", endings, isCopy, large, small)
 			}
 			noError(t, db.Close())
+		}
+	}
+}
+
+// A firstReleasesDisk keeps skipNumbers from having any effect.
+type firstReleasesDisk struct{ vfs.FS }
+
+func (d firstReleasesDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if len(d.PathBase(name)) > len("temporary.000000.dbtmp") && strings.HasSuffix(name, ".dbtmp") {
+		name = "/skipped"
+	}
+	return d.FS.Create(name, category)
+}
+
+func TestAnotherCopysFileOfTheFirstReleaseIsDamage(t *testing.T) {
+	for _, ending := range []string{".blob", ".sst"} {
+		own, other, same := vfs.NewMem(), vfs.NewMem(), vfs.NewMem()
+		for letter, disk := range map[string]vfs.FS{"x": own, "y": other} {
+			db := openSample(t, firstReleasesDisk{disk}, func(err error) { t.Error(err) })
+			noError(t, db.Set([]byte("in a blob"), []byte(strings.Repeat(letter, 200)), pebble.NoSync))
+			noError(t, errors.Join(db.Set([]byte("in a table"), []byte(letter), pebble.NoSync), db.Flush(), db.Close()))
+		}
+		_, err := vfs.Clone(own, same, sampleDir, sampleDir)
+		noError(t, err)
+		for range 2 { // the upgrade, and then a true copy
+			noError(t, openSample(t, own, func(err error) { t.Error(err) }).Close())
+			overlay(t, same, own, ending)
+		}
+
+		overlay(t, other, own, ending)
+		db, err := Open(sampleDir, compat.Store, Options(own, quiet, func(error) {}))
+		if err == nil {
+			t.Errorf("with the other's %s file, the keys have %.5q and %q", ending, get(db, "in a blob"), get(db, "in a table"))
+			noError(t, db.Close())
+		} else if !IsDamage(err) {
+			t.Error(err)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func skipNumbers(disk vfs.FS, dir string) error {
 			highest = max(highest, number)
 		}
 	}
-	name := fmt.Sprintf("temporary.%d.dbtmp", highest+1+rand.Uint64N(widestSkip))
+	name := fmt.Sprintf("temporary.%d.dbtmp", highest+skippedNumbers+rand.Uint64N(widestSkip))
 	file, err := disk.Create(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

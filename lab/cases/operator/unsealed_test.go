@@ -3,9 +3,11 @@
 package operator_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -54,6 +56,43 @@ func TestABackupHasAllThatACutOffHistoryLacks(t *testing.T) {
 			n.Must(os.RemoveAll(n.Dir))
 			if said := n.Weft("recover", "--from", backup, "--out", t.TempDir()); !strings.Contains(said, fmt.Sprintf("up to position %d,", last.Position)) {
 				t.Errorf("the backup lacks position %d, whose receipt was given before it began: %s", last.Position, said)
+			}
+		})
+	}
+}
+
+// Every sequencer loses its disk. One folder is left, of a process that was killed soon after it had got a transaction.
+func TestARecoveryKeepsWhatAKilledProcessHadGot(t *testing.T) {
+	for _, survivor := range []string{"relay", "history", "backup"} {
+		t.Run(survivor, func(t *testing.T) {
+			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Relays: 1, Groups: 1, Replicas: 1}, Retention: 10 * time.Minute})
+			backup := filepath.Join(t.TempDir(), "backup")
+			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
+			command, stop := []string{"recover", "--from", backup, "--out", t.TempDir()}, func() {}
+			files := filepath.Join(n.store(), "unsealed", "*")
+			switch survivor {
+			case "relay":
+				folder := launch.NodeFolder(n.Dir, "relay-0")
+				files, command = filepath.Join(folder, "relay", "journal-*"), append(command, "--log", folder)
+			case "backup":
+				files, stop = filepath.Join(backup, "history", "unsealed", "*"), n.keepBackingUp(backup)
+			}
+			var last testnet.Receipt
+			n.Until("a transaction is in a file before it is flushed or sealed", func() bool {
+				raw := testnet.Call(common.Address{0xee}, nil)
+				last = n.client.MustSend(raw)
+				return testnet.Within(10*time.Second, func() bool {
+					paths, _ := filepath.Glob(files)
+					return slices.ContainsFunc(paths, func(path string) bool { data, _ := os.ReadFile(path); return bytes.Contains(data, raw) })
+				})
+			})
+			n.Do(launch.Kill, launch.All)
+			stop()
+			if n.Stop(); survivor != "history" {
+				n.Must(os.RemoveAll(n.store()))
+			}
+			if said := n.Weft(command...); !strings.Contains(said, fmt.Sprintf("up to position %d,", last.Position)) {
+				t.Errorf("position %d is lost: %s", last.Position, said)
 			}
 		})
 	}

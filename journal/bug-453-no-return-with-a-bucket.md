@@ -1,0 +1,16 @@
+# Bug 453: with a bucket, a copy of the backup did not let one return to the first release
+
+**The procedure is mended,** and no code. A tester of recoveries found it.
+
+## How it showed
+After an upgrade by the manual, the first release's `weft recover` failed on the copy of the backup: "unknown version 2 of the wire protocol".
+
+## Cause
+A backup has no copy of a bucket, and a recovery also reads a shared folder. Later releases add their objects to the same store.
+
+## Fix
+The upgrade's first step now copies the store too, and a return puts that copy back. The first release can't be changed, and later ones must go on writing where the second release reads.
+Whoever has upgraded without that copy still has no way back.
+
+## Test
+The tester's case was run with the new step, a bucket, and the first release's binary. The project has no test of its own.
