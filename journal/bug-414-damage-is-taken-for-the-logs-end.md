@@ -11,10 +11,8 @@ The log ended at the first wrong checksum, as it must after a torn write. Only t
 For the same reason an empty disk counted as whole after a reboot, as soon as it had a snapshot.
 
 ## Fix
-`raftlog/loss.go` tells damage from a torn write:
-
-- One sync now writes one record, so any later record proves that the bad one had been synced. Each entry has a tag, in four bytes that older releases ignore, by which it is found beyond the damage.
-- The file `end` says how far the log has been synced. It gives away a segment that is zeroed, cut short or gone.
+The file `end` now says how far the log has been synced (`raftlog/loss.go`). It is synced after the log, and before anything is acknowledged.
+So a log that ends before it has lost records, whether they are flipped, zeroed, cut off or deleted, and one that ends at a torn write has not.
 
 A disk that lacks records gets a file `forgot-…`, which stays until the sequencer has caught up. Such a disk does not count in giving up.
 Its sequencer also reports the last record that it is known to have had. If no voter has that, and a quorum may have had it, all wait (`consensus/damage.go`). Otherwise they go on by themselves.
@@ -22,14 +20,14 @@ Its sequencer also reports the last record that it is known to have had. If no v
 | Option | |
 |---|---|
 | Look for records that continue the stored checksums | A reused file is full of those, and a client could put some in its calldata. A torn write of several records would look like damage too |
-| Sync `end` before each acknowledgement | Exact, but two syncs in a row for every receipt |
-| Tags, and `end` without a sync of its own | **Chosen** |
+| Tag each entry, so that later records can be told, and write `end` without a sync | This was the first fix. After a real loss of power it missed damage to the last record or sector, which is where that is likeliest |
+| Sync `end` before each acknowledgement | **Chosen.** It is exact, and simpler |
 
 ## Cost, and what is left
-One more write of 44 bytes for each sync, which was not measured. A lone sequencer with a damaged log now waits, even if only empty blocks were lost.
+Each write of the log takes two syncs in a row. In a loop of 500-byte writes on a busy machine, the median went from 0.14 to 0.29 ms. The effect on receipts was not measured.
+A lone sequencer with a damaged log now waits, even if only empty blocks were lost.
 
-After a real loss of power `end` may be some seconds old. Damage that then takes the very last record, or all records from some point in those seconds, leaves what a torn write leaves.
-A log that only an older release has written has neither tags nor `end`.
+A log that an older release wrote last has no true `end`, until this release has started on it. If `end` is damaged too, the disk does not count in giving up, but a lone sequencer goes on.
 
 ## Tests
 `TestALoneSequencerDoesNotGoOnFromDamage` and `TestADamagedDiskDoesNotCountInGivingUp` fail without the fix.

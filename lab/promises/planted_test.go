@@ -17,7 +17,9 @@ type plantedBug struct {
 
 var planted = []plantedBug{
 	{"the log is acknowledged before it is synced", "O3", "blackout", []edit{
-		{"sequencer/raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<17 { return nil }; return l.file.SyncData()"}}},
+		{"sequencer/raftlog/log.go", "return l.file.SyncData()", "if l.size > 1<<17 { return nil }; return l.file.SyncData()"},
+		// Or else the sequencers would notice what they lack, and wait.
+		{"sequencer/raftlog/log.go", "return l.writeWatermark()", "if l.size > 1<<17 { return nil }; return l.writeWatermark()"}}},
 	{"nobody adopts a dead gateway's void attempts", "S1", "gateway-void", []edit{
 		{"gateway/submit/submit.go", "go p.adoptOrphans(ctx)", ""}}},
 	{"a witness that is slightly out of date is believed", "P2", "", []edit{

@@ -49,8 +49,7 @@ type Log struct {
 	watermark vfs.File
 	file      vfs.File
 	size      int
-	limit     int    // of a segment's size
-	seed      uint32 // of this segment
+	limit     int // of a segment's size
 	sum       uint32
 	top       uint64          // the highest index ever written
 	last      protocol.LogEnd // where the log ends. No write may leave a hole after it
@@ -78,7 +77,7 @@ func (s segment) seed(sum uint32) uint32 { return crc32.Update(sum, castagnoli, 
 
 func (l *Log) path(name string) string { return l.fs.PathJoin(l.dir, name) }
 
-// Write makes the writes durable, as one record and with one sync.
+// Write makes the writes durable, as one record.
 func (l *Log) Write(writes []*consensus.Write) error {
 	var entries []*pb.Entry
 	var changed, afresh bool
@@ -148,10 +147,7 @@ func (l *Log) encode(afresh bool, entries []*pb.Entry) {
 	}
 	b = appendNumbers(b, l.state.GetTerm(), l.state.GetVote(), l.state.GetCommit())
 	for _, e := range entries {
-		at := len(b)
-		b = order.AppendUint32(appendNumbers(b, e.GetTerm(), e.GetIndex()), uint32(e.GetType()))
-		b = order.AppendUint32(b, tag(l.seed, l.size+start, b[at:])) // versions 1 and 2 write zeros here, and ignore them
-		b = append(appendNumbers(b, uint64(len(e.Data))), e.Data...)
+		b = append(appendNumbers(b, e.GetTerm(), e.GetIndex(), uint64(e.GetType()), uint64(len(e.Data))), e.Data...)
 		l.top = max(l.top, e.GetIndex())
 	}
 	l.sum = crc32.Update(l.sum, castagnoli, b[start+8:])
@@ -196,10 +192,7 @@ func (l *Log) rotate(afresh bool) (err error) {
 		return err
 	}
 	l.encode(afresh, nil) // the state must outlive the earlier segments
-	if err := l.flush(); err != nil {
-		return err
-	}
-	return l.watermark.Sync()
+	return l.flush()
 }
 
 func (l *Log) nextFile() (vfs.File, error) {
@@ -210,8 +203,7 @@ func (l *Log) nextFile() (vfs.File, error) {
 		next.number = l.segments[len(l.segments)-1].number + 1
 	}
 	l.size, l.buffer = 0, order.AppendUint32(l.buffer[:0], l.sum)
-	l.seed = next.seed(l.sum)
-	l.sum = l.seed
+	l.sum = next.seed(l.sum)
 	oldest, reuse := segment{}, l.spares() > 0
 	if reuse {
 		oldest, l.segments = l.segments[0], l.segments[1:]

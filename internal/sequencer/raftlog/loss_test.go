@@ -2,8 +2,6 @@ package raftlog
 
 import (
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +24,7 @@ func (m *model) grow() *consensus.Write {
 }
 
 func TestDamageThatLosesEntriesIsRemembered(t *testing.T) {
-	for _, harm := range []string{"flipped", "flipped after a loss of power", "zeroed", "deleted"} {
+	for _, harm := range []string{"flipped", "zeroed", "deleted"} {
 		t.Run(harm, func(t *testing.T) {
 			t.Parallel()
 			losses := 0
@@ -36,13 +34,8 @@ func TestDamageThatLosesEntriesIsRemembered(t *testing.T) {
 				for range 100 {
 					m.must(m.step())
 				}
-				harmless := []string{m.describe()} // only the watermark tells damage to the very last record from a torn write
-				m.must(m.log.Write([]*consensus.Write{m.grow()}))
-				if harmless = append(harmless, m.describe()); strings.HasSuffix(harm, "power") {
-					fs = fs.CrashClone(vfs.CrashCloneCfg{})
-				} else {
-					harmless = harmless[1:]
-				}
+				whole := m.describe()
+				fs = fs.CrashClone(vfs.CrashCloneCfg{})
 				names := []string{snapshotName(m.first)}
 				for _, s := range m.log.segments[m.log.spares():] {
 					names = append(names, s.name())
@@ -57,13 +50,13 @@ func TestDamageThatLosesEntriesIsRemembered(t *testing.T) {
 				default:
 					data[at] ^= 1 << m.rand.IntN(8)
 				}
-				if m.open(fs); slices.Contains(harmless, m.describe()) {
+				if m.open(fs); m.describe() == whole {
 					continue
 				}
 				losses++
 				for start := range 2 {
 					if _, forgot := m.log.Lost(); !forgot {
-						t.Fatalf("seed %d, start %d: with damage to %s, the log %s passes for %s", seed, start, path, m.describe(), harmless)
+						t.Fatalf("seed %d, start %d: with damage to %s, the log %s passes for %s", seed, start, path, m.describe(), whole)
 					}
 					fs = fs.CrashClone(vfs.CrashCloneCfg{})
 					m.open(fs)
@@ -87,8 +80,10 @@ func TestATornWriteIsNoDamage(t *testing.T) {
 	m.must(m.step())
 	m.must(m.log.Write([]*consensus.Write{{CaughtUp: true}, m.grow()}))
 	want, end := m.describe(), m.log.size
+	before := fs.CrashClone(vfs.CrashCloneCfg{})
 	m.must(m.log.Write([]*consensus.Write{m.grow(), m.grow(), m.grow()}))
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	m.must(vfs.CopyAcrossFS(before, dir+"/"+watermarkFile, fs, dir+"/"+watermarkFile)) // the sync never ended
 	data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
 	clear(data[end:][:20])
 	if m.open(fs); m.log.forgot || m.describe() != want {

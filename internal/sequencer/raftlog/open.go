@@ -106,8 +106,8 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 	switch {
 	case errors.Is(err, ErrDamaged):
 		damaged = slices.DeleteFunc(names, outlastsDamage)
-		l.covered, l.newest, stored.Snapshot = 0, nil, nil
-		_, err = l.cutSegments(0)
+		l.segments, l.covered, l.newest, stored.Snapshot = nil, 0, nil, nil
+		err = nil
 	case err == nil:
 		damaged, err = l.replay(&stored)
 	}
@@ -120,20 +120,6 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 // outlastsDamage reports whether a file stays when the whole log is set aside.
 func outlastsDamage(name string) bool {
 	return !strings.HasPrefix(name, "log-") && !strings.HasPrefix(name, "snapshot-")
-}
-
-// cutSegments gives up the segments from one on, and returns their names.
-func (l *Log) cutSegments(from int) (names []string, _ error) {
-	for _, s := range l.segments[from:] {
-		data, err := l.readSynced(s.name())
-		if err != nil {
-			return nil, err
-		}
-		l.searchBeyond(s, data, 0)
-		names = append(names, s.name())
-	}
-	l.segments = l.segments[:from]
-	return names, nil
 }
 
 func (l *Log) makeFolder() (err error) {
@@ -168,7 +154,6 @@ func (l *Log) setAside(names []string) error {
 // replay follows the chain of records as far as it holds, and returns the segments beyond.
 func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
 	var entries []*pb.Entry
-	var newest []byte // the last segment of the chain
 	first := l.spares()
 	for i := first; i < len(l.segments); i++ {
 		data, err := l.readSynced(l.segments[i].name())
@@ -176,16 +161,14 @@ func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
 			return nil, err
 		}
 		if len(data) < 4 || i > first && order.Uint32(data) != l.sum {
-			if broken, err = l.cutSegments(i); err != nil {
-				return nil, err
+			for _, s := range l.segments[i:] {
+				broken = append(broken, s.name())
 			}
+			l.segments = l.segments[:i]
 			break
 		}
 		l.sum, l.top = l.segments[i].seed(order.Uint32(data)), max(l.top, l.segments[i].after)
-		entries, newest = l.replaySegment(data, entries), data
-	}
-	if newest != nil {
-		l.searchBeyond(l.segments[len(l.segments)-1], newest, l.size)
+		entries = l.replaySegment(data, entries)
 	}
 	if n := len(entries); n > 0 && entries[0].GetIndex() > l.covered+1 { // a segment or a snapshot before them is gone
 		l.noteLost(protocol.LogEnd{Term: entries[n-1].GetTerm(), Index: entries[n-1].GetIndex()})
