@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/ops/timeadmin"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/testnet"
 	"weft.dev/weft/lab/upgrade/sample"
@@ -139,6 +140,7 @@ type resumed struct {
 }
 
 func resume(t *testing.T, stored *sample.Network, dir string) *resumed {
+	go timeadmin.Follow(t.Context(), devnet.ClusterFile(dir)) // as "weft dev" does: the network has been stopped for long
 	n := &resumed{Net: testnet.Start(t, devnet.Config{Dir: dir}), stored: stored}
 	n.client = n.Client(0)
 	n.Until("the log has switched by itself", func() bool {

@@ -147,7 +147,8 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	serving.Go(func() { serveOps(ctx, ops, env, registry) })
 
 	c.Log.Info("starting", "name", c.Self.Name, "addr", c.Self.Addr, "ops", c.Self.Ops, "dir", c.Dir)
-	err = env.play(ctx, role, c.Inspect, func(ctx context.Context) { env.Server.Serve(ctx, listener, announcing(identity, c.Cluster)) })
+	identity = announcing(identity, c.Cluster) // for serving only: the peers have theirs
+	err = env.play(ctx, role, c.Inspect, func(ctx context.Context) { env.Server.Serve(ctx, listener, identity) })
 	// To exit would look like a crash, and have the node started again.
 	if errors.Is(err, errRemoved) {
 		c.Log.Warn(err.Error())
@@ -175,7 +176,7 @@ func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, 
 	if listener, err := Listen(e.Self.Addr); err == nil {
 		server := &rpc.Server{Delay: e.Server.Delay}
 		serveHealth(e, server, started)
-		server.Serve(ctx, listener, announcing(identity, e.Cluster))
+		server.Serve(ctx, listener, identity)
 	}
 	<-ctx.Done()
 }
