@@ -426,6 +426,12 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
 | [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed |
 | [476](bug-476-orphans-filled-the-line.md) | Saved transactions that waited for a group were sent to their gateway again and again | fixed |
+| [469](bug-469-no-recovery-after-a-wrong-settlement.md) | After one wrong settlement, a recovery failed or lost all later receipts | fixed |
+| [470](bug-470-verify-passed-a-wrong-settlement.md) | `weft verify` passed the settlement that had put a gateway in quarantine | fixed |
+| [471](bug-471-verify-accused-a-healthy-network.md) | `weft verify` reported mismatches on a healthy network | fixed |
+| [472](bug-472-a-recovery-ended-a-quarantine.md) | A recovery let a node out of quarantine | fixed |
+| [473](bug-473-an-innocent-gateway-was-stopped.md) | Objections of two faulty hosts stopped a gateway that was right | fixed |
+| [474](bug-474-verify-could-not-judge-two-replicas.md) | `weft verify` could not say which of two replicas was wrong | fixed |
 
 ## Earlier bugs
 

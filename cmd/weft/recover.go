@@ -42,6 +42,7 @@ func recoverCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&logs, "log", nil, "the folder of a relay, a sequencer or a host that has survived, or of its machine; may be repeated")
 	cmd.Flags().BoolVar(&options.UntilGap, "until-gap", false, "if blocks are missing or damaged everywhere, recover up to them and give up all that follows")
 	cmd.Flags().BoolVar(&options.JoinGaps, "join-gaps", false, "vouch that the blocks before each gap are of the same log as those after it: it has never forked or gone back")
+	cmd.Flags().BoolVar(&options.Recompute, "recompute", false, "where a receipt that was given differs from this machine's run of the transaction, keep this machine's")
 	portFlags(cmd, &ports)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -151,6 +152,12 @@ func printRecovery(r *backup.Recovery, from, out string) {
 	}
 	for _, g := range r.NewGroups {
 		fmt.Printf("Group %d was added after the backup last saved the list of nodes. Its hosts are laid out beside those of group 0.\n", g)
+	}
+	if len(r.Overruled) > 0 {
+		fmt.Printf("A faulty node gave wrong receipts for the positions %v. They now have the right ones: tell their clients to fetch them again.\n", r.Overruled)
+	}
+	for _, name := range r.Quarantined {
+		fmt.Printf("%[1]s is still in quarantine. Once the cause is removed, run \"weft node clear %[1]s\".\n", name)
 	}
 	if r.Unfinished > 0 {
 		fmt.Printf("%d saved transactions had not run by then, and will run when the network starts.\n", r.Unfinished)

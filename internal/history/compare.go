@@ -14,14 +14,17 @@ import (
 // not stored yet. The next writer tries again, and gets past the block if the fault was this one's.
 func compareBlock(b *block, records []*segment.Record) error {
 	for i, r := range records {
-		given := b.notes[i]
-		if given == nil {
-			continue
+		if err := compareRecord(r, b.notes[i]); err != nil {
+			return err
 		}
-		if own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce); !agree(&own, given) {
-			return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
-				given.Position, b.Number, describe(&own), describe(given))
-		}
+	}
+	return nil
+}
+
+func compareRecord(r *segment.Record, given *entry.Settlement) error {
+	if own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce); given != nil && !agree(&own, given) {
+		return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
+			given.Position, r.Entry.Block, describe(&own), describe(given))
 	}
 	return nil
 }

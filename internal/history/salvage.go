@@ -27,6 +27,11 @@ type Salvage struct {
 	// OldLog names the segments of whole, committed blocks. The last block may have gone on elsewhere, and what is
 	// not known to be committed may have been replaced. So those are certain to be blocks only of NewLog, which goes on from them.
 	OldLog, NewLog uint64
+
+	// IsFaulty, if set, is asked about a settlement that differs from the Salvage's own result. Unless it is faulty, Seal fails with ErrNoCulprit.
+	IsFaulty func(*entry.Entry, *entry.Settlement) bool
+	// Overruled grows by each position that gets another receipt than its settlement describes.
+	Overruled []entry.Position
 }
 
 // Seal adds the blocks from one on, until it meets one that is sealed already or the batches end.
@@ -93,9 +98,11 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 
 // A salvager is a writer without the pipeline.
 type salvager struct {
+	*Salvage
 	replayer
-	draft *segment.Builder
-	log   uint64 // that the draft's blocks are of
+	doubtful map[entry.Position]bool // entries whose settlements may have passed on wrong values
+	draft    *segment.Builder
+	log      uint64 // that the draft's blocks are of
 }
 
 func (s *Salvage) newSalvager() *salvager {
@@ -104,7 +111,7 @@ func (s *Salvage) newSalvager() *salvager {
 	library.Known = s.Code
 	w := &salvager{
 		replayer: replayer{catalog: s.Catalog, pool: pool{chainID: s.Cluster.ChainID, library: library, metrics: &metrics{entries: unread}}},
-		draft:    segment.NewBuilder(),
+		Salvage:  s, draft: segment.NewBuilder(), doubtful: map[entry.Position]bool{},
 	}
 	w.sealAll = w.seal
 	return w
@@ -116,10 +123,7 @@ func (w *salvager) add(ctx context.Context, b *block, log uint64) error {
 			return err
 		}
 	}
-	records, code, err := w.replay(ctx, b, farBehind) // as many cores as it takes without asking other nodes
-	if err == nil {
-		err = compareBlock(b, records)
-	}
+	records, code, err := w.replayPastFaults(ctx, b)
 	if err == nil {
 		w.log = log
 		w.draft.Add(&b.Block, records, code)

@@ -20,7 +20,7 @@ func TestAHostNoticesAWrongInputThatItTookForItsOwnKey(t *testing.T) {
 	for _, told := range []common.Hash{stored, {31: 6}} {
 		ctx, cancel := context.WithCancel(t.Context())
 		e := idleEngine(ctx, t, nodetest.New(t, cluster.Shape{Gateways: 1}))
-		e.objections.ctx, e.objections.open = t.Context(), map[objectionKind]protocol.Objection{}
+		e.objections.ctx, e.objections.open = t.Context(), map[objectionKind]objection{}
 		written := &entry.Outcome{Position: 1, Verdict: entry.Committed, Changes: []entry.Change{{Key: key, After: stored}}}
 		if err := e.store.Apply([]protocol.Result{{Outcome: &entry.Outcome{}}, {Record: protocol.Record{Position: 1}, Outcome: written}}, 1); err != nil {
 			t.Fatal(err)

@@ -52,7 +52,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.reportLargest()
 	h.servePeers()
 	ctx, cancel := context.WithCancel(ctx)
-	h.objections.ctx, h.objections.open = ctx, map[objectionKind]protocol.Objection{}
+	h.objections.ctx, h.objections.open = ctx, map[objectionKind]objection{}
 	env.OnHealth(h.objections.describe)
 	var snapshots sync.WaitGroup
 	defer snapshots.Wait()
@@ -66,6 +66,9 @@ func Run(ctx context.Context, env *node.Env) error {
 				return err
 			}
 		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged):
+			if errors.Is(err, store.ErrDiverged) {
+				h.objections.withdraw()
+			}
 			if err := h.setAside(err); err != nil {
 				return err
 			}

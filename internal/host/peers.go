@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const surveyTimeout = 500 * time.Millisecond
@@ -40,10 +42,11 @@ func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *prot
 
 func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
 	r, e := h.replica.Load(), h.engine.Load()
-	if r == nil || r.disputed.Load() || request.Last != 0 && e == nil {
+	switch {
+	case r.isOnTrial(ctx):
+	case r == nil || r.disputed.Load() || request.Last != 0 && e == nil:
 		return nil, h.notReady()
-	}
-	if request.Last != 0 {
+	case request.Last != 0:
 		if err := e.stored(ctx, request.Last); err != nil {
 			return nil, err
 		}
@@ -54,6 +57,18 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 		r.lent.Store(true)
 	}
 	return &protocol.OutcomesReply{Results: results, Through: through, Stored: r.position(), Reached: r.store.Reached()}, err
+}
+
+// isOnTrial reports whether the replica is disputed, and the caller is the operator, who must read its store to judge it.
+func (r *replica) isOnTrial(ctx context.Context) bool {
+	return r != nil && r.disputed.Load() && rpc.CallerRole(ctx) == cluster.Operator
+}
+
+func (r *replica) scanOnTrial(ctx context.Context, request *protocol.ScanRequest) (*protocol.ScanReply, error) {
+	if !r.isOnTrial(ctx) {
+		return nil, r.notReady()
+	}
+	return r.store.Scan(request)
 }
 
 func (h *host) checkpoint(dir string) error {

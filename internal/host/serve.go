@@ -19,7 +19,7 @@ func (h *host) serve() {
 	handleOld(h, protocol.Read, (*engine).read, (*replica).readStranded)
 	handleOld(h, protocol.Code, (*engine).ownCode, (*replica).storedCode)
 	handle(h, protocol.Logs, (*engine).logs)
-	handle(h, protocol.Scan, (*engine).scan)
+	handleOld(h, protocol.Scan, (*engine).scan, (*replica).scanOnTrial)
 	handle(h, protocol.Owners, (*engine).owners)
 	handle(h, protocol.Slots, (*engine).slots)
 	handle(h, protocol.Digest, (*engine).digest)
@@ -58,13 +58,14 @@ func handle[Request, Reply any](h *host, method *rpc.Method[Request, Reply], ans
 }
 
 // handleOld is handle for a question that an archive host also answers while it is stranded. It may have the last copy of that state.
+// A disputed host may answer it too, if the operator asks.
 func handleOld[Request, Reply any](h *host, method *rpc.Method[Request, Reply],
 	answer func(*engine, context.Context, *Request) (*Reply, error), stranded func(*replica, context.Context, *Request) (*Reply, error)) {
 	method.Handle(h.env.Server, func(ctx context.Context, request *Request) (*Reply, error) {
 		if e := h.engine.Load(); e != nil {
 			return answer(e, ctx, request)
 		}
-		if r := h.replica.Load(); r != nil && h.env.Self.Archive && r.stranded.Load() && !r.disputed.Load() {
+		if r := h.replica.Load(); r.isOnTrial(ctx) || r != nil && h.env.Self.Archive && r.stranded.Load() && !r.disputed.Load() {
 			return stranded(r, ctx, request)
 		}
 		return nil, h.notReady()

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -77,7 +76,7 @@ func (e *engine) compareSettlements(notes []entry.Settlement, results []compare.
 	e.life.settlementsDiffering.Add(float64(len(differences)))
 	for _, d := range differences {
 		if suspect := e.nameOf(d.Suspect); suspect != "" {
-			e.object(protocol.Objection{Host: e.env.Self.Name, Suspect: suspect, Position: d.Position, WrongRun: d.WrongRun})
+			e.object(objection{protocol.Objection{Host: e.env.Self.Name, Suspect: suspect, Position: d.Position, WrongRun: d.WrongRun}, d.Time})
 		} else if s.logged < maxLogged {
 			s.logged++
 			e.env.Log.Error("a settlement differs from this host's result, but the difference began elsewhere", "position", d.Position)
@@ -161,11 +160,22 @@ func (e *engine) lookUpOverdue(through entry.Position) {
 }
 
 // objections are those that a host is putting to the leader: one at a time of each kind, for each suspect.
-// They outlast its engines.
+// They outlast its engines, but not a store that is outvoted.
 type objections struct {
 	ctx  context.Context // the host's
 	mu   sync.Mutex
-	open map[objectionKind]protocol.Objection
+	open map[objectionKind]objection
+}
+
+type objection struct {
+	protocol.Objection
+	second uint64 // of the entry's block
+}
+
+// replaces chooses the first difference of the latest second. The leader counts only hosts that name the same position,
+// and replicas choose the same even amid a stream of differences. It ignores those from before a node was cleared.
+func (o objection) replaces(other objection) bool {
+	return o.second > other.second || o.second == other.second && o.Position < other.Position
 }
 
 type objectionKind struct {
@@ -174,12 +184,14 @@ type objectionKind struct {
 }
 
 // object has the leader told, until it has decided. It does not wait.
-func (h *host) object(o protocol.Objection) {
+func (h *host) object(o objection) {
 	all, kind := &h.objections, objectionKind{o.Suspect, o.WrongRun}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	_, underWay := all.open[kind]
-	all.open[kind] = o // the newest, because the leader ignores those from before a node was cleared
+	earlier, underWay := all.open[kind]
+	if !underWay || o.replaces(earlier) {
+		all.open[kind] = o
+	}
 	if underWay {
 		return
 	}
@@ -197,9 +209,12 @@ func (h *host) object(o protocol.Objection) {
 func (h *host) putObjection(ctx context.Context, kind objectionKind) (closed bool) {
 	all := &h.objections
 	all.mu.Lock()
-	sent := all.open[kind]
+	sent, open := all.open[kind]
 	all.mu.Unlock()
-	reply, _, err := peers.AskLeader(ctx, h.env.Network, protocol.Object, &sent)
+	if !open {
+		return true
+	}
+	reply, _, err := peers.AskLeader(ctx, h.env.Network, protocol.Object, &sent.Objection)
 
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -213,5 +228,14 @@ func (h *host) putObjection(ctx context.Context, kind objectionKind) (closed boo
 func (o *objections) describe(health *protocol.HealthReply) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	health.Objections = slices.Collect(maps.Values(o.open))
+	for _, open := range o.open {
+		health.Objections = append(health.Objections, open.Objection)
+	}
+}
+
+// withdraw is for a host that has been found wrong itself.
+func (o *objections) withdraw() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	clear(o.open)
 }

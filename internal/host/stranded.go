@@ -15,6 +15,9 @@ import (
 
 // readStranded answers for the positions that the store holds, although the log no longer reaches back to it.
 func (r *replica) readStranded(ctx context.Context, request *protocol.ReadRequest) (_ *protocol.ReadReply, err error) {
+	if r.disputed.Load() {
+		return nil, r.notReady()
+	}
 	if end := r.position(); request.At > end {
 		if r.isLost(ctx, request.At) {
 			return nil, rpc.Errorf(rpc.Pruned, "position %d has been pruned: the archive of %s ends at position %d", request.At, r.env.Self.Name, end)

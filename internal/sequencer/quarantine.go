@@ -20,7 +20,7 @@ import (
 // objectionLife is how long an objection counts. Its host repeats it much more often.
 const objectionLife = 10 * time.Second
 
-// objections has the time at which each was last heard, without its position.
+// objections has the time at which each was last heard.
 type objections map[protocol.Objection]time.Time
 
 // serveQuarantines adds the handlers that put nodes in quarantine and clear them. They change the roster, so they take its turn.
@@ -120,12 +120,12 @@ func (s *sequencer) changeQuarantine(ctx context.Context, decide func(*view) *pr
 
 // judge notes an objection against a node on the roster. It returns why that node must be stopped, or nothing.
 //
-// Any one host may itself be the faulty node. So it takes two that object, unless a host has no replica to bear it out.
+// Any one host may itself be the faulty node. So it takes two that object to the same settlement, unless a host has no replica to bear it out.
 // Even two do not prove that wrong inputs are the suspect's own fault, so those never stop the last gateway.
 // Nor is a group's last host ever stopped, since it is all that there is to compare with.
 func (heard objections) judge(roster *protocol.Roster, o *protocol.Objection, now time.Time) (why string) {
 	maps.DeleteFunc(heard, func(_ protocol.Objection, at time.Time) bool { return now.Sub(at) > objectionLife })
-	heard[protocol.Objection{Host: o.Host, Suspect: o.Suspect, WrongRun: o.WrongRun}] = now
+	heard[*o] = now
 
 	suspect, _ := findNode(roster, o.Suspect)
 	running := func(n cluster.Node) bool { return !roster.Quarantines.Holds(n.Name) }
@@ -136,7 +136,8 @@ func (heard objections) judge(roster *protocol.Roster, o *protocol.Objection, no
 	}
 	var hosts []string
 	for other := range heard {
-		if other.Suspect == o.Suspect && (other.WrongRun || !last) && !slices.Contains(hosts, other.Host) {
+		sameSettlement := other.Suspect == o.Suspect && other.Position == o.Position
+		if sameSettlement && (other.WrongRun || !last) && !slices.Contains(hosts, other.Host) {
 			hosts = append(hosts, other.Host)
 		}
 	}

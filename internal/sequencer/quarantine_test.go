@@ -24,6 +24,7 @@ func TestWhichObjectionsStopANode(t *testing.T) {
 		"one replica, again and again":    {3, "", 0, list{run("host-0-0", "gateway-0"), inputs("host-0-0", "gateway-0"), run("host-0-0", "gateway-0")}, false},
 		"two replicas":                    {3, "", 0, list{run("host-0-0", "gateway-0"), run("host-0-1", "gateway-0")}, true},
 		"two, of different nodes":         {3, "", 0, list{run("host-0-0", "gateway-0"), run("host-0-1", "gateway-1")}, false},
+		"two, of different positions":     {3, "", 0, list{run("host-0-2", "gateway-0"), {Host: "host-1-2", Suspect: "gateway-0", Position: 13, WrongRun: true}}, false},
 		"two, far apart":                  {3, "", 2 * objectionLife, list{run("host-0-0", "gateway-0"), run("host-0-1", "gateway-0")}, false},
 		"a group's only host":             {1, "", 0, list{run("host-0-0", "gateway-0")}, true},
 		"wrong inputs":                    {3, "", 0, list{inputs("host-0-0", "gateway-0"), inputs("host-0-1", "gateway-0")}, true},

@@ -30,7 +30,7 @@ func UpdateTeams(exported *protocol.TeamsExport, later []entry.TeamSettings) (_ 
 
 // Seed replaces a stopped sequencer's data with the start of a new Raft log, whose first snapshot continues
 // a ledger where it ends. All the sequencers of the cluster file are its voters, and must get the same seed or none.
-func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger, teams *protocol.TeamsExport) error {
+func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger, teams *protocol.TeamsExport, quarantines protocol.Quarantines) error {
 	env := own.Env
 	machine, err := order.Resume(env.Cluster, l, teams)
 	if err != nil {
@@ -61,6 +61,7 @@ func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger, teams *protoc
 		first.Members.Voters = append(first.Members.Voters, idOf(n.Name))
 	}
 	roster, _ := env.Roster()
+	roster.Quarantines = quarantines
 	seed := snapshot{machine: machine.Snapshot(), roster: roster}
 	return log.SaveSnapshot(&pb.Snapshot{Metadata: first.Metadata(), Data: seed.encode(files)})
 }

@@ -130,6 +130,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, errors.New("only a Weft network's receipts can be checked during the load")
 	}
 	b := &bench{Config: config, node: node, oracle: verify.New(node.chainID)}
+	b.oracle.LimitCode(256 << 20)
 	b.oracle.SetBlockHashes(verify.ServedHashes(ctx, node))
 
 	began := time.Now()

@@ -26,6 +26,7 @@ const maxRemembered = 200_000
 // A Difference is a settlement that does not agree with the host's result.
 type Difference struct {
 	Position entry.Position
+	Time     uint64       // of its block, in Unix seconds
 	Suspect  entry.NodeID // 0 if this host can't blame anybody
 	WrongRun bool         // the suspect had the same inputs, and got another result
 }
@@ -167,7 +168,7 @@ func dependsOn(e *entry.Entry, test func(entry.Position) bool) bool {
 // blame finds the suspect for a pair that does not agree.
 func (c *Comparer) blame(p *pair) Difference {
 	e, note := p.entry, p.note
-	d := Difference{Position: e.Position}
+	d := Difference{Position: e.Position, Time: e.Time}
 	runner := cmp.Or(note.Answerer, note.Source) // it found the inputs, and ran the entry on them
 	theirs, known := e.UnpackInputs(note.Inputs)
 	ours, _ := e.UnpackInputs(p.inputs)

@@ -51,7 +51,7 @@ func expect(t *testing.T, c *Comparer, wantCompared int, want ...Difference) {
 }
 
 func TestEveryPartOfAResultIsCompared(t *testing.T) {
-	wrongRun := []Difference{{2, gateway, true}}
+	wrongRun := []Difference{{Position: 2, Suspect: gateway, WrongRun: true}}
 	for name, test := range map[string]struct {
 		change func(*entry.Outcome)
 		want   []Difference
@@ -69,7 +69,7 @@ func TestEveryPartOfAResultIsCompared(t *testing.T) {
 		"the revert data":    {func(o *entry.Outcome) { o.Output = []byte{1} }, wrongRun},
 		"an output":          {func(o *entry.Outcome) { o.Outputs[len(o.Outputs)-1]++ }, wrongRun},
 		"new code":           {func(o *entry.Outcome) { o.Code[0][0]++ }, wrongRun},
-		"a host answered so": {func(o *entry.Outcome) { o.GasUsed, o.Answerer = 1, replica }, []Difference{{2, replica, true}}},
+		"a host answered so": {func(o *entry.Outcome) { o.GasUsed, o.Answerer = 1, replica }, []Difference{{Position: 2, Suspect: replica, WrongRun: true}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, writer := range []entry.Position{0, 1} {
@@ -127,7 +127,7 @@ func TestANodeThatBuiltOnAWrongSettlementIsNotBlamed(t *testing.T) {
 		t.Errorf("it awaits %v", awaited)
 	}
 	c.Settled(settle(run(first, 8, 0), gateway))
-	expect(t, c, 2, Difference{1, gateway, true}, Difference{Position: 2})
+	expect(t, c, 2, Difference{Position: 1, Suspect: gateway, WrongRun: true}, Difference{Position: 2})
 }
 
 func TestAnEntryThatIsNeverSettledIsGivenUp(t *testing.T) {

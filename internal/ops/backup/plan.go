@@ -157,7 +157,9 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 		} else if changed {
 			continue
 		}
-		if err := p.salvage(ctx); err != nil {
+		if err := p.salvage(ctx); errors.Is(err, history.ErrNoCulprit) {
+			return 0, fmt.Errorf("%w: if another machine says the same, add --recompute", err)
+		} else if err != nil {
 			return 0, err
 		}
 		for _, ref := range p.sealed.Segments(0) {
@@ -212,6 +214,8 @@ func (p *plan) salvage(ctx context.Context) error {
 	}
 	mayEnd := true
 	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.knownCode(), OldLog: p.base.Log, NewLog: p.newLog}
+	s.IsFaulty = p.isFaulty
+	defer func() { p.overruled = append(p.overruled, s.Overruled...) }()
 	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
 		batches, committed, err := p.remnants.next(head, p.unsealed...)
 		switch {

@@ -53,6 +53,10 @@ type Recovery struct {
 	// Nodes are the recovered network's. NewGroups were added after the list was last saved, so the recovery has laid out their hosts.
 	Nodes     []cluster.Node
 	NewGroups []entry.Group
+	// Overruled are the positions whose clients were given a wrong receipt. They now have the right one.
+	Overruled []entry.Position
+	// Quarantined are the nodes that stay in quarantine.
+	Quarantined []string
 }
 
 // A NodeFolder is that of a relay, a sequencer or a host, or of a machine with such nodes.
@@ -73,6 +77,9 @@ type RecoverOptions struct {
 	// The recovered network's cluster file keeps that word.
 	// It never joins what is seen to differ. It is off because the receipts of two sides are wrong together. See journal/bug-266-a-recovery-spliced-two-sides.md.
 	JoinGaps bool
+	// Recompute lets the recovery's own run overrule any settlement, and not only those of nodes that are known to have been
+	// in quarantine. It is off because a faulty machine would then change receipts that were right.
+	Recompute bool
 	// Nodes are the recovered network's, if they differ from the old.
 	Nodes []cluster.Node
 }
@@ -92,6 +99,9 @@ type recovery struct {
 	tries     []identity                // the logs that earlier runs of this recovery have made
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 	heard     []protocol.Proof          // of those hosts
+
+	quarantines quarantinesByLog
+	overruled   []entry.Position // by any of its plans
 }
 
 // Recover is RecoverWith when only stores of history have survived.
@@ -175,6 +185,9 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 	if !r.copiesHistory() && r.root().in(recentFolder).in(history.UnsealedDirectory).exists() {
 		r.recent = append(r.recent, r.localStore())
 	}
+	if r.quarantines, err = r.loadQuarantines(); err != nil {
+		return err
+	}
 	for _, given := range r.Logs {
 		folders, err := nodeFolders(folder{given.FS, given.Dir})
 		if err != nil {
@@ -182,6 +195,7 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 		}
 		r.addStoresOf(ctx, id, folder{given.FS, given.Dir})
 		for _, from := range folders {
+			r.hearQuarantines(from)
 			if !holdsLog(from) {
 				r.hearHost(from)
 				continue
@@ -386,6 +400,10 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		r.Known = max(r.Known, survivor.archive.Head().Position)
 	}
 	if err := p.saveTeams(teams); err != nil {
+		return nil, err
+	}
+	r.Overruled = slices.Compact(slices.Sorted(slices.Values(p.overruled)))
+	if r.Quarantined, err = p.carryQuarantines(former); err != nil {
 		return nil, err
 	}
 	next := identity{Settings: p.base.Settings, Log: p.newLog, FirstBlock: head.Block + 1, FirstSeq: head.Seq + 1, Past: p.next().Past, Former: &former, Tries: tries}

@@ -57,10 +57,14 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	if err != nil {
 		return "", err
 	}
+	quarantines, err := b.loadQuarantines()
+	if err != nil {
+		return "", err
+	}
 	if err := b.useUpSeed(id, own.Env.Self.Name, seeding); err != nil {
 		return "", err
 	}
-	if err := sequencer.Seed(ctx, own, l, teams.Export); err != nil {
+	if err := sequencer.Seed(ctx, own, l, teams.Export, quarantines[id.Log]); err != nil {
 		return "", err
 	}
 	if err := own.Bind(); err != nil {

@@ -61,7 +61,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := errors.Join(k.saveInside(k.edited), k.saveCluster(&file)); err != nil {
+	if err := errors.Join(k.saveInside(k.edited), k.saveCluster(&file), k.saveQuarantines(quarantinesByLog{k.id.Log: roster.Quarantines})); err != nil {
 		return err
 	}
 	teams := savedTeams{Time: time.Now(), Log: k.id.Log}

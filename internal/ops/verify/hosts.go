@@ -181,19 +181,19 @@ func (o *Oracle) value(key entry.Key, sends bool) (value common.Hash) {
 }
 
 // facts divides the oracle's state among the groups.
-func (a *auditor) facts() map[entry.Group][]fact {
+func (a *auditor) facts(at entry.Position) map[entry.Group][]fact {
 	facts := map[entry.Group][]fact{}
 	a.oracle.State(a.senders, func(key entry.Key, value common.Hash) {
-		g, _ := a.net.Placement().At(key.Address, a.Position)
+		g, _ := a.net.Placement().At(key.Address, at)
 		facts[g] = append(facts[g], fact{key, value})
 	})
 	return facts
 }
 
 // inTransit reports whether a group that does not host an address may have some of its state.
-func (a *auditor) inTransit(g entry.Group, address common.Address) bool {
+func (a *auditor) inTransit(g entry.Group, address common.Address, at entry.Position) bool {
 	for move := range a.moving {
-		if host, _ := a.net.Placement().At(address, a.Position); move.Range.Contains(address) && host != g {
+		if host, _ := a.net.Placement().At(address, at); move.Range.Contains(address) && host != g {
 			return true
 		}
 	}
@@ -201,15 +201,17 @@ func (a *auditor) inTransit(g entry.Group, address common.Address) bool {
 }
 
 func (a *auditor) compareState(ctx context.Context) {
-	facts := a.facts()
+	facts := a.facts(a.Position)
 	var mu sync.Mutex
 	var groups errgroup.Group
 	groups.SetLimit(16)
 	for g, cursors := range a.cursors {
 		groups.Go(func() error {
 			want := facts[g]
-			slices.SortFunc(want, func(a, b fact) int { return compareKeys(a.key, b.key) })
 			for _, c := range cursors {
+				if _, halted := a.halted[c.host.Name]; halted {
+					continue
+				}
 				differs := func(format string, args ...any) {
 					mu.Lock()
 					defer mu.Unlock()
@@ -217,7 +219,7 @@ func (a *auditor) compareState(ctx context.Context) {
 				}
 				err := c.page.err
 				if err == nil {
-					err = a.compareHost(ctx, c.host, want, differs)
+					err = a.compareHost(ctx, c.host, a.Position, want, differs)
 				}
 				mu.Lock()
 				if err != nil {
@@ -234,17 +236,18 @@ func (a *auditor) compareState(ctx context.Context) {
 }
 
 // compareHost checks that a host has exactly the sorted facts, and the code that they name.
-func (a *auditor) compareHost(ctx context.Context, host *peers.Member, want []fact, differs func(string, ...any)) error {
+func (a *auditor) compareHost(ctx context.Context, host *peers.Member, at entry.Position, want []fact, differs func(string, ...any)) error {
+	slices.SortFunc(want, func(a, b fact) int { return compareKeys(a.key, b.key) })
 	only := []*peers.Member{host}
 	code := map[common.Hash]bool{}
 	for next := new(entry.Key); next != nil; {
-		page, err := ask(ctx, only, protocol.Scan, &protocol.ScanRequest{At: a.Position, Start: *next})
+		page, err := ask(ctx, only, protocol.Scan, &protocol.ScanRequest{At: at, Start: *next})
 		if err != nil {
 			return err
 		}
 		next = page.Next
 		for i, key := range page.Keys {
-			if a.inTransit(host.Group, key.Address) {
+			if a.inTransit(host.Group, key.Address, at) {
 				continue
 			}
 			for ; len(want) > 0 && compareKeys(want[0].key, key) < 0; want = want[1:] {

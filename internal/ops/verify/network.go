@@ -70,8 +70,9 @@ type auditor struct {
 	index      uint32 // of the block's last entry so far
 	nextLog    uint64 // the index of the block's next log
 	cursors    map[entry.Group][]*cursor
-	unsettled  map[entry.Position]entry.Settlement // what the log should come to say
-	lastSealed entry.Position                      // the last that was read from history, whose record stands in for its settlement
+	unsettled  map[entry.Position]expectation
+	halted     map[string]entry.Position // by host
+	lastSealed entry.Position            // the last that was read from history, whose record stands in for its settlement
 	senders    map[common.Address]struct{}
 	moving     map[entry.Placement]bool // by range and new group; other groups than their hosts may have state there
 }
@@ -85,23 +86,26 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 	a := &auditor{
 		net: net, log: &logReader{net: net, sealed: catalog.New(remote.Store(net), file), signer: signer},
 		oracle: New(file.ChainID), chain: NewChain(),
-		unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
+		unsettled: map[entry.Position]expectation{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
 	}
 	genesis := types.GenesisAlloc{}
 	for address, account := range file.Genesis {
 		genesis[address] = types.Account{Balance: account.Balance.ToInt(), Nonce: account.Nonce, Code: account.Code, Storage: account.Storage}
-		if len(account.Code) == 0 {
+		if len(account.Code) == 0 && account.Nonce > 0 { // without a nonce, it may yet become a contract
 			a.senders[address] = struct{}{}
 		}
 	}
 	a.oracle.Load(genesis)
 	a.oracle.SetBlockHashes(a.chain.Hash)
+	a.findHalted()
 
 	// Hosts keep old state only for their retention. So after a long pass it makes another over
 	// what has been added meanwhile, for as long as that brings it nearer to the end of the log.
 	for before := time.Duration(math.MaxInt64); ; {
 		began := time.Now()
-		if err := a.replayToEnd(ctx); err != nil {
+		if err := a.replayToEnd(ctx); errors.Is(err, errHalted) {
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		took := time.Since(began)
@@ -125,7 +129,11 @@ func (a *auditor) replayToEnd(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	a.cursors = map[entry.Group][]*cursor{}
 	for _, host := range a.net.WithRole(cluster.Host) {
-		a.cursors[host.Group] = append(a.cursors[host.Group], openCursor(ctx, host, a.Position, head.Position))
+		last := head.Position
+		if end, halted := a.halted[host.Name]; halted {
+			last = end
+		}
+		a.cursors[host.Group] = append(a.cursors[host.Group], openCursor(ctx, host, a.Position, last))
 	}
 	a.Position = head.Position
 	pages := make(chan []batch, 2)
@@ -163,8 +171,12 @@ func (a *auditor) replay(ctx context.Context, b batch) error {
 			record, a.lastSealed = b.records[i], e.Position
 		} else if len(outcomes) == 0 {
 			err := a.silence(e.Groups)
-			if err == nil {
+			if err == nil || a.isHalted(e) {
 				record, err = a.log.record(ctx, e.Position)
+			}
+			if err != nil && a.isHalted(e) {
+				a.Position = e.Position - 1
+				return errHalted
 			}
 			if err != nil {
 				return fmt.Errorf("no host of groups %v has the outcome of position %d: %w", e.Groups, e.Position, err)
@@ -176,25 +188,15 @@ func (a *auditor) replay(ctx context.Context, b batch) error {
 			a.compareRecord(record, inputs, outcomes)
 			outcomes = append(outcomes, hostOutcome{"history", record.Receipt()})
 		}
-		if first := outcomes[0]; b.records == nil {
-			a.unsettled[e.Position] = entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: first.Verdict, GasUsed: first.GasUsed, Inputs: inputs}
+		if right := a.replayEntry(e, b.messages[i], outcomes); b.records == nil {
+			a.expectSettlement(e, inputs, right)
 		}
-		a.replayEntry(e, b.messages[i], outcomes)
+		a.compareHalted(ctx, e.Position)
 	}
-	for _, got := range b.Settled {
-		if got.Position <= a.lastSealed {
-			continue
+	for i := range b.Settled {
+		if b.Settled[i].Position > a.lastSealed {
+			a.compareSettlement(&b.Settled[i])
 		}
-		want := a.unsettled[got.Position]
-		if got.Sender != want.Sender || got.Nonce != want.Nonce || got.Verdict != want.Verdict || got.GasUsed != want.GasUsed {
-			a.Mismatches.Addf("the log notes %+v, but the hosts' outcome is %+v", got, want)
-		}
-		if len(got.Inputs) > 0 { // a gateway is not always told them
-			if a.Inputs++; !bytes.Equal(got.Inputs, want.Inputs) {
-				a.Mismatches.Addf("position %d: the log notes the inputs %x; the replay has %x", got.Position, got.Inputs, want.Inputs)
-			}
-		}
-		delete(a.unsettled, got.Position)
 	}
 	return nil
 }
@@ -248,28 +250,30 @@ func (a *auditor) compareRecord(record *segment.Record, inputs []byte, outcomes 
 
 // replayEntry takes the hosts' or history's word for it that an entry is void.
 // If it had an effect all the same, the hosts' state will differ.
-func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []hostOutcome) {
+// It returns one of the outcomes that agree with the replay, or else the first.
+func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []hostOutcome) *entry.Outcome {
+	right := outcomes[0].Outcome
 	if e.IsStep() {
 		move := entry.Placement{Range: e.Moves[0].Range, Group: e.Moves[0].To}
 		if a.moving[move] = true; e.Moves[0].Step == entry.End {
 			delete(a.moving, move)
 		}
-		return
+		return right
 	}
 	if outcomes[0].Verdict == entry.Void {
 		a.Void++
-		return
+		return right
 	}
 	if msg == nil {
 		a.Mismatches.Addf("position %d: its bytes are not transaction %v, nonce %d of %v", e.Position, e.Hash, e.Nonce, e.Sender)
-		return
+		return right
 	}
 	a.Replayed++
 	a.senders[msg.From] = struct{}{}
 	want, err := a.oracle.Apply(*msg, Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy})
 	if err != nil {
 		a.Mismatches.Addf("position %d (%v) could not have run there: %v", e.Position, e.Hash, err)
-		return
+		return right
 	}
 	if e.Rules >= compat.Version2 && uint32(want.Logs) > e.LogRoom() {
 		a.Mismatches.Addf("position %d (%v) has %d logs, and room for %d", e.Position, e.Hash, want.Logs, e.LogRoom())
@@ -277,8 +281,11 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 	for _, out := range outcomes {
 		if got := ReceiptOf(msg, out.Outcome); got != want {
 			a.Mismatches.Addf("position %d (%v): %s says %v; the replay %v", e.Position, e.Hash, out.host, got, want)
+		} else {
+			right = out.Outcome
 		}
 	}
+	return right
 }
 
 // inputsOf packs the values that the entry's stale claims have in the replay, which must have come to just before it.
@@ -289,11 +296,16 @@ func (a *auditor) inputsOf(e *entry.Entry) []byte {
 	inputs := make([]common.Hash, len(e.Claims))
 	for i := range e.Claims {
 		if c := &e.Claims[i]; c.Writer != 0 {
-			_, sends := a.senders[c.Address]
-			inputs[i] = a.oracle.value(c.Key, sends)
+			inputs[i] = a.valueOf(c.Key)
 		}
 	}
 	return e.PackInputs(inputs)
+}
+
+// valueOf returns what a key holds at the replay's present position.
+func (a *auditor) valueOf(key entry.Key) common.Hash {
+	_, sends := a.senders[key.Address]
+	return a.oracle.value(key, sends)
 }
 
 // ReceiptOf summarises what hosts made of msg.

@@ -3,16 +3,23 @@ package verify_test
 import (
 	"context"
 	"maps"
+	"math/big"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
@@ -74,24 +81,60 @@ func TestNetwork(t *testing.T) {
 		})
 	}
 
-	t.Run("a wrong input in the log", func(t *testing.T) {
-		// A relay of the test's own tells the sequencer's log, with one bit changed in each settlement's inputs.
-		honest := c.Dial(certs.Operator).WithRole(cluster.Sequencer)[0].Peer
-		liar := c.StartAll(cluster.Relay, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
-		protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
-			reply, err := protocol.Tail.Call(ctx, honest, request)
-			for i := 0; err == nil && i < len(reply.Batches); i++ {
-				for _, s := range reply.Batches[i].Settled {
-					if len(s.Inputs) > 0 {
-						s.Inputs[len(s.Inputs)-1] ^= 1
+	// A relay of the test's own tells the sequencer's log, with one bit changed in each settlement.
+	flip := func(packed []byte) {
+		if len(packed) > 0 {
+			packed[len(packed)-1] ^= 1
+		}
+	}
+	honest := c.Dial(certs.Operator).WithRole(cluster.Sequencer)[0].Peer
+	liar := c.StartAll(cluster.Relay, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
+	for part, falsify := range map[string]func(*entry.Settlement){
+		"inputs":             func(s *entry.Settlement) { flip(s.Inputs) },
+		"outputs":            func(s *entry.Settlement) { flip(s.Outputs) },
+		"receipt's checksum": func(s *entry.Settlement) { s.Receipt ^= 1 },
+		"writes' checksum":   func(s *entry.Settlement) { s.Writes ^= 1 },
+	} {
+		t.Run("wrong "+part+" in the log", func(t *testing.T) {
+			protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+				reply, err := protocol.Tail.Call(ctx, honest, request)
+				for i := 0; err == nil && i < len(reply.Batches); i++ {
+					for k := range reply.Batches[i].Settled {
+						falsify(&reply.Batches[i].Settled[k])
 					}
 				}
+				return reply, err
+			})
+			audit, err := verify.Network(t.Context(), c.File, c.Dial(certs.Operator))
+			if err != nil || audit.Mismatches.Count == 0 || !strings.Contains(audit.Err().Error(), "the log notes the "+part) {
+				t.Error(audit, err)
 			}
-			return reply, err
 		})
-		audit, err := verify.Network(t.Context(), c.File, c.Dial(certs.Operator))
-		if err != nil || audit.Mismatches.Count == 0 || !strings.Contains(audit.Err().Error(), "the log notes the inputs") {
-			t.Error(audit, err)
-		}
-	})
+	}
+}
+
+func TestAFundedAddressMayBecomeAFactory(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	key := cluster.DevKeys()[0]
+	factory := crypto.CreateAddress(crypto.PubkeyToAddress(key.PublicKey), 0)
+	c.File.Genesis[factory] = cluster.Account{Balance: (*hexutil.Big)(big.NewInt(100))}
+	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Host, host.Run)
+	front := c.StartAll(cluster.Gateway, gateway.Run)[0]
+	for front.NotReady() != "" {
+		time.Sleep(10 * time.Millisecond)
+	}
+	creates := program.New().Push(0).Push(0).Push(0).Op(vm.CREATE).Bytes()
+	raw, _ := types.MustSignNewTx(key, types.LatestSignerForChainID(new(big.Int).SetUint64(c.File.ChainID)), &types.LegacyTx{Gas: 1e6, Data: creates}).MarshalBinary()
+	client, err := rpc.Dial("http://" + front.Self.RPC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if err := client.CallContext(t.Context(), nil, "eth_sendRawTransactionSync", hexutil.Bytes(raw)); err != nil {
+		t.Fatal(err)
+	}
+	if audit, err := verify.Network(t.Context(), c.File, c.Dial(certs.Operator)); err != nil || audit.Replayed != 1 || audit.Err() != nil {
+		t.Error(audit, err)
+	}
 }

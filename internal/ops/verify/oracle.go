@@ -83,6 +83,10 @@ func newMachine(config *params.ChainConfig, hashes BlockHashes) *machine {
 	return m
 }
 
+// LimitCode is for a load that fills groups with gigabytes of code which never runs. Past the budget, the oracle keeps
+// only the hash of a contract of the very largest size. Running such a contract is then an error.
+func (o *Oracle) LimitCode(budgetBytes int) { o.world.codeBudgetBytes = budgetBytes }
+
 // SetBlockHashes says where BLOCKHASH gets its answers. Until then a run that asks for one fails.
 func (o *Oracle) SetBlockHashes(hashes BlockHashes) { o.hashes = hashes }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/model/entry"
@@ -79,5 +80,15 @@ func TestARunFailsForABlockHashThatTheOracleLacks(t *testing.T) {
 	o := oracleWith(program.New().Push(8).Op(vm.BLOCKHASH))
 	if _, err := o.Apply(core.Message{From: bob, To: &contract, GasLimit: 1e5}, Block{Number: 9, Time: 50}); err == nil {
 		t.Error("it made up a hash")
+	}
+}
+
+func TestALargestContractRunsAfterMuchOtherCode(t *testing.T) {
+	o, largest := New(7), make([]byte, params.MaxCodeSize)
+	o.world.keepCode(common.Hash{1}, make([]byte, 257<<20))
+	o.Load(types.GenesisAlloc{contract: {Nonce: 1, Code: largest}})
+	o.flush()
+	if _, err := o.Apply(core.Message{From: alice, To: &contract, GasLimit: 1e5}, Block{}); err != nil {
+		t.Error(err)
 	}
 }

@@ -20,15 +20,12 @@ type world struct {
 	slots    table[slotKey, common.Hash]
 	code     table[common.Hash, []byte]
 
-	codeBytes int
+	codeBytes       int
+	codeBudgetBytes int // see LimitCode; 0 keeps all
 }
 
-// Past this much code, only the hash is kept of a contract of the very largest size, which is what
-// filling a group with gigabytes makes. Running such a contract is then an error, never a wrong answer.
-const codeBudgetBytes = 256 << 20
-
 func (w *world) keepCode(hash common.Hash, code []byte) {
-	if w.codeBytes < codeBudgetBytes || len(code) < params.MaxCodeSize {
+	if w.codeBudgetBytes == 0 || w.codeBytes < w.codeBudgetBytes || len(code) < params.MaxCodeSize {
 		w.code.set(hash, code)
 		w.codeBytes += len(code)
 	}

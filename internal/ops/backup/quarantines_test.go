@@ -1,0 +1,88 @@
+package backup_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/remote"
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+)
+
+// settleWrongly plays the gateway, calls a void attempt committed, and saves another after it. It waits for the quarantine.
+func settleWrongly(t *testing.T, r *hosttest.Rig) (wrong, last entry.Position) {
+	r.Rest()
+	r.Until("all is sealed, and so settled", func() bool {
+		sealed := catalog.New(remote.Store(r.Operator), r.File)
+		return sealed.Refresh(t.Context(), true) == nil && sealed.End().Last >= r.Last()
+	})
+	r.Stop("gateway-0")
+	gateway := r.Dial("gateway-0")
+	submit := func(request protocol.SubmitRequest) *protocol.SubmitReply {
+		request.Gateway = "gateway-0"
+		reply, _, err := peers.AskLeader(t.Context(), gateway, protocol.Submit, &request)
+		mustSucceed(t, err)
+		return reply
+	}
+	raw, _ := types.NewTx(&types.LegacyTx{To: &common.Address{9}, Gas: 100_000}).MarshalBinary()
+	save := func(id byte) entry.Position {
+		attempt := entry.Attempt{Hash: common.Hash{id}, Sender: common.Address{id}, Raw: raw}
+		return submit(protocol.SubmitRequest{Submissions: []protocol.Submission{{Attempt: attempt}}}).Admissions[0].Place.Position
+	}
+	wrong, last = save(1), save(2)
+	given := entry.Outcome{Position: wrong, Verdict: entry.Committed, GasUsed: 21_000}
+	submit(protocol.SubmitRequest{Settled: []entry.Settlement{given.Settlement(common.Address{1}, 0), {Position: last, Sender: common.Address{2}, Verdict: entry.Void}}})
+	r.Until("the gateway is in quarantine", func() bool {
+		roster, _ := r.Env("sequencer-0").Roster()
+		return roster.Quarantines.Holds("gateway-0")
+	})
+	return wrong, last
+}
+
+func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T) {
+	for _, source := range []string{"a survivor", "the backup"} {
+		t.Run(source, func(t *testing.T) {
+			if source == "the backup" && testing.Short() {
+				t.Skip("the round waits for history, which has stopped")
+			}
+			r := hosttest.NewWithHistory(t, 2, 0, 600)
+			b := newBackup(t, r)
+			r.Run(50)
+			backUp(t, r, b)
+			wrong, last := settleWrongly(t, r)
+			var options backup.RecoverOptions
+			if source == "the backup" {
+				mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
+			} else {
+				options.Logs = []backup.NodeFolder{{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}}
+			}
+			wipeAll(r)
+			recovery, err := b.RecoverWith(t.Context(), options)
+			if mustSucceed(t, err); recovery.Position < last || !slices.Equal(recovery.Overruled, []entry.Position{wrong}) {
+				t.Fatalf("position %d of %d is wrong, but the recovery is %+v", wrong, last, recovery)
+			}
+			recovery, err = b.Recover(t.Context(), nil) // to repeat it takes nothing away
+			if mustSucceed(t, err); recovery.Position < last || !slices.Equal(recovery.Quarantined, []string{"gateway-0"}) {
+				t.Fatalf("repeated, it is %+v", recovery)
+			}
+			sequencer := r.File.WithRole(cluster.Sequencer)[0]
+			_, err = b.RestoreNode(t.Context(), sequencer, r.FS(sequencer.Name), nodetest.Dir)
+			mustSucceed(t, err)
+			r.Start(sequencer.Name, roles.Run)
+			if roster, _, err := peers.AskLeader(t.Context(), r.Dial(certs.Operator), protocol.ChangeNodes, &protocol.ChangeRequest{}); err != nil || !roster.Quarantines.Holds("gateway-0") {
+				t.Errorf("nobody has cleared the gateway, but the roster is %+v, %v", roster, err)
+			}
+		})
+	}
+}
