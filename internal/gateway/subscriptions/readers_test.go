@@ -28,7 +28,7 @@ func besideSlowReaders(t *testing.T, memoryBytes, backlogBytes int, prepare func
 	for _, slow := range all[1:] {
 		prepare(slow)
 	}
-	for range 400 {
+	for range 60 {
 		l.emit(logs...)
 		time.Sleep(4 * roundInterval)
 		if heard, err := all[0].Take(100, func() {}); err != nil || len(heard) != 21 {
@@ -45,19 +45,19 @@ func besideSlowReaders(t *testing.T, memoryBytes, backlogBytes int, prepare func
 
 func TestAFullShareEndsTheReaderThatIsFurthestBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if besideSlowReaders(t, 100_000, 1<<20, func(*Subscription) {}) == 0 {
+		if besideSlowReaders(t, 20_000, 1<<20, func(*Subscription) {}) == 0 {
 			t.Error("no slow reader was ended")
 		}
 	})
 }
 
-// Each has under 2,000 bytes waiting in the end.
+// Each has under 300 bytes waiting in the end.
 func TestOneConnectionsSubscriptionsShareItsBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if ended := besideSlowReaders(t, 1<<30, 3000, func(*Subscription) {}); ended > 0 {
+		if ended := besideSlowReaders(t, 1<<30, 500, func(*Subscription) {}); ended > 0 {
 			t.Errorf("%d were ended, on connections of their own", ended)
 		}
-		if besideSlowReaders(t, 1<<30, 3000, func(slow *Subscription) { slow.ReadOn("one") }) == 0 {
+		if besideSlowReaders(t, 1<<30, 500, func(slow *Subscription) { slow.ReadOn("one") }) == 0 {
 			t.Error("none was ended, on one connection")
 		}
 	})
