@@ -17,3 +17,7 @@ A first attempt remembered them after every return, and failed two tests of long
 
 ## Cost
 One more step after each that sends a fetch. A slow call still runs on the lane's loop, so others wait for its runs until it has ended.
+
+## What is open
+The tester's call now had its receipt after 15 s, and meanwhile calls of an unrelated busy contract waited for up to 1.2 s. To end that, a heavy run must leave the lane's loop, which was not tried.
+`TestASlowCallInTheLaneHoldsUpNoOtherBusyContract` shows it, and is expected to fail.

@@ -412,7 +412,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [437](bug-437-a-restore-could-not-link.md) | `weft restore` failed on a backup that another user had made | fixed |
 | [444](bug-444-a-folders-placeholder-stopped-history.md) | An empty "folder" object in the bucket stopped history | fixed |
 | [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
-| [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed |
+| [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed; others still wait for such a run |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
 | [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | the procedure is mended |

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
 )
 
 // startSlowCall saves a call that takes 0.4 s to run, and follows five links from the value of a counter that is kept busy.
@@ -19,7 +20,7 @@ func startSlowCall(t *testing.T) (*network, *submission) {
 	}
 	counts := program.New().Op(vm.PUSH0, vm.SLOAD, vm.CALLDATASIZE, vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).Return(0, 32)
 	code := burn(program.New().Call(nil, counter, 0, 0, 0, 0, 32)).Op(vm.PUSH0, vm.MLOAD, vm.SLOAD, vm.SLOAD, vm.SLOAD, vm.SLOAD, vm.SLOAD)
-	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{counter: {Code: counts.Bytes()}, slow: {Code: code.Bytes(), Storage: links}}})
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{hot: {Code: mint().Bytes()}, counter: {Code: counts.Bytes()}, slow: {Code: code.Bytes(), Storage: links}}})
 	n.perGas, n.noPages, n.fetchesLeaveLate, n.farBy[1] = 400*ms/burnt, true, true, 2*ms
 	stop := n.stream(20*ms, counter, []byte{1})
 	t.Cleanup(func() { stop() })
@@ -45,4 +46,13 @@ func TestASavedCallKeepsItsHoldsWhenItsGroupKeepsPausing(t *testing.T) {
 		n.down[1] = false
 	}
 	call.runs(0)
+}
+
+func TestASlowCallInTheLaneHoldsUpNoOtherBusyContract(t *testing.T) {
+	known.Bug(t, 456).FailsWith("a stranger's wait")
+	n, call := startSlowCall(t)
+	stop := n.stream(20*ms, hot, nil)
+	call.runs(45 * time.Second)
+	_, longest := stop()
+	atMost(n, "a stranger's wait", longest, 250*ms)
 }
