@@ -19,3 +19,7 @@ The second release would not take the first record for a change of voters, so re
 
 ## Attempts that failed
 Two designs were rejected on paper. To let the removed sequencer go on voting fails when its log is the longest: it refuses every candidate, and can't stand. To commit on hearing of the new list of nodes is unsafe, since two leaders may have proposed the same list in different records.
+
+## Review
+A tester of the fix found that it stopped every sequencer, if a removal was the network's first change. The new check of the cluster file against the voters met the moment between the two records.
+It now counts learners too. `TestANetworksFirstChangeMayRemoveASequencer` fails without that.

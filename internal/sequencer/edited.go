@@ -19,14 +19,15 @@ func (a *applier) checkFile(members *protocol.Membership) error {
 	for _, n := range a.file.WithRole(cluster.Sequencer) {
 		listed = append(listed, idOf(n.Name))
 	}
-	if !slices.Equal(slices.Sorted(slices.Values(listed)), slices.Sorted(slices.Values(members.Voters))) {
+	counted := slices.Concat(members.Voters, members.Learners) // a voter that is being removed is a learner before the list changes
+	if !slices.Equal(slices.Sorted(slices.Values(listed)), slices.Sorted(slices.Values(counted))) {
 		founded := cluster.File{Nodes: a.roster.Nodes}
 		var names []string
 		for _, n := range founded.WithRole(cluster.Sequencer) {
 			names = append(names, n.Name)
 		}
 		return fmt.Errorf("the cluster file does not list the %d sequencers that this one counts as voters. The log was founded with %v: "+
-			`list just those, and change them with "weft node". If the file lists them, this sequencer was founded with another: empty its folder`, len(members.Voters), names)
+			`list just those, and change them with "weft node". If the file lists them, this sequencer was founded with another: empty its folder`, len(counted), names)
 	}
 	return cluster.CheckHistoryKept(a.roster.Nodes, own.Nodes)
 }

@@ -1,6 +1,7 @@
 package roles_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
 )
 
@@ -49,4 +52,21 @@ func TestATokenThatIsCopiedAgainFoundsNoSecondLog(t *testing.T) {
 	l.must(os.WriteFile(cluster.FoundingToken(filepath.Dir(l.Path), name), nil, 0o600))
 	l.putBack(map[string]vfs.FS{name: vfs.NewCrashableMem()})
 	l.staysClosed(name, "may not found one")
+}
+
+// Between the removal's two records, the voters have changed and the list of nodes has not.
+func TestANetworksFirstChangeMayRemoveASequencer(t *testing.T) {
+	l := newLineage(t, cluster.Shape{Sequencers: 3})
+	l.store(l.sequencers...)
+	l.until("it is removed", func() bool { // which is refused while another seems to lag
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, _, err := peers.AskLeader(ctx, l.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Remove: "sequencer-2"})
+		if t.Failed() {
+			t.FailNow()
+		}
+		return err == nil
+	})
+	l.putBack(l.stop(l.sequencers[:2]...))
+	l.save()
 }
