@@ -74,6 +74,9 @@ func (n *Network) seekSequencers() {
 		ctx, cancel := context.WithTimeout(context.Background(), seekPatience)
 		defer cancel()
 		members := n.Members()
+		if len(members) == 0 { // the network has been closed meanwhile
+			return
+		}
 		r, err := n.RosterKnownTo(ctx, members[len(members)-1-s.turn%len(members)].Node, s.version) // from the end: the sequencers come first
 		if s.turn++; err == nil && r.Version > s.version && !s.over.Load() {
 			s.version = r.Version
