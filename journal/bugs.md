@@ -432,6 +432,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [472](bug-472-a-recovery-ended-a-quarantine.md) | A recovery let a node out of quarantine | fixed |
 | [473](bug-473-an-innocent-gateway-was-stopped.md) | Objections of two faulty hosts stopped a gateway that was right | fixed |
 | [474](bug-474-verify-could-not-judge-two-replicas.md) | `weft verify` could not say which of two replicas was wrong | fixed |
+| [480](bug-480-a-roles-token-went-to-any-store.md) | A cloud role's token went to any store | fixed |
 
 ## Earlier bugs
 

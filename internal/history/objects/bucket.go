@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -71,9 +70,8 @@ func openBucket(address string) (Store, error) {
 }
 
 func (b *bucket) connect(endpoint *url.URL, transport http.RoundTripper) (err error) {
-	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}})
 	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Region: b.region, Transport: storeOnly{transport}, MaxRetries: tries,
+		Creds: credentialsFor(endpoint), Secure: endpoint.Scheme == "https", Region: b.region, Transport: storeOnly{transport}, MaxRetries: tries,
 	})
 	return err
 }
@@ -104,7 +102,7 @@ func (b *bucket) Put(ctx context.Context, name string, data io.Reader, size int6
 	if err == nil && stored.ETag == "" {
 		return fmt.Errorf("%w: a write of %s got no ETag", errNotTheStore, name)
 	}
-	return err
+	return b.explainDenial(err)
 }
 
 // abortAbandoned drops the uploads in parts that a crash has left in a directory. No listing of objects shows them, and they are paid for.
@@ -166,7 +164,7 @@ func (b *bucket) List(ctx context.Context, directory, after string) (listed []Ob
 	defer stop()
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if moved(); object.Err != nil {
-			return nil, cmp.Or(context.Cause(ctx), object.Err)
+			return nil, cmp.Or(context.Cause(ctx), b.explainDenial(object.Err))
 		}
 		if strings.HasSuffix(object.Key, "/") { // some tools make an empty object for each folder
 			continue

@@ -168,29 +168,6 @@ func TestAnObjectOfUnknownSizeGoesToGooglesEndpoint(t *testing.T) {
 	}
 }
 
-func TestTheMachinesRoleWorksAtAnyEndpoint(t *testing.T) {
-	var signed atomic.Bool
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/role" {
-			fmt.Fprint(w, `{"AccessKeyId": "of-the-role", "SecretAccessKey": "invented", "Expiration": "2999-01-01T00:00:00Z"}`)
-		}
-		w.Header().Set("ETag", "1")
-		signed.Store(strings.Contains(r.Header.Get("Authorization"), "of-the-role"))
-	}))
-	defer server.Close()
-	for _, name := range []string{"ACCESS_KEY_ID", "ACCESS_KEY", "SECRET_ACCESS_KEY", "SECRET_KEY", "WEB_IDENTITY_TOKEN_FILE", "CONTAINER_CREDENTIALS_RELATIVE_URI"} {
-		t.Setenv("AWS_"+name, "")
-	}
-	t.Setenv("HOME", t.TempDir())
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", "")
-	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", server.URL+"/role")
-	store, err := Open("s3://weft?region=eu-west-1&endpoint=" + server.URL)
-	noError(t, err)
-	if err := store.Put(t.Context(), "a/1", strings.NewReader("x"), 1); err != nil || !signed.Load() {
-		t.Errorf("the request was not signed with the role's key: %v", err)
-	}
-}
-
 // Mounted buckets and some tools make an empty object for each folder.
 func TestAFoldersPlaceholderIsNoObject(t *testing.T) {
 	b := newFrontedBucket(t)
