@@ -21,3 +21,10 @@ While a recomputation is awaited, four more groups are pinged each second. No fo
 A tester paused five and then eleven of twelve groups, and killed nine, on real processes. A receipt, its block's receipts and a search of 1,000 events were each the same as with all groups up. The test fails without the fix.
 
 But that search took up to 21 s, and a longer one timed out. That is [bug 194](bug-194-every-outcome-waits-for-groups-that-are-down.md).
+
+## Residue: bystanders that answer only pings
+A reader of the journal listed the wait above as a bug: with five neighbouring groups that hang, no further group was asked. `TestAnOutcomeComesFromBeyondBystandersThatOnlyAnswerPings` got no outcome in a minute.
+
+The next four groups are now asked after 4 s too, the four after those 8 s later, and so on. As for the lead, that time starts again whenever the four answer an earlier request, so that a backlog does not spread.
+
+The cost is that a recomputation of just over a minute is asked of twenty groups, and not of four. That is by arithmetic, and was not measured.

@@ -55,23 +55,24 @@ type Network struct {
 	delay   time.Duration
 	genesis uint64 // see rpc.Terms
 
-	update       sync.Mutex
-	directory    atomic.Pointer[directory]
-	previous     atomic.Pointer[directory] // see listOf
-	placement    atomic.Pointer[placement.Map]
-	leader       atomic.Pointer[Member]
-	lastSubmit   atomic.Pointer[chan struct{}] // closes when that request has left
-	heads        heads
-	furthest     furthest
-	roster       rosterLink
-	search       listSearch
-	covered      atomic.Uint64 // see Cover
-	healthChecks healthChecks
-	stallChecks  healthChecks
-	backlogs     backlogs
-	code         codeUploads
-	log          atomic.Uint64
-	pruned       atomic.Uint64 // see Pruned
+	update         sync.Mutex
+	directory      atomic.Pointer[directory]
+	previous       atomic.Pointer[directory] // see listOf
+	placement      atomic.Pointer[placement.Map]
+	leader         atomic.Pointer[Member]
+	lastSubmit     atomic.Pointer[chan struct{}] // closes when that request has left
+	heads          heads
+	furthest       furthest
+	roster         rosterLink
+	search         listSearch
+	covered        atomic.Uint64 // see Cover
+	healthChecks   healthChecks
+	stallChecks    healthChecks
+	backlogs       backlogs
+	recomputations backlogs // by the first of the bystanders that were asked together
+	code           codeUploads
+	log            atomic.Uint64
+	pruned         atomic.Uint64 // see Pruned
 
 	codeQuestions sync.Map // of *codeQuestion, by protocol.CodeRef
 }

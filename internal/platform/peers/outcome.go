@@ -157,18 +157,20 @@ func (s *search) widen() {
 	case len(groups) > 1 && !s.widened.Swap(true):
 		s.askOthers(false, groups[:1])
 	case !slices.ContainsFunc(groups[1:min(len(groups), 1+maxGroupsAsked)], alive):
-		s.askBystanders(n.bystanders(s.place))
+		s.askBystanders(n.bystanders(s.place), maxGroupsAsked*OutcomeOverdue)
 		return
 	}
 	time.AfterFunc(pingTimeout, s.widen)
 }
 
-// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those come to be suspected.
-func (s *search) askBystanders(bystanders []entry.Group) {
-	n, groups := s.network, s.place.Groups
+// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those come to be suspected or are overdue.
+// A recomputation may rightly take long, so each few get twice the time of those before, and a heavy one spreads slowly.
+func (s *search) askBystanders(bystanders []entry.Group, overdue time.Duration) {
+	n, groups, asked := s.network, s.place.Groups, time.Now()
 	request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Suspected: groups[:min(len(groups), 1+maxGroupsAsked)]}
 	Go(s.ctx, n.Participants(bystanders), protocol.Await, request, 10*pingTimeout, func(outcome *entry.Outcome, err error) {
 		if err == nil {
+			n.recomputations.note(bystanders[0], asked, time.Now())
 			s.end(outcome, nil)
 		}
 		s.askHistoryIfPruned(err)
@@ -177,13 +179,17 @@ func (s *search) askBystanders(bystanders []entry.Group) {
 		return
 	}
 	var check func()
+	served := asked
 	check = func() {
+		served = n.recomputations.served(bystanders[0], asked, served)
 		switch {
 		case s.ctx.Err() != nil:
+		case time.Since(served) >= overdue:
+			s.askBystanders(bystanders[maxGroupsAsked:], 2*overdue)
 		case !n.allSuspected(bystanders[:maxGroupsAsked]):
 			time.AfterFunc(OutcomeOverdue, check)
 		default:
-			s.askBystanders(bystanders[maxGroupsAsked:])
+			s.askBystanders(bystanders[maxGroupsAsked:], overdue)
 		}
 	}
 	headStart := pingTimeout

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,9 +63,13 @@ func TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant(t *testing.T) {
 }
 
 // hungLead returns the arguments of New for two groups, of which the first gives no outcome.
-func hungLead(t *testing.T) (*cluster.File, string, *tls.Config) {
-	authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: 2}
-	for g, behave := range []behaviour{func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, answers} {
+func hungLead(t *testing.T) (*cluster.File, string, *tls.Config) { return hungGroups(t, 1) }
+
+// hungGroups is hungLead with so many groups that give no outcome, before the one that does.
+func hungGroups(t *testing.T, hung int) (*cluster.File, string, *tls.Config) {
+	authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: hung + 1}
+	hangs := []behaviour{func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }}
+	for g, behave := range append(slices.Repeat(hangs, hung), answers) {
 		server, node := new(rpc.Server), cluster.Node{Name: fmt.Sprint("host-", g), Role: cluster.Host, Group: entry.Group(g)}
 		protocol.Await.Handle(server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
 			return &entry.Outcome{Position: request.Position}, behave(ctx)
@@ -76,6 +81,17 @@ func hungLead(t *testing.T) (*cluster.File, string, *tls.Config) {
 		file.Nodes = append(file.Nodes, node)
 	}
 	return file, "gateway", authority.Config("gateway", cluster.Gateway)
+}
+
+func TestAnOutcomeComesFromBeyondBystandersThatOnlyAnswerPings(t *testing.T) {
+	t.Parallel()
+	n := New(hungGroups(t, 1+maxGroupsAsked))
+	defer n.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := n.Outcome(ctx, &entry.Place{Position: 1, Groups: []entry.Group{0}}); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // A chain's outcomes are asked for one after another, so any wait for the lead is paid at each link.
