@@ -24,3 +24,11 @@ A source that pauses for longer than that is left, and its part is copied again.
 ## Review
 
 A reviewer read every call of a rebuild for a missing deadline: the survey, the snapshot and its chunks, the pages of results, and the pages from history. Each has one. No new variant was run.
+
+## Residue: a slow link
+
+A reader of the journal listed that cost as a bug. `TestASourceIsNotLeftWhileItsChunksArrive` showed it: at 0.2 MB/s the copy failed after 10 s, with "gives no chunk".
+
+The time-out now counts progress: a source is left once no more than the answers to pings have come from it in one such time. A caller notes arriving bytes under TLS, as a server does, so that a slow record does not pass for silence.
+
+By arithmetic, a link of under 20 kB/s may still fail, since a round of chunks outlasts the snapshot's lease. A sequencer's own snapshots were not changed.

@@ -47,6 +47,7 @@ type Peer struct {
 
 	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
 	rejectedAt        atomic.Int64
+	receivedBytes     atomic.Int64
 
 	mu       sync.Mutex
 	link     *link
@@ -108,6 +109,9 @@ func (p *Peer) DialedWithin(d time.Duration) bool {
 func (p *Peer) HeardWithin(d time.Duration) bool {
 	return p.AnsweredWithin(d) || p.heardAt.Load() == 0 && p.DialedWithin(d+connectGrace)
 }
+
+// ReceivedBytes counts all that has come from the peer, even of a reply that is not whole yet.
+func (p *Peer) ReceivedBytes() int64 { return p.receivedBytes.Load() }
 
 // Ping calls done when the peer has answered a call that costs it nothing.
 func (p *Peer) Ping(done func(error)) {
@@ -212,14 +216,14 @@ var Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
-func (p *Peer) connect(ctx context.Context, out *outbox) (*tls.Conn, error) {
+func (p *Peer) connect(ctx context.Context, l *link) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := Dial(ctx, p.addr)
 	if err != nil {
 		return nil, err
 	}
-	raw = out.under(raw, p.Delay)
+	raw = noting{l.out.under(raw, p.Delay), &l.heard, &p.receivedBytes}
 	config := p.tls.Clone() // only now: a node knows a thousand peers, and calls few
 	config.ServerName = p.Name
 	conn := tls.Client(raw, config)
@@ -240,7 +244,7 @@ func (p *Peer) Refuses(ctx context.Context) bool {
 }
 
 func (p *Peer) converse(ctx context.Context, l *link) error {
-	conn, err := p.connect(ctx, l.out)
+	conn, err := p.connect(ctx, l)
 	if err != nil {
 		return err
 	}
@@ -250,7 +254,7 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 	go p.watch(ctx, l)
 	var greeted bool
 	var incompatible error
-	err = readFrames(noting{conn, &l.heard}, func(id uint64, tag byte, body []byte) {
+	err = readFrames(conn, func(id uint64, tag byte, body []byte) {
 		if incompatible != nil {
 			return
 		}
@@ -323,14 +327,16 @@ func (p *Peer) watch(ctx context.Context, l *link) {
 	}
 }
 
-// noting records that bytes arrived, even if they are only part of a long frame.
+// noting records that bytes arrived, even if they are only part of a long frame, or of a record of TLS.
 type noting struct {
 	net.Conn
 	heard *atomic.Bool
+	bytes *atomic.Int64
 }
 
 func (n noting) Read(b []byte) (int, error) {
 	size, err := n.Conn.Read(b)
 	n.heard.Store(true)
+	n.bytes.Add(int64(size))
 	return size, err
 }
