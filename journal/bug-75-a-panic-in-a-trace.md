@@ -23,3 +23,13 @@ None.
 ## Review
 
 A tester who had not written the fix listed every goroutine that a gateway starts. No other runs the EVM for a read, and a run that panics gives its core back. Predictions of transactions do not recover, as the hosts' runs of them don't. Nothing was found.
+
+## Residue: predictions
+
+A reader of the journal listed the last point as a bug. Still no such input is known, so the tests plant a panic in a precompile. Neither a gateway's pool nor a lane caught it.
+
+`evm.Machine.Predict` now turns a panic of the EVM into a result with `ErrCrashed` and the keys that led to it, and renews the machine. A lane returns such a transaction. A gateway never submits it, and refuses it once a dry run has crashed too, since the prediction may have guessed wrongly. One that is saved already waits for a state on which it runs, which has no test.
+
+`TestATransactionThatCrashesTheEVMIsRefused` and `TestALaneReturnsATransactionThatCrashesTheEVM`, in `internal/gateway/txpool`, panic without the fix. The client gets the panic's message, and no node logs its stack. Runs without compiled traces now record their inputs too, at a cost that was not measured.
+
+**Still open:** a transaction that panics only on the state at its position is saved, and ends each node that runs it. No node may invent its outcome, but a host could stay up and serve older reads. That was not tried. `TestACrashThatNoPredictionForesawEndsNoNode` is marked.

@@ -80,7 +80,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [72](bug-72-resends-feed-an-overload.md) | Resends feed an overload | [known issue](../docs/known-issues.md) |
 | [73](bug-73-no-chain-id.md) | A transaction without a chain ID ran, and `weft init` took the dev network's ID | fixed |
 | [74](bug-74-a-lowered-quota.md) | A lowered quota stopped a team for minutes | fixed |
-| [75](bug-75-a-panic-in-a-trace.md) | A panic in a block's trace would have ended the gateway | fixed |
+| [75](bug-75-a-panic-in-a-trace.md) | A panic in a block's trace would have ended the gateway | fixed, for predictions too; for a saved entry, a [known issue](../docs/known-issues.md) |
 | [76](bug-76-tests-that-fail-by-chance.md) | Five tests failed by chance on busy cores | fixed |
 | [77](bug-77-checks-that-miss.md) | A planted bug was not caught, and two tests of the pool skip | fixed |
 | [78](bug-78-a-dev-network-could-not-found-its-log.md) | A dev network whose cluster file was written beforehand could not found its log | fixed |

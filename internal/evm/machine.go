@@ -96,6 +96,9 @@ type Result struct {
 
 // A Machine runs messages one at a time, and reuses its memory between them.
 type Machine struct {
+	// Interprets keeps Run from using compiled traces.
+	Interprets bool
+
 	chainID   uint64
 	evm       *vm.EVM
 	world     world
@@ -114,6 +117,13 @@ var jumpDests = core.NewJumpDestCache()
 // NewMachine returns a Machine for the given chain.
 func NewMachine(chainID uint64) *Machine {
 	m := &Machine{chainID: chainID}
+	m.renew()
+	return m
+}
+
+// renew drops all that earlier runs have left.
+func (m *Machine) renew() {
+	*m = Machine{Interprets: m.Interprets, chainID: m.chainID}
 	m.meter.world = &m.world
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
@@ -125,11 +135,10 @@ func NewMachine(chainID uint64) *Machine {
 		BaseFee:     new(big.Int),
 		BlobBaseFee: big.NewInt(1),
 		Random:      new(common.Hash),
-	}, &m.world, ChainConfig(chainID), vm.Config{})
+	}, &m.world, ChainConfig(m.chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
 	m.evm.SetPrecompiles(precompiles)
 	m.use(Traces)
-	return m
 }
 
 // Recycle takes back a result's Accesses, its largest part, for a later run to use.

@@ -29,10 +29,10 @@ const checkOneIn = 256
 // The first run through any trace is repeated on the interpreter, and so is a random sample of
 // the others. The interpreter's result is the one that counts, and a difference turns traces off.
 func (m *Machine) Run(env Env, msg *Message, state State) *Result {
-	if !m.traces.On() {
-		return m.Trace(env, msg, state, nil)
-	}
 	m.answers.reset(state)
+	if m.Interprets || !m.traces.On() {
+		return m.Trace(env, msg, &m.answers, nil)
+	}
 	quick := m.runCompiled(env, msg)
 	if quick != nil && quick.returned() {
 		m.traces.Hits.Add(1)

@@ -109,11 +109,8 @@ func (r *Runner) Run(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy b
 	}
 	run := &Run{Env: env}
 	r.tx, r.source, r.run, r.guesses, r.reads = tx, source, run, firstGuesses<<min(2*rounds, 10), r.reads[:0]
-	if r.Interprets {
-		run.Result = r.machine.Trace(env, &tx.Message, (*state)(r), nil)
-	} else {
-		run.Result = r.machine.Run(env, &tx.Message, (*state)(r))
-	}
+	r.machine.Interprets = r.Interprets
+	run.Result = r.machine.Predict(env, &tx.Message, (*state)(r))
 	r.tx, r.source, r.run = nil, nil, nil
 
 	result := run.Result
@@ -173,7 +170,7 @@ func isFirstSend(tx *evm.Tx, k *entry.Key) bool {
 
 // OnState runs a transaction on a state that it need not guess at. Like a prediction, it does not ask whether the sender of a nonce 0 has sent.
 func OnState(machine *evm.Machine, env evm.Env, tx *evm.Tx, state evm.State) *evm.Result {
-	return machine.Run(env, &tx.Message, withoutFirstSend{state, tx})
+	return machine.Predict(env, &tx.Message, withoutFirstSend{state, tx})
 }
 
 type withoutFirstSend struct {

@@ -93,7 +93,7 @@ func (p *Pool) judgeDryRun(j *job, run DryRun, err error) {
 // refusalFor returns what a dry run's result calls for, or nil.
 func (p *Pool) refusalFor(j *job, result *evm.Result) *protocol.Refusal {
 	switch {
-	case errors.Is(result.Err, evm.ErrTooMuchCode):
+	case errors.Is(result.Err, evm.ErrTooMuchCode), result.Crashed():
 		return &protocol.Refusal{Message: result.Err.Error()}
 	case errors.Is(result.Err, evm.ErrInsufficientFunds):
 		i := slices.IndexFunc(result.Accesses, func(a evm.Access) bool { return a.Key.Kind == entry.Balance })

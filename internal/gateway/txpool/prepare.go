@@ -354,6 +354,12 @@ func (d *draft) cutAfter(last int) {
 func (p *Pool) admit(j *job, send func(*job)) {
 	result := j.prepared.run.Result
 	switch {
+	case result.Crashed() && j.exposure == saved: // it can't be refused, and may run on a later state
+		p.rest(j, forDryRun)
+		return
+	case result.Crashed():
+		p.confirmRefusal(j)
+		return
 	case j.exposure != unsent:
 	case j.client.void >= voidBytes:
 		p.refuse(j, &protocol.Refusal{Message: "too many of this client's saved transactions are unfinished: try again later", Retry: true})

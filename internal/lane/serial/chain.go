@@ -249,6 +249,13 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 		l.loadPages(j, cells)
 		l.awaitOrRetry(j, fetches)
 		return false
+	case run.Result.Crashed() && fetches != nil: // perhaps only on a wrong guess
+		j.rounds++
+		l.stepAside(j, fetches)
+		return false
+	case run.Result.Crashed():
+		l.giveBack(j, protocol.TryAgain, nil)
+		return false
 	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run):
 		return false
 	case !l.isAdmitted(j, run, fetches):

@@ -1,0 +1,28 @@
+package evm
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrCrashed is no outcome: a transaction whose prediction has it must be kept out of the log, where it would end every node that ran it.
+var ErrCrashed = errors.New("the EVM crashed on this transaction, which is a bug in Weft")
+
+// Predict is Run for a transaction that is not ordered yet. If the EVM panics, the result has ErrCrashed,
+// and the keys that led there, as reads. A panic of state is the caller's own, and goes on.
+func (m *Machine) Predict(env Env, msg *Message, state State) (result *Result) {
+	defer func() {
+		if result != nil || m.answers.asking {
+			return
+		}
+		result = &Result{Err: fmt.Errorf("%w: %v", ErrCrashed, recover()), GasUsed: msg.Gas, PeakGas: msg.Gas, Accesses: m.world.copyAccesses()}
+		for i := range result.Accesses {
+			result.Accesses[i].After = result.Accesses[i].Before
+		}
+		m.renew()
+	}()
+	return m.Run(env, msg, state)
+}
+
+// Crashed reports whether the result has ErrCrashed.
+func (r *Result) Crashed() bool { return errors.Is(r.Err, ErrCrashed) }
