@@ -102,7 +102,20 @@ func callOf(code ...any) []byte {
 func TestWaitingCallsKeepWithinTheGatewaysMemory(t *testing.T) {
 	n := startSmallest(t)
 	n.Do(launch.Pause, "group:0")
-	measure(n, 28*time.Second, allowedOnDevMiB, repeated(1, 4000, callOf(0, vm.SLOAD, 800_000, 0, vm.RETURN)))
+	call, failure := callOf(0, vm.SLOAD, 800_000, 0, vm.RETURN), make(chan error, 1)
+	measure(n, 28*time.Second, allowedOnDevMiB, func(ctx context.Context, attacker *testnet.Client) {
+		conn := attacker.DrainedSocket()
+		for range 4000 {
+			if err := conn.WriteMessage(websocket.TextMessage, call); err != nil {
+				failure <- err
+				return
+			}
+		}
+		<-ctx.Done()
+	})
+	if len(failure) > 0 {
+		t.Errorf("the load was not sent: %v", <-failure)
+	}
 }
 
 // Calls that read many slots put their client in debt for keys. Its other calls, which return megabytes and

@@ -3,6 +3,9 @@
 package operator_test
 
 import (
+	"bytes"
+	"encoding/pem"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -114,5 +117,43 @@ func TestANewGroupDoesNotKeepTheNetworkFromBeingRecovered(t *testing.T) {
 			n.recoverFrom(backup)
 			n.expectCount(counter, 2)
 		})
+	}
+}
+
+// docs/recovery.md: "It holds no private key."
+func TestABackupHoldsNoPrivateKey(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 3 * time.Second})
+	n.awaitSealed(n.count(n.deployCounter()))
+	backup := filepath.Join(t.TempDir(), "backup")
+	n.Until("there is a whole backup", func() bool {
+		_, err := n.TryWeft("backup", "--cluster", n.ClusterFile, "--to", backup)
+		return err == nil
+	})
+
+	secrets := map[string][]byte{"a key in PEM": []byte("PRIVATE KEY")}
+	keys, err := filepath.Glob(filepath.Join(filepath.Dir(n.ClusterFile), "certs", "*.key"))
+	n.Must(err)
+	for _, path := range keys {
+		text, err := os.ReadFile(path)
+		n.Must(err)
+		block, _ := pem.Decode(text)
+		secrets[filepath.Base(path)] = block.Bytes
+	}
+	files := 0
+	n.Must(filepath.WalkDir(backup, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		files++
+		data, err := os.ReadFile(path)
+		for name, secret := range secrets {
+			if bytes.Contains(data, secret) {
+				t.Errorf("%s holds %s", path, name)
+			}
+		}
+		return err
+	}))
+	if len(keys) == 0 || files == 0 {
+		t.Errorf("%d files were searched for %d keys", files, len(keys))
 	}
 }
