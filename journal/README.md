@@ -107,6 +107,8 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The simulation](simulation.md)
 - [The reviews and checks of the first release](review.md)
 - [The check of the promises on version 2](checks-of-version-2.md), and of the tests that changed.
+- [Checks that were loosened](loosened-checks.md), and which are strict again.
+- [Promises that were weakened](weakened-promises.md) after the first release, and what became of each.
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
 - [Tests that failed by chance](flaky-tests.md), and [the later ones](chance-failures.md)
