@@ -18,3 +18,8 @@ The second release reads only the last object of a series. So recover with this 
 
 ## Test
 `TestABackupHasAllThatACutOffHistoryLacks` fails without the fix, with 160 MiB and with a bucket.
+
+## Review
+A tester flipped a bit in one object of the series. The running backup never noticed, and a recovery ended there with only a warning.
+Each round now reads up to 128 MiB of the series, and fetches it again if it is damaged. A recovery needs `--until-gap` if sound objects follow a damaged one that nothing makes up for.
+`TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery` fails without either. History's writer does not read its own series again.

@@ -32,3 +32,12 @@ A log that an older release wrote last has no true `end`, until this release has
 ## Tests
 `TestALoneSequencerDoesNotGoOnFromDamage` and `TestADamagedDiskDoesNotCountInGivingUp` fail without the fix.
 `TestDamageThatLosesEntriesIsRemembered`, `TestATornWriteIsNoDamage` and `TestDamagedDisksWaitOnlyIfNobodyHasTheirRecords` cover its parts.
+
+## Review
+A tester found the same mistake in `weft recover`, which ended at a survivor's damage with only a warning. And the damaged record was one that the snapshot had made needless.
+
+- The log now passes over such a record, if its header is sound: `TestDamageThatTheSnapshotCoversLosesNothing`.
+- A recovery needs `--until-gap` if a damaged Raft log went over eight records further than anything that can be read: `TestARecoveryEndsAtDamageOnlyOnTheOperatorsWord`.
+  A whole archive may lack that many, so a smaller loss still gets only the warning. So does a log whose snapshot is damaged.
+
+Both tests fail without their fixes.

@@ -26,9 +26,13 @@ type Rest struct {
 }
 
 // Save gives a store the batches after a sealed block, in the UnsealedDirectory. If it succeeds, the store has them
-// up to a relay's end, and at least up to through. It fetches only the batches that earlier calls did not.
+// up to a relay's end, and at least up to through. It fetches only the batches that earlier calls did not, unless it finds those damaged.
 func (r *Rest) Save(ctx context.Context, network *peers.Network, store objects.Store, log uint64, sealed *segment.Block, through uint64) error {
-	if sealed.Seq < r.after || sealed.Seq > r.last.Seq {
+	whole, err := r.scrub(ctx, store)
+	if err != nil {
+		return err
+	}
+	if !whole || sealed.Seq < r.after || sealed.Seq > r.last.Seq {
 		*r = Rest{last: protocol.Head{Seq: sealed.Seq, Hash: sealed.Hash}}
 	}
 	if r.after != sealed.Seq {
@@ -51,6 +55,21 @@ func (r *Rest) Save(ctx context.Context, network *peers.Network, store objects.S
 		}
 	}
 	return r.save(ctx, store, log)
+}
+
+// scrub reads about a segment's worth of the saved objects, each in its turn. It deletes one that is damaged.
+func (r *Rest) scrub(ctx context.Context, store objects.Store) (whole bool, _ error) {
+	var read int64
+	for left := len(r.saved); left > 0 && read < segmentBytes; left-- {
+		object := r.saved[0]
+		if _, err := readChecked(ctx, store, object); isLost(err) {
+			return false, store.Delete(ctx, object.Name)
+		} else if err != nil {
+			return false, err
+		}
+		r.saved, read = append(r.saved[1:], object), read+object.Bytes
+	}
+	return true, nil
 }
 
 // fetch adds the next batches, and returns the last that their relay has.

@@ -37,7 +37,8 @@ const unsealedEvery = 200 * time.Millisecond
 // unsealed are the batches that have come from the log, and that the store does not have yet.
 type unsealed struct {
 	mu      sync.Mutex
-	batches []*entry.Batch // each follows the one before
+	batches []*entry.Batch   // each follows the one before
+	saved   []objects.Object // by save, and not yet sealed
 }
 
 func (u *unsealed) add(b *entry.Batch) {
@@ -58,8 +59,12 @@ func (u *unsealed) dropThrough(seq uint64) {
 // dropSealed forgets the batches up to a sealed one, and deletes the objects that have no others.
 func (u *unsealed) dropSealed(ctx context.Context, store objects.Store, log, seq uint64) error {
 	u.dropThrough(seq)
+	isSealed := func(o objects.Object) bool { return o.Name < fmt.Sprintf(unsealedFormat, log, seq+1, 0) }
+	u.mu.Lock()
+	u.saved = slices.DeleteFunc(u.saved, isSealed)
+	u.mu.Unlock()
 	listed, err := listUnsealed(ctx, store, log)
-	for i := 0; i < len(listed) && listed[i].Name < fmt.Sprintf(unsealedFormat, log, seq+1, 0) && err == nil; i++ {
+	for i := 0; i < len(listed) && isSealed(listed[i]) && err == nil; i++ {
 		err = store.Delete(ctx, listed[i].Name)
 	}
 	return err
@@ -90,6 +95,9 @@ func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) er
 		return err
 	}
 	u.dropThrough(last)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.saved = append(u.saved, objects.Object{Name: name, Bytes: int64(len(data))})
 	return nil
 }
 
@@ -156,7 +164,7 @@ func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) (all []*
 	}
 	for _, object := range slices.Backward(listed) {
 		batches, err := readRun(ctx, store, object)
-		if err != nil && !errors.Is(err, segment.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) && !objects.IsUnreadable(err) {
+		if err != nil && !isLost(err) {
 			return nil, err
 		}
 		all, damage = append(all, batches...), errors.Join(damage, err)
@@ -165,13 +173,22 @@ func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) (all []*
 	return all, damage
 }
 
-func readRun(ctx context.Context, store objects.Store, object objects.Object) ([]*entry.Batch, error) {
+func isLost(err error) bool {
+	return errors.Is(err, segment.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || objects.IsUnreadable(err)
+}
+
+func readChecked(ctx context.Context, store objects.Store, object objects.Object) ([]byte, error) {
 	data, err := store.Read(ctx, object.Name, 0, int(object.Bytes))
+	if err == nil && (len(data) == 0 || !strings.HasSuffix(object.Name, fmt.Sprintf("-%016x", xxhash.Sum64(data)))) {
+		err = fmt.Errorf("%s: %w", object.Name, segment.ErrDamaged)
+	}
+	return data, err
+}
+
+func readRun(ctx context.Context, store objects.Store, object objects.Object) ([]*entry.Batch, error) {
+	data, err := readChecked(ctx, store, object)
 	if err != nil {
 		return nil, err
-	}
-	if len(data) == 0 || !strings.HasSuffix(object.Name, fmt.Sprintf("-%016x", xxhash.Sum64(data))) {
-		return nil, fmt.Errorf("%s: %w", object.Name, segment.ErrDamaged)
 	}
 	if err := compat.Unsealed.Check(compat.Version(data[0])); err != nil {
 		return nil, fmt.Errorf("%s: %w", object.Name, err)

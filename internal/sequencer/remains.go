@@ -28,6 +28,8 @@ type Remains struct {
 	Committed uint64
 	End       protocol.LogEnd
 	Head      protocol.Head // as of the last batch
+	// Lost counts the records after End that damage has taken. Nearly each had a batch.
+	Lost uint64
 	// Teams is as of Committed, at TeamsTime, or nil if the log is empty. A later change may have been replaced, so it counts only
 	// if a recovery keeps its batch. But batches of rules 1 have no settings, so Teams has the changes of all of those.
 	Teams     *protocol.TeamsExport
@@ -104,5 +106,7 @@ func readRemains(ctx context.Context, env *node.Env, atCommit func(*deriver)) (r
 	passCommit()
 	exportTeams()
 	r.Head = d.head()
+	lost, _ := log.Lost()
+	r.Lost = max(lost.Index, r.End.Index) - r.End.Index
 	return r, nil
 }

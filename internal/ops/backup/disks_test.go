@@ -1,11 +1,13 @@
 package backup_test
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -47,5 +49,54 @@ func TestARestoreCopiesWhatItMayNotLink(t *testing.T) {
 		return nil
 	}))
 	_, err := b.Restore(t.Context(), 0, b.FS, "/host")
+	mustSucceed(t, err)
+}
+
+func TestARecoveryEndsAtDamageOnlyOnTheOperatorsWord(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	logs := outrunHistory(t, r, b)
+	mustSucceed(t, logs[0].FS.RemoveAll(nodetest.Dir+"/relay"))
+	logs[0].FS = sectortest.Spoil(t, logs[0].FS, nodetest.Dir+"/raft/log-")
+	if recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs}); err == nil && recovery.Position < r.Last()-100 {
+		t.Fatalf("the recovery ends at position %d of %d", recovery.Position, r.Last())
+	}
+	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs, UntilGap: true})
+	mustSucceed(t, err)
+}
+
+func TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	r.Run(100)
+	backUp(t, r, b)
+	r.Stop("history-0")
+	sealed, store := catalogOf(t, b), copyOfHistory(b)
+	end, err := sealed.EndOf(t.Context(), sealed.End())
+	mustSucceed(t, errors.Join(err, b.FS.RemoveAll("/backup/history/"+history.UnsealedDirectory)))
+	var rest history.Rest
+	saveMore := func() {
+		r.Run(100)
+		mustSucceed(t, rest.Save(t.Context(), r.Operator, store, sealed.End().Log, end, 0))
+	}
+	flipFirst := func() {
+		listed, err := store.List(t.Context(), history.UnsealedDirectory, "")
+		mustSucceed(t, err)
+		flipBit(t, b.FS, "/backup/history/"+listed[0].Name)
+	}
+	saveMore()
+	flipFirst()
+	saveMore()
+	if _, err := history.ReadUnsealed(t.Context(), store, sealed.End().Log); err != nil {
+		t.Error(err)
+	} else {
+		saveMore()
+		flipFirst()
+	}
+	wipeAll(r)
+	if recovery, err := b.Recover(t.Context(), nil); err == nil {
+		t.Fatalf("the recovery ends at position %d of %d", recovery.Position, r.Last())
+	}
+	_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{UntilGap: true})
 	mustSucceed(t, err)
 }

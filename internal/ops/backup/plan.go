@@ -135,6 +135,9 @@ func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entr
 		run, err := history.ReadUnsealed(ctx, store, log)
 		if isDamage(err) {
 			r.Log.Warn("going without some batches that history had not sealed", "store", store, "error", err)
+			if len(run) > 0 {
+				r.pastDamage = append(r.pastDamage, protocol.Proof{Log: log, Position: run[len(run)-1].Last})
+			}
 		} else if err != nil {
 			return nil, fmt.Errorf("history's store, %v: %w", store, err)
 		}
@@ -218,6 +221,9 @@ func (p *plan) salvage(ctx context.Context) error {
 	defer func() { p.overruled = append(p.overruled, s.Overruled...) }()
 	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
 		batches, committed, err := p.remnants.next(head, p.unsealed...)
+		if batches == nil && err == nil {
+			err = p.checkBeyond(head)
+		}
 		switch {
 		case !errors.Is(err, errUnreachable):
 			return batches, committed, err

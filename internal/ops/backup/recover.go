@@ -102,6 +102,8 @@ type recovery struct {
 
 	quarantines quarantinesByLog
 	overruled   []entry.Position // by any of its plans
+
+	pastDamage []protocol.Proof // how far each series of unsealed batches goes that has a damaged object
 }
 
 // Recover is RecoverWith when only stores of history have survived.

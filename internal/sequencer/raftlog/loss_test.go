@@ -90,3 +90,25 @@ func TestATornWriteIsNoDamage(t *testing.T) {
 		t.Errorf("the log was %s, and is %s; forgot: %t", want, m.describe(), m.log.forgot)
 	}
 }
+
+func TestDamageThatTheSnapshotCoversLosesNothing(t *testing.T) {
+	m, fs := &model{t: t, rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewCrashableMem()
+	m.open(fs)
+	m.log.limit = segmentBytes
+	m.must(m.step())
+	m.must(m.log.Write([]*consensus.Write{{CaughtUp: true}, m.grow()}))
+	end := m.log.size
+	for range 5 {
+		m.must(m.log.Write([]*consensus.Write{m.grow()}))
+	}
+	m.first, m.terms = m.first+3, m.terms[3:]
+	m.must(m.log.SaveSnapshot(m.snapshot()))
+	want := m.describe()
+	data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
+	data[end-1] ^= 1
+	for range 2 { // in the last segment, and then in an earlier one
+		if m.open(fs); m.log.forgot || m.describe() != want {
+			t.Fatalf("the log was %s, and is %s; forgot: %t", want, m.describe(), m.log.forgot)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 		l.segments, l.covered, l.newest, stored.Snapshot = nil, 0, nil, nil
 		err = nil
 	case err == nil:
-		damaged, err = l.replay(&stored)
+		damaged, err = l.replay(&stored, synced)
 	}
 	if synced.isBeyond(l.reached()) {
 		l.noteLost(synced.last)
@@ -152,14 +152,23 @@ func (l *Log) setAside(names []string) error {
 }
 
 // replay follows the chain of records as far as it holds, and returns the segments beyond.
-func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
+func (l *Log) replay(stored *consensus.Stored, synced watermark) (broken []string, err error) {
 	var entries []*pb.Entry
+	var newest []byte // the last segment of the chain so far
+	goOnWhile := func(endsEarly func() bool) {
+		for newest != nil && endsEarly() && l.skipCovered(newest) {
+			entries = l.replaySegment(newest, nil)
+		}
+	}
 	first := l.spares()
 	for i := first; i < len(l.segments); i++ {
 		data, err := l.readSynced(l.segments[i].name())
 		if err != nil {
 			return nil, err
 		}
+		goOnWhile(func() bool {
+			return l.segments[i].number <= synced.segment && len(data) >= 4 && order.Uint32(data) != l.sum
+		})
 		if len(data) < 4 || i > first && order.Uint32(data) != l.sum {
 			for _, s := range l.segments[i:] {
 				broken = append(broken, s.name())
@@ -168,8 +177,10 @@ func (l *Log) replay(stored *consensus.Stored) (broken []string, err error) {
 			break
 		}
 		l.sum, l.top = l.segments[i].seed(order.Uint32(data)), max(l.top, l.segments[i].after)
+		l.size, newest = 4, data
 		entries = l.replaySegment(data, entries)
 	}
+	goOnWhile(func() bool { at := l.reached(); return at.segment == synced.segment && at.offset < synced.offset })
 	if n := len(entries); n > 0 && entries[0].GetIndex() > l.covered+1 { // a segment or a snapshot before them is gone
 		l.noteLost(protocol.LogEnd{Term: entries[n-1].GetTerm(), Index: entries[n-1].GetIndex()})
 	}
@@ -193,9 +204,28 @@ const (
 	entryBytes  = 4 * 8
 )
 
-// replaySegment leaves l.size at the end of the last record that continues the chain.
+// skipCovered moves past a damaged record if the next is sound, and shows that the snapshot has made that one needless.
+// It must not be tried at the chain's true end, where a reused file has old records.
+func (l *Log) skipCovered(segment []byte) bool {
+	bad := segment[l.size:]
+	if len(bad) < headerBytes {
+		return false
+	}
+	size, sum := headerBytes+int(order.Uint32(bad)), order.Uint32(bad[4:])
+	if size > len(bad) {
+		return false
+	}
+	later := (&Log{size: l.size + size, sum: sum, covered: l.covered}).replaySegment(segment, nil)
+	if len(later) == 0 || later[0].GetIndex() > l.covered {
+		return false
+	}
+	l.size, l.sum = l.size+size, sum
+	return true
+}
+
+// replaySegment goes on from l.size, and leaves that at the end of the last record that continues the chain.
 func (l *Log) replaySegment(data []byte, entries []*pb.Entry) []*pb.Entry {
-	for l.size, data = 4, data[4:]; len(data) >= headerBytes; {
+	for data = data[l.size:]; len(data) >= headerBytes; {
 		size := int(order.Uint32(data))
 		if size < stateBytes || size > len(data)-headerBytes {
 			break
