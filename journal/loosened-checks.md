@@ -4,7 +4,7 @@ A reading of the journal at `d9dab741` found eighteen checks that had been loose
 
 | | The check | State |
 |---|---|---|
-| 1 | The tests of bugs 29, 33, 86, 96, 107, 147, 174 and 177 came to assert the weaker behaviour | In part: 29, 86 and 96 are known issues again. For the others, see [the list](bugs.md) |
+| 1 | The tests of bugs 29, 33, 86, 96, 107, 147, 174 and 177 came to assert the weaker behaviour | In part: 29, 33, 86, 96 and 107 are known issues again. For the others, see [the list](bugs.md) |
 | 2 | The test of a host that has computed wrongly ends its load first | Left: it had failed in CI under load |
 | 3 | The test of bug 175 demands that the log waits, and allows errors of under an hour | Left, but those errors are a known issue again |
 | 4 | The judge passes a filter's repeated reply if its gateway died within 250 ms | Left: bug 86 is open |
