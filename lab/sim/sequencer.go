@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/consensus"
@@ -214,7 +215,7 @@ func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol
 }
 
 func (s *sequencer) propose() {
-	proposal, calls := &protocol.Proposal{WallMs: s.wall().Milliseconds(), Full: s.w.weather.full, Crowded: s.w.weather.crowded}, s.inbox
+	proposal, calls := &protocol.Proposal{Rules: compat.Rules.Newest, WallMs: s.wall().Milliseconds(), Full: s.w.weather.full, Crowded: s.w.weather.crowded}, s.inbox
 	binary.BigEndian.PutUint64(proposal.Seed[:], uint64(s.leads))
 	for _, call := range calls {
 		proposal.Requests = append(proposal.Requests, call.request)

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 )
@@ -141,7 +140,7 @@ func TestNoLogsIndexPasses16Bits(t *testing.T) {
 				p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE)
 			}
 			emit(p, 35_000)
-			n := start(t, setup{gateways: 2, version: compat.Version3, contracts: map[common.Address]cluster.Account{loud: {Code: p.Bytes()}}})
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{loud: {Code: p.Bytes()}}})
 			if n.perGas = 0; isHot {
 				n.heat(entry.Key{Address: loud})
 			}

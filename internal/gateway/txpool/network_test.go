@@ -62,7 +62,6 @@ type network struct {
 	relaySeq     uint64         // unless it is 0, relays have the log only this far
 	hostsTake    time.Duration  // for an outcome, give or take a half, however many they are asked for
 	logTakes     time.Duration
-	version      compat.Version        // of the rules, if not the oldest
 	crowded      bool                  // see protocol.Proposal
 	stalled      bool                  // the leader does nothing, so no block begins
 	farBy        [groups]time.Duration // how much longer than usual each takes to give a witness
@@ -93,10 +92,9 @@ type message struct {
 }
 
 type setup struct {
-	gateways   int  // 1 unless it says otherwise
-	noLaneNode bool // so the sequencers name a gateway's own lane
-	waiting    int  // the room for transactions that wait for long; plenty unless it says otherwise
-	version    compat.Version
+	gateways   int           // 1 unless it says otherwise
+	noLaneNode bool          // so the sequencers name a gateway's own lane
+	waiting    int           // the room for transactions that wait for long; plenty unless it says otherwise
 	logTakes   time.Duration // longer than usual to answer a submission
 	contracts  map[common.Address]cluster.Account
 	anonymous  *cluster.Quota // as the sequencers know it
@@ -111,7 +109,7 @@ func start(t *testing.T, s setup) *network {
 func startAlone(t *testing.T, s setup) *network {
 	file := &cluster.File{ChainID: cluster.DevChainID, Groups: groups, Genesis: s.contracts, Anonymous: s.anonymous}
 	n := &network{
-		T: t, version: s.version, logTakes: s.logTakes, rules: order.New(file), executor: execute.New(file.ChainID), perGas: 5 * time.Nanosecond,
+		T: t, logTakes: s.logTakes, rules: order.New(file), executor: execute.New(file.ChainID), perGas: 5 * time.Nanosecond,
 		versions: map[entry.Key][]entry.Witness{}, code: map[common.Hash][]byte{}, moved: map[common.Address]entry.Group{},
 		unrefused: map[common.Hash]int{},
 	}
@@ -207,7 +205,7 @@ func (n *network) until(what string, within time.Duration, holds func() bool) {
 
 // apply has the sequencer take requests, and executes what it places.
 func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitReply {
-	proposal := &protocol.Proposal{Rules: n.version, WallMs: startMs + n.now.Milliseconds(), Crowded: n.crowded, Requests: requests}
+	proposal := &protocol.Proposal{Rules: compat.Rules.Newest, WallMs: startMs + n.now.Milliseconds(), Crowded: n.crowded, Requests: requests}
 	batch, replies := n.rules.Apply(proposal)
 	n.feed.Add(proposal, batch, n.rules.IsHot)
 	for _, e := range batch.Entries {
