@@ -15,6 +15,8 @@ We first also doubled the patience after each round of failures. But a stopped l
 ## Test
 `TestARelayKeepsThePatienceThatItsLastPageNeeded`. Without the fix, each page is asked for four times. In the tester's case the relay was ready after 7.4 s, 3 times of 3.
 
+`TestAHostThatFollowsASlowRelayIsNotReady` had relied on this bug: a delay of 300 ms was enough to make its relay fall behind for good. The relay now kept up, so the test never reached its case. It also narrows the relay's line now, and checks the same.
+
 ## Cost, and what is left
 Just after slow pages, a source that hangs is left later: after twice a page's time. A first page must still come within 2.25 s, which takes 8 Mbit/s.
 The tester read similar fixed deadlines in history's follower and in a host's copying of results. They are 3 and 5 s, and were not tried.

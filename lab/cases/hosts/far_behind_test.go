@@ -68,6 +68,7 @@ func TestAHostThatFollowsASlowRelayIsNotReady(t *testing.T) {
 	const name, relay = "host-0-1", "relay-0"
 	n := start(t, devnet.Config{Shape: cluster.Shape{Groups: 1, Replicas: 2, Sequencers: 1, Relays: 1}}, testnet.WithLinks)
 	n.Links.Delay(relay, 300*time.Millisecond)
+	n.Links.Throttle([]string{relay}, 1<<20) // a third of what the load needs
 	n.StartAfter(launch.Kill, relay)
 	n.Until("the relay follows the log", func() bool { return n.Metric(relay, "weft_relay_seq") > 0 })
 	mend := n.Links.Part([]string{name}, slices.Concat(n.Role(cluster.Sequencer), []string{"host-0-0"}))
