@@ -90,3 +90,6 @@ A restore runs those entries again anyway, on each host's own machine. It now co
 
 Nothing can compare with the receipt that a client was given, once every copy of its settlement is lost. Entries that a snapshot already has are not run again.
 Records of version 1 are left out: one of those may be wrong though its client and the hosts were right, and to refuse it would refuse an honest restore.
+
+## Still open
+The fix does not cover records that a restore does not check. `TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed` shows that, and is expected to fail.

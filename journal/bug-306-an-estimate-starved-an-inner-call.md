@@ -40,3 +40,6 @@ A choice that shows only in the very word that holds the gas, and fails no call,
 
 A tester broke the first form of that, which made only one run with nearly all the gas. Words that follow the gas, such as dice or its lowest byte, were the same there by chance, and the estimate became 16,777,216.
 A word that differs is now looked at in up to 20 runs, with uneven amounts down to half of the gas. It is left out if it changes in the first, or more than once. `TestAnEstimateIsCloseHoweverAContractRecordsItsGas` fails with the first form.
+
+## Still open
+The fix does not cover a choice in the word that holds the gas. `TestAnEstimateCoversAChoiceThatSharesItsWordWithTheGas` shows that, and is expected to fail.

@@ -53,3 +53,6 @@ A tester revoked a key, and lost all nodes' disks 5 s later. History's store sur
 
 `weft team revoke` now has history seal the block, and waits for that. It costs one small segment. If history is down, or takes over 10 s, the command still succeeds, since the key is dead, and says what a recovery would do.
 If history's store is lost too, the revocation survives only once a backup has copied that segment. `TestARecoveryKeepsARevocationThatHasJustBeenMade` fails without the fix.
+
+## Still open
+The fix does not cover a revocation while history is down. `TestARecoveryKeepsARevocationThatWasMadeWhileHistoryWasDown` shows that, and is expected to fail.

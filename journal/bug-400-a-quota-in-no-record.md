@@ -29,3 +29,6 @@ It stops as forked, and undoing the edit mends that. Only its last batch could c
 ## Tests
 `TestAnEditOfTheAnonymousQuotaChangesNoBatch` fails without the fix. `TestNoSettingButTheGenesisDecidesABatch` edits every other field of the file, so it will catch a new input.
 `TestASequencerThatDerivesARecordInAnotherWayThanBeforeStops` covers the memo. The fix costs one small request for each leader.
+
+## Still open
+The fix does not cover an earlier release's first 20 s. `TestAnEditOfTheAnonymousQuotaChangesNoBatchOfAnEarlierRelease` shows that, and is expected to fail.

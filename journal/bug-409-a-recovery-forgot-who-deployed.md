@@ -14,3 +14,6 @@ Such a sponsorship is tentative, and stops nobody. To tell exactly would take a 
 
 ## Test
 `TestATeamCanSponsorWhatItDeployedJustBeforeARecovery`, on real processes, fails without the fix. The tester's case passes.
+
+## Still open
+The fix does not cover what strangers create with a sponsored factory. `TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory` shows that, and is expected to fail.

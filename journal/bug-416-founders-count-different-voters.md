@@ -11,6 +11,9 @@ Each founder writes its own file's voters into the first record, and Raft takes 
 ## Fix
 A sequencer founds a log only if all that it lists would found it with the same voters. Otherwise it names the one that differs.
 That does not mend a log that an earlier release has founded so. But a sequencer now [refuses a file that does not list its voters](bug-449-deleted-sequencers-still-vote.md), so the odd one stops, and is told to empty its folder.
-If `weft node` has changed such a log's nodes since, nothing notices. The fix costs nothing, and changes no message.
+If `weft node` has changed such a log's nodes since, the odd one stops only if, as it starts, it hears a voter that it does not count, or has no memo and so must wait for that one. The fix costs nothing, and changes no message.
 
 `TestFoundersWaitUntilTheyListTheSameVoters` fails without the fix.
+
+## Still open
+The fix does not cover a log that an earlier release founded so. `TestAFounderThatCountsTooFewVotersDoesNotGoOnSo` shows that, and is expected to fail.

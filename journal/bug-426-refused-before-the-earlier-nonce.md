@@ -19,3 +19,6 @@ Near a full quota, a sender's nonces go one at a time, and one that was overtake
 ## A gap in the first fix
 A tester sent eight such nonces in random order, and 1 to 5 of 60 senders were still refused. The pool looked for later nonces before the dry run, and one could be admitted during it.
 It now looks in the very step in which the quota refuses. `TestANonceIsNotRefusedForALaterOneThatIsAdmittedDuringItsDryRun` fails without that.
+
+## Still open
+The fix does not cover other senders' predicted charges. `TestASenderIsNotRefusedForStateThatAnotherOfItsTeamAdds` shows that, and is expected to fail.

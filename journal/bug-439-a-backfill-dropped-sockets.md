@@ -15,3 +15,6 @@ Room is made for a whole message before any of it is written, so a socket that m
 
 ## Cost
 The reserve is half of `heldBytes`. A client that fills its share of that too, with dozens of sockets that it does not read, can still get a prompt one closed.
+
+## Still open
+The fix does not cover a client that fills its reserve too. `TestAPromptSocketGoesOnWhileUnreadOnesHaveItsClientsReserve` shows that, and is expected to fail.

@@ -11,3 +11,6 @@
 | A second process of a gateway was ready, but its calls to busy contracts took 4 s | The lane reports to the listed address | A gateway calls that address every 5 s, and is not ready if another process answers | `TestAGatewayThatRunsTwiceIsNotReadyTwice` |
 
 A gateway is ready a few round trips later than before.
+
+## Still open
+The fix does not cover a listed heir once the nodes have been changed. `TestAListedNodeIsNoHeirAfterAnotherChange` shows that, and is expected to fail.

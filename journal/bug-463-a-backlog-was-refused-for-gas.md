@@ -14,3 +14,6 @@ Once a transaction comes to the quota after being held up for longer than that, 
 
 ## Cost
 For that time, a client that really is over its quota waits too, as far as there is room. A gateway that had none of the backlog still refuses the team while another's backlog takes its gas.
+
+## Still open
+The fix does not cover a backlog at another gateway. `TestABacklogAtOneGatewayGetsNothingRefusedAtAnother` shows that, and is expected to fail.

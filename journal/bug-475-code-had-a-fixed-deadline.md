@@ -15,3 +15,6 @@ A longer deadline would only move the limit, and would make calls wait for longe
 
 ## Cost
 A goroutine for each code that is being fetched. A lane that acknowledges its offers, and for some other reason never ends them, is still not passed over.
+
+## Still open
+The fix does not cover a lane that never ends its offers. `TestALaneThatTakesOffersAndNeverEndsThemIsPassedOver` shows that, and is expected to fail.

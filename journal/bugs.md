@@ -113,7 +113,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
 | [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
 | [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | open |
-| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed |
+| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed, but for records that a restore does not check: [known issue](../docs/known-issues.md) |
 | [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
 | [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
 | [111](bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |
@@ -267,7 +267,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [260](bug-260-a-slow-clock-revokes-nothing.md) | `weft operator replace` on a slow clock left a lost certificate working, and said that it was revoked | fixed |
 | [261](bug-261-remove-without-the-authority.md) | `weft node remove` without `ca.key` failed after it had taken effect | fixed |
 | [262](bug-262-recovery-with-the-replicas-of-group-0.md) | `weft recover --machines` gave every group as many hosts as group 0 | fixed |
-| [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
+| [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed, but for a gateway's first 6 s: [known issue](../docs/known-issues.md) |
 | [264](bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
 | [265](bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
 | [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed; for a release's fork, a [known issue](../docs/known-issues.md) |
@@ -310,7 +310,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [303](bug-303-two-archive-hosts-changed-machines-at-once.md) | Two archive hosts that counted on each other could both change machines at once | fixed |
 | [304](bug-304-code-was-fetched-one-piece-at-a-time.md) | A transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s | [known issue](../docs/known-issues.md) |
 | [305](bug-305-access-lists-differed.md) | `eth_createAccessList` listed new accounts, missed keys, and answered for calls that can't run | fixed |
-| [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed |
+| [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed, but for a choice in the word that holds the gas: [known issue](../docs/known-issues.md) |
 | [307](bug-307-a-tracer-crashed-on-a-guessed-nonce.md) | `prestateTracer` crashed on a creation from a contract at an earlier position | fixed |
 | [308](bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | fixed |
 | [309](bug-309-unknown-hashes-and-empty-positions.md) | An unknown hash as `fromBlock`, and an empty position, got an answer and no error | fixed |
@@ -330,7 +330,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [323](bug-323-numbers-that-outgrow-tools.md) | A void's nonce is its position; other numbers that outgrow tools | fixed |
 | [324](bug-324-future-blocks-were-known.md) | Future blocks' hashes and PREVRANDAO are known in advance | fixed |
 | [325](bug-325-an-impossible-range-of-logs.md) | eth_getLogs answers an impossible range with an empty list | fixed; some libraries' watchers still miss or repeat events |
-| [326](bug-326-a-recovery-revives-keys.md) | A recovery revives revoked keys | fixed |
+| [326](bug-326-a-recovery-revives-keys.md) | A recovery revives revoked keys | fixed, but for a revocation while history is down: [known issue](../docs/known-issues.md) |
 | [327](bug-327-away-is-not-damaged.md) | A store that is away is taken for damaged | fixed |
 | [328](bug-327-away-is-not-damaged.md) | Buckets failed with scoped keys, at Google's endpoint and with a role, and kept abandoned uploads | fixed |
 | [329](bug-329-a-restart-loses-filters.md) | A filter is lost when the only gateway restarts | fixed |
@@ -384,11 +384,11 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [479](bug-479-a-relay-on-a-narrow-line.md) | A relay on a narrow line never caught up | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
-| [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
+| [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed, but for an earlier release's first 20 s: [known issue](../docs/known-issues.md) |
 | [406](bug-406-refused-after-it-ran.md) | A transaction that had run was refused once `allowUnprotectedTxs` was turned off | fixed |
 | [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
-| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed |
-| [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed |
+| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed, but for what strangers create with a sponsored factory: [known issue](../docs/known-issues.md) |
+| [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed, but for a log that an earlier release founded so: [known issue](../docs/known-issues.md) |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |
 | [438](bug-438-an-old-file-names-live-nodes.md) | A node never found the network, though its file named nodes that were left | fixed |
@@ -400,9 +400,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
 | [418](bug-418-a-ready-history-node-had-read-nothing.md) | Replacing a history disk by the manual deleted the only good copy | fixed |
-| [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed |
+| [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed, but for other senders' predicted charges: [known issue](../docs/known-issues.md) |
 | [434](bug-434-filters-never-caught-up.md) | Filters that fell behind together never caught up | fixed |
-| [439](bug-439-a-backfill-dropped-sockets.md) | A client's backfill got its prompt sockets dropped | fixed |
+| [439](bug-439-a-backfill-dropped-sockets.md) | A client's backfill got its prompt sockets dropped | fixed, but for a client that fills its reserve too: [known issue](../docs/known-issues.md) |
 | [440](bug-440-a-slow-reader-ended-a-prompt-one.md) | A slow reader got a prompt reader's connection closed | fixed |
 | [441](bug-441-a-backfill-shut-out-recent-blocks.md) | While history was away, a backfill shut out its client's recent blocks | fixed |
 | [442](bug-442-traces-waited-for-another-group.md) | Traces that waited for a group shut out their client's other traces | fixed |
@@ -413,18 +413,20 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [444](bug-444-a-folders-placeholder-stopped-history.md) | An empty "folder" object in the bucket stopped history | fixed |
 | [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
 | [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed; others still wait for such a run |
+| [457](bug-457-no-trace-over-the-code-limit.md) | A transaction that failed for its codes has no trace | open: [known issue](../docs/known-issues.md) |
+| [458](bug-458-large-genesis-code-never-moves.md) | A move of the genesis's large contracts never ends | open: [known issue](../docs/known-issues.md) |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
-| [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
+| [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed, but for a listed heir once the nodes have been changed: [known issue](../docs/known-issues.md) |
 | [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | the procedure is mended |
 | [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
 | [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |
 | [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |
 | [468](bug-468-a-revoked-key-sponsors.md) | `weft_sponsor` was saved after its key had been revoked | fixed |
-| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed |
+| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed, but for a backlog at another gateway: [known issue](../docs/known-issues.md) |
 | [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
 | [477](bug-477-a-damaged-ledger-after-a-drop.md) | One flipped bit in the backup's ledger stopped a recovery, though every folder had survived | fixed |
 | [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
-| [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed |
+| [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed, but for a lane that never ends its offers: [known issue](../docs/known-issues.md) |
 | [476](bug-476-orphans-filled-the-line.md) | Saved transactions that waited for a group were sent to their gateway again and again | fixed |
 | [469](bug-469-no-recovery-after-a-wrong-settlement.md) | After one wrong settlement, a recovery failed or lost all later receipts | fixed |
 | [470](bug-470-verify-passed-a-wrong-settlement.md) | `weft verify` passed the settlement that had put a gateway in quarantine | fixed |

@@ -27,6 +27,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 const randomCalls = 1000
@@ -323,5 +324,16 @@ func TestAnEstimateIsCloseHoweverAContractRecordsItsGas(t *testing.T) {
 		if gas := number(u.call("eth_estimateGas", object{"to": u.deploy(code.Push(640).Op(vm.PUSH0, vm.LOG0))})); gas > 30_000 {
 			t.Errorf("%s: the estimate is %d", name, gas)
 		}
+	}
+}
+
+func TestAnEstimateCoversAChoiceThatSharesItsWordWithTheGas(t *testing.T) {
+	known.Bug(t, 306).FailsWith("the contract found too little gas")
+	u := newUser(t)
+	chooser := u.deploy(program.New().Push(100_000).Op(vm.GAS, vm.GT, vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0))
+	gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": chooser}))
+	receipt := u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: chooser, Gas: gas}))
+	if word := common.FromHex(receipt.Get("logs.0.data").Str); word[31] != 1 {
+		t.Errorf("with the estimate of %d, the contract found too little gas", gas)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
 )
 
 func TestAPromptSocketGoesOnWhileReadsHaveItsClientsShareOfMemory(t *testing.T) {
@@ -51,4 +52,14 @@ func TestADrainingSocketThatStaysOpenSaysThatACallDidNotRun(t *testing.T) {
 	if finish(raw("7"), nil); exchangeOn(t, conn, "").Get("result").Int() != 7 {
 		t.Error("the call in flight lost its answer")
 	}
+}
+
+func TestAPromptSocketGoesOnWhileUnreadOnesHaveItsClientsReserve(t *testing.T) {
+	known.Bug(t, 439).FailsWith("close 1013")
+	s := newServer(t, cluster.Limits{HeldBytes: replyMemory}, largeReceipts)
+	conn := dial(t, s)
+	if !s.heldReplyBytes.Take("127.0.0.1", replyMemory*3/4) || !s.socketReserve.Take("127.0.0.1", replyMemory*3/8) {
+		t.Fatal("the unread sockets found no room")
+	}
+	exchangeOn(t, conn, request(1, "send", ""))
 }

@@ -8,6 +8,9 @@ import (
 
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/lab/known"
 )
 
 func TestABacklogWaitsForTheQuotaOfGasThatWentUnused(t *testing.T) {
@@ -38,6 +41,34 @@ func TestABacklogWaitsForTheQuotaOfGasThatWentUnused(t *testing.T) {
 		}
 		if pass(time.Second); !slices.ContainsFunc(all, func(s *submission) bool { return s.refusal() != nil }) {
 			t.Error("a burst of four times the quota got no refusal afterwards")
+		}
+	})
+}
+
+// The one meter stands for the team's account, which all gateways read.
+func TestABacklogAtOneGatewayGetsNothingRefusedAtAnother(t *testing.T) {
+	known.Bug(t, 463).FailsWith("quota exceeded")
+	synctest.Test(t, func(t *testing.T) {
+		n := startAlone(t, setup{gateways: 2})
+		meter := quota.NewMeter(cluster.Quota{GasPerSecond: 1_000_000, StateBytes: cluster.Unlimited})
+		var all []*submission
+		for n.now < 35*time.Second { // at 40% of the quota
+			n.down[1] = n.now > time.Second && n.now < 21*time.Second
+			for i, g := range n.gateways { // each calls another group
+				g.meter = meter
+				sender := n.newAccount()
+				for placement.ByHash(sender.address(), groups) != 0 {
+					sender = n.newAccount()
+				}
+				all = append(all, g.takeFrom(keyless, sender.withGas(21_000, new(addressIn(entry.Group(i), n.newName())), nil)))
+			}
+			for range 21 { // out of step with the retries
+				n.pass(5 * ms)
+				time.Sleep(5 * ms) // for the meter
+			}
+		}
+		for _, s := range all {
+			s.runs(promptly)
 		}
 	})
 }

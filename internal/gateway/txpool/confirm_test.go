@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 // The faucet is heavy, appends its caller to a list, and always pays 100 wei.
@@ -137,4 +138,25 @@ func TestATrueRefusalComesThoughLaterNoncesAreAdmitted(t *testing.T) {
 		g.takeFrom(keyless, a.light(2+nonce, addressIn(0, "nobody"), nil))
 	}
 	first.isRefused(2*time.Second, "quota exceeded")
+}
+
+// Both senders fill the same slots, so only one adds state.
+func TestASenderIsNotRefusedForStateThatAnotherOfItsTeamAdds(t *testing.T) {
+	known.Bug(t, 426).FailsWith("quota exceeded")
+	shared, code := addressIn(0, "shared"), program.New()
+	for slot := range 30 {
+		code.Sstore(1+slot, 1)
+	}
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{shared: {Code: code.Op(vm.PUSH0, vm.SLOAD).Bytes()}}})
+	n.heat(entry.Key{Address: shared})
+	g := n.gateways[0]
+	g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 9000})
+	g.holdQuestions[offers] = true
+	first := g.takeFrom(keyless, n.newAccount().light(0, shared, nil))
+	n.pass(20 * ms)
+	second := g.takeFrom(keyless, n.newAccount().light(0, shared, nil))
+	n.pass(20 * ms)
+	g.holdQuestions[offers] = false
+	first.runs(2 * time.Second)
+	second.runs(2 * time.Second)
 }

@@ -4,6 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/lab/known"
 )
 
@@ -62,4 +66,19 @@ func TestTheLaneStaysIfEveryNodeKeepsStopping(t *testing.T) {
 	if after := n.gateways[0].Status().Lane; after != before {
 		t.Errorf("the lane was %+v, and is %+v", before, after)
 	}
+}
+
+// The lane answers everybody, but never gets the code that it asks for.
+func TestALaneThatTakesOffersAndNeverEndsThemIsPassedOver(t *testing.T) {
+	known.Bug(t, 475).FailsWith("has no answer after a minute")
+	busy := addressIn(0, "busy")
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{busy: {Code: common.FromHex("5f546001015f55")}}})
+	n.heat(entry.Key{Address: busy})
+	n.lane.holdAnswers[others] = true
+	s := n.gateways[0].take(n.newAccount().light(0, busy, nil))
+	if n.pass(time.Minute); !s.answered {
+		t.Errorf("the transaction has no answer after a minute, and the lane is %q", n.gateways[0].Status().Lane.Node)
+	}
+	n.lane.holdAnswers[others] = false
+	s.runs(time.Minute)
 }

@@ -9,8 +9,10 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/lab/known"
 )
 
 // The test plays a recovery that computes wrongly, and has no settlement to compare with.
@@ -19,15 +21,31 @@ func TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise(t *testing.T) {
 	b := newBackup(t, r)
 	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
 	mustSucceed(t, err)
+	restoreOverAWrongReceipt(t, b, r.Last())
+}
+
+// A restore runs only the entries after its snapshot again.
+func TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed(t *testing.T) {
+	known.Bug(t, 108).MayFailWith(`got <nil>, want "but this machine computes"`)
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	r.Run(100)
+	early := r.Last()
+	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
+	mustSucceed(t, err)
+	restoreOverAWrongReceipt(t, b, early)
+}
+
+func restoreOverAWrongReceipt(t *testing.T, b *backup.Backup, at entry.Position) {
 	c, builder := catalogOf(t, b), segment.NewBuilder()
-	right := c.Segments(0)[slices.IndexFunc(c.Segments(0), func(ref segment.Ref) bool { return ref.Last >= r.Last() })]
+	right := c.Segments(0)[slices.IndexFunc(c.Segments(0), func(ref segment.Ref) bool { return ref.Last >= at })]
 	var changed *segment.Record
 	for number := right.FirstBlock; number <= right.LastBlock; number++ {
 		block, err := c.Block(t.Context(), number)
 		mustSucceed(t, err)
 		var records []*segment.Record
 		mustSucceed(t, c.EachIn(t.Context(), block.First, block.Last, func(record *segment.Record) bool {
-			if records = append(records, record); record.Entry.Position == r.Last() {
+			if records = append(records, record); record.Entry.Position == at {
 				changed, record.GasUsed = record, record.GasUsed+1
 			}
 			return true
@@ -39,6 +57,6 @@ func TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise(t *testing.T) {
 	mustSucceed(t, copyOfHistory(b).Put(t.Context(), wrong.Name(), bytes.NewReader(data), wrong.Bytes))
 	mustSucceed(t, copyOfHistory(b).Delete(t.Context(), right.Name()))
 
-	_, err = b.Restore(t.Context(), changed.Entry.Groups[0], vfs.NewMem(), nodetest.Dir)
+	_, err := b.Restore(t.Context(), changed.Entry.Groups[0], vfs.NewMem(), nodetest.Dir)
 	mustFail(t, err, "but this machine computes")
 }

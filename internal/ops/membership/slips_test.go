@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/known"
 )
 
 func TestAListedNodeIsNoHeir(t *testing.T) {
@@ -60,4 +61,11 @@ func TestAnOperatorsFileNeedsNoSequencerThatIsLeft(t *testing.T) {
 	defer e.Close()
 	_, err = e.File.Node("sequencer-1")
 	o.must(err)
+}
+
+func TestAListedNodeIsNoHeirAfterAnotherChange(t *testing.T) {
+	known.Bug(t, 451).FailsWith("got <nil>, want a refusal")
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Gateways: 3, Groups: 1, Replicas: 1})
+	o.must(o.Remove(o.ctx, "gateway-2", true))
+	o.refused(o.Replace(o.ctx, "gateway-1", cluster.Node{Name: "gateway-0"}, "", true), "would only remove gateway-1")
 }

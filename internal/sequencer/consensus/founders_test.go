@@ -1,6 +1,13 @@
 package consensus
 
-import "testing"
+import (
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"weft.dev/weft/lab/known"
+)
 
 func TestFoundersWaitUntilTheyListTheSameVoters(t *testing.T) {
 	for seed := range uint64(20) {
@@ -17,5 +24,26 @@ func TestFoundersWaitUntilTheyListTheSameVoters(t *testing.T) {
 		w.seeds = []uint64{5, 4, 3, 2, 1}
 		w.start(odd)
 		w.progress(w.machines...)
+	}
+}
+
+// After a change of the nodes, a sequencer no longer compares its voters with the cluster file.
+func TestAFounderThatCountsTooFewVotersDoesNotGoOnSo(t *testing.T) {
+	known.Bug(t, 416).FailsWith("takes part with the voters")
+	w, leader, _ := withMemos(t, 1, 5)
+	w.mustChange(leader, pb.ConfChangeAddLearnerNode, w.add())
+	w.progress(w.machines...)
+	odd, end := w.machines[0], w.end
+	odd.disk.Snapshot = proto.CloneOf(odd.disk.Snapshot) // the first record, as an earlier release could write it
+	odd.disk.Snapshot.Metadata.ConfState.Voters = []uint64{1, 2, 3}
+	clear(w.log) // or the world would object in place of the nodes
+	w.start(odd)
+	for _, uncounted := range w.machines[3:5] { // it notices if it hears one of them as it starts
+		w.isolate(uncounted)
+	}
+	w.run(500)
+	w.heal()
+	if w.run(500); odd.applied.Index > end+2 && len(odd.Status().Members.Voters) != 5 {
+		t.Errorf("it takes part with the voters %v", odd.Status().Members.Voters)
 	}
 }

@@ -8,10 +8,14 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -35,5 +39,28 @@ func TestATeamCanSponsorWhatItDeployedJustBeforeARecovery(t *testing.T) {
 	}
 	if _, err := client.Try("weft_sponsor", anothers.Get("contractAddress").Str); err == nil {
 		t.Error("the team can sponsor somebody else's contract")
+	}
+}
+
+func TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory(t *testing.T) {
+	known.Bug(t, 409).MayFailWith("after the recovery, the team can sponsor")
+	n := start(t, devnet.Config{Shape: oneOfEach})
+	key, backup := n.addTeam("a"), n.newBackup()
+	client := n.ClientAt(0, 1, key)
+	n.Until("the gateway knows the key", func() bool { _, err := client.Try("weft_quota"); return err == nil })
+	creates := program.New().Mstore(common.FromHex("60015ff3"), 0).Push(4).Push(0).Push(0).Op(vm.CREATE)
+	factory := common.HexToAddress(client.Call("eth_sendRawTransactionSync", testnet.NewAccount().Sign(nil, program.New().ReturnData(creates.Bytes()).Bytes())).Get("contractAddress").Str)
+	n.Until("the team sponsors its factory", func() bool { _, err := client.Try("weft_sponsor", factory); return err == nil })
+	n.send(testnet.NewAccount().Sign(&factory, nil))
+	strangers := crypto.CreateAddress(factory, 1)
+	if _, err := client.Try("weft_sponsor", strangers); err == nil {
+		t.Fatal("even without a recovery, the team can sponsor a stranger's contract")
+	}
+	n.Stop()
+	relay := launch.NodeFolder(n.Dir, "sequencer-0")
+	n.Must(os.RemoveAll(filepath.Join(relay, "raft")))
+	n.recoverFrom(backup, "--log", relay)
+	if _, err := n.ClientAt(0, 1, key).Try("weft_sponsor", strangers); err == nil {
+		t.Error("after the recovery, the team can sponsor a stranger's contract")
 	}
 }

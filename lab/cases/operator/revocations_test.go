@@ -48,11 +48,23 @@ func TestARevocationWaitsForAGatewayThatHasJustBeenRemoved(t *testing.T) {
 }
 
 func TestARecoveryKeepsARevocationThatHasJustBeenMade(t *testing.T) {
+	revokeAndLoseAllDisks(t, func(n *testnet.Net) { n.Operate("team", "revoke", "payments") })
+}
+
+func TestARecoveryKeepsARevocationThatWasMadeWhileHistoryWasDown(t *testing.T) {
+	known.Bug(t, 326).FailsWith("the revoked key gets: <nil>")
+	revokeAndLoseAllDisks(t, func(n *testnet.Net) {
+		n.Do(launch.Kill, "history-0")
+		n.Operate("team", "revoke", "payments")
+	})
+}
+
+func revokeAndLoseAllDisks(t *testing.T, revoke func(*testnet.Net)) {
 	n := testnet.Start(t, devnet.Config{Shape: oneOfEach, Retention: 10 * time.Minute})
 	_, key := newTeamsClient(n, 0)
 	saved, out := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", saved)
-	n.Operate("team", "revoke", "payments")
+	revoke(n)
 	n.Do(launch.Wipe, launch.All) // history's store is not in a node's folder
 	n.Stop()
 	n.Must(os.RemoveAll(filepath.Join(n.LoadFile().HistoryStore(), history.UnsealedDirectory))) // which has it only a moment later

@@ -1,0 +1,52 @@
+package ethapi
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/eth/tracers"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/lab/known"
+)
+
+// codeEverywhere is a state in which each address but the zero one has this code, followed by that address.
+type codeEverywhere []byte
+
+func (c codeEverywhere) Code(a common.Address, _ common.Hash) ([]byte, bool) {
+	return slices.Concat(c, a[:]), true
+}
+
+func (c codeEverywhere) Get(k entry.Key) (common.Hash, bool) {
+	if k.Kind != entry.Code || k.Address == (common.Address{}) {
+		return common.Hash{}, true
+	}
+	return crypto.Keccak256Hash(c, k.Address[:]), true
+}
+
+func TestATransactionThatFailedForItsCodesHasATrace(t *testing.T) {
+	known.Bug(t, 457).FailsWith("it has no trace: code limit exceeded")
+	looks := program.New()
+	for i := range limits.Codes {
+		looks.Push(1000+i).Op(vm.EXTCODEHASH, vm.POP)
+	}
+	r := &replay{config: new(traceConfig), origin: &tracers.Context{TxHash: common.Hash{1}}}
+	tracer, err := tracers.DefaultDirectory.New("callTracer", r.origin, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := evm.NewMachine(1).Trace(evm.Env{}, &evm.Message{To: &common.Address{1}, Gas: limits.TxGas}, codeEverywhere(looks.Op(vm.STOP).Bytes()), tracer.Hooks)
+	if !errors.Is(result.Err, evm.ErrTooMuchCode) {
+		t.Fatalf("the run ended with %v", result.Err)
+	}
+	if _, err := r.resultOf(tracer, result); err != nil {
+		t.Errorf("it has no trace: %v", err)
+	}
+}

@@ -1,0 +1,3 @@
+package mover
+
+var Advance = advance
