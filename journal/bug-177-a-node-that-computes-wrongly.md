@@ -46,3 +46,7 @@ A second developer attacked the argument, and it holds. The test's host has a wr
 The argument was checked once more. It is narrower than "no system escapes this": a system that tolerates Byzantine faults does escape one wrong node, by waiting for matching results from several.
 Weft can't, because a group must go on with one host, and a receipt must not wait for hosts. A wrong release defeats both kinds. So this is the edge of the fault model, in which nodes don't lie.
 The test now asserts what is kept: such a host serves while it is alone, and once its replicas are back it is outvoted and rebuilt, and they are not. Values that it gave meanwhile are not taken back.
+
+## Listed as open again
+A wrong answer counts as a bug even outside the fault model, so `TestALoneHostGivesNoValueThatItHasComputedWrongly` is marked as expected to fail. No new fix was tried.
+[The cases that quarantine does not catch](../docs/quarantine.md#what-it-does-not-catch) are open too, and have no test. What follows a wrong result was mended in bugs 361, 469, 470 and 472 to 474.

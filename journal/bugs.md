@@ -181,7 +181,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [a stated limit](../docs/promises.md#limits-of-the-promises) |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
-| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | open |
 | [178](bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
 | [179](bug-179-five-neighbouring-groups-down.md) | With five neighbouring groups down, the first one's outcomes never came | fixed |
 | [180](bug-180-a-payment-overtakes-its-funds.md) | A payment that overtook the nonce which funds it was refused | fixed |
@@ -435,6 +435,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [473](bug-473-an-innocent-gateway-was-stopped.md) | Objections of two faulty hosts stopped a gateway that was right | fixed |
 | [474](bug-474-verify-could-not-judge-two-replicas.md) | `weft verify` could not say which of two replicas was wrong | fixed |
 | [480](bug-480-a-roles-token-went-to-any-store.md) | A cloud role's token went to any store | fixed |
+| [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied a wrong result, and the two outvoted the right one | partly fixed |
 
 ## Earlier bugs
 

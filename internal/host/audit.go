@@ -83,6 +83,7 @@ func (r *replica) compare(ctx context.Context, at entry.Position) (peers []peer,
 		}
 	case with > 1:
 		r.disputed.Store(false)
+		r.noteAgreement(at)
 	}
 	return peers, busy
 }
@@ -104,11 +105,15 @@ func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 		if !worthWaiting || time.Since(began) >= patience || !wait.For(ctx, surveyPause) {
 			return replicas
 		}
-		// A host stores lazily, unless somebody waits for a position.
-		askAll(ctx, behind, func(ctx context.Context, m *peers.Member) (*protocol.OutcomesReply, error) {
-			return protocol.Outcomes.Call(ctx, m.Peer, &protocol.OutcomesRequest{After: at, Last: at})
-		})
+		urgeToStore(ctx, behind, at)
 	}
+}
+
+// urgeToStore is needed because a host stores lazily, unless somebody waits for a position.
+func urgeToStore(ctx context.Context, hosts []*peers.Member, at entry.Position) {
+	askAll(ctx, hosts, func(ctx context.Context, m *peers.Member) (*protocol.OutcomesReply, error) {
+		return protocol.Outcomes.Call(ctx, m.Peer, &protocol.OutcomesRequest{After: at, Last: at})
+	})
 }
 
 // countVotes returns how many share the own opinion, oneself included, and how many share the commonest other.

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -60,7 +62,9 @@ func (r *replica) applyFromAny(ctx context.Context, replicas []peer) error {
 		if err == nil || r.store.Err() != nil || ctx.Err() != nil {
 			return err
 		}
-		r.env.Log.Warn("can't catch up with a replica's results", "replica", p.Name, "error", err)
+		if !errors.Is(err, errUnchecked) {
+			r.env.Log.Warn("can't catch up with a replica's results", "replica", p.Name, "error", err)
+		}
 	}
 	return nil
 }
@@ -102,20 +106,34 @@ func (r *replica) copyFrom(ctx context.Context, replicas []peer) error {
 	return errCopied
 }
 
-// applyFrom applies a peer's results, until a page has reached the peer's end.
+// applyFrom applies a peer's results, until a page has reached the peer's end or a result that is not checked.
 func (r *replica) applyFrom(ctx context.Context, p peer) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	pages := fetchResults(ctx, tasks, p, r.position(), r.store.Count())
 	tasks.Go(func() error {
 		defer r.life.showProgress(0, 0, 0)
 		began, gapAtFirst := time.Now(), p.Stored-min(p.Stored, r.position())
+		var limit entry.Position
 		for page := range pages {
+			if page.Through > limit {
+				var err error
+				if limit, err = r.copyLimit(ctx, p); err != nil {
+					return err
+				}
+			}
+			unchecked := slices.IndexFunc(page.Results, func(result protocol.Result) bool { return result.Record.Position > limit })
+			if unchecked >= 0 {
+				page.Results, page.Through = page.Results[:unchecked], page.Results[unchecked].Record.Position-1
+			}
 			r.reach(r.store, page.Reached)
 			if err := r.store.Apply(page.Results, page.Through); err != nil {
 				return err
 			}
 			r.life.adopted.Add(float64(len(page.Results)))
 			r.metrics.stored.Set(float64(page.Through))
+			if unchecked >= 0 {
+				return errUnchecked
+			}
 			gap := page.Stored - min(page.Stored, page.Through)
 			// The end moves on meanwhile, so what counts is how fast the gap closes.
 			if gap >= gapAtFirst {

@@ -103,6 +103,8 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	e.readingAhead = make(chan struct{}, readAheadAtOnce)
 	e.lightAhead, e.heavyAhead = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.settlements.Comparer = compare.New(h.env.Self.Group)
+	e.settlements.Self = entry.NodeIDOf(h.env.Self.Name)
+	e.settlements.began, _ = s.Position()
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
 	return e

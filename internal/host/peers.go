@@ -22,6 +22,7 @@ const surveyTimeout = 500 * time.Millisecond
 // servePeers answers what needs only the store. A host that is catching up does
 // too, so that replicas which restart together reach the furthest of them.
 func (h *host) servePeers() {
+	protocol.Checked.Handle(h.env.Server, h.checked)
 	protocol.Stock.Handle(h.env.Server, h.stock)
 	protocol.Outcomes.Handle(h.env.Server, h.outcomes)
 }
@@ -77,6 +78,9 @@ func (h *host) checkpoint(dir string) error {
 		return h.notReady()
 	}
 	if err := r.store.Checkpoint(dir); err != nil {
+		return err
+	}
+	if err := r.voteOnUnchecked(context.Background()); err != nil { // each of its questions has a deadline
 		return err
 	}
 	return h.env.MarkCopy(StateFolder, dir)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +24,13 @@ import (
 // watchEvery is how often a host looks at its lag, and so about how much it puts up with.
 const watchEvery = time.Second
 
+// After outrunLooks in a row at which a host has not gained on the log, it copies even unchecked results.
+const outrunLooks = 3
+
 var (
 	errCopied    = errors.New("a peer's store has been copied")
 	errBehind    = errors.New("a peer is seconds ahead")
+	errUnchecked = errors.New("only the peer has computed its next result")
 	errNoHistory = errors.New("this network keeps only its retention")
 	errDisputed  = errors.New("its state differs from another replica's, and no majority says which is right")
 )
@@ -38,8 +43,10 @@ type replica struct {
 	scrubber *database.Scrubber
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
-	stranded atomic.Bool // when last asked, the log did not reach back to the store
-	lent     atomic.Bool // results have gone to someone who needs more
+	stranded atomic.Bool   // when last asked, the log did not reach back to the store
+	lent     atomic.Bool   // results have gone to someone who needs more
+	outrun   atomic.Bool   // the last engine did not gain on the log
+	agreed   atomic.Uint64 // the last position at which a vote went for this store
 	voting   sync.Mutex
 
 	historyLacks   error       // why the last replay of history failed
@@ -83,6 +90,7 @@ func (r *replica) advance(ctx context.Context) error {
 			return err
 		}
 		r.copied = false
+		r.outrun.Store(false)
 		if r.stranded.Load() {
 			if err := r.findLog(ctx, r.position(), false); err != nil {
 				if err := r.bridge(ctx, rpc.CodeOf(err) == rpc.Pruned); err != nil {
@@ -152,6 +160,8 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 func (r *replica) watch(ctx context.Context) error {
 	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
 	var due entry.Position // the log's end at the previous look
+	var lag entry.Position // behind that
+	var losing int         // the looks since the lag last shrank
 	for wait.For(ctx, watchEvery) {
 		if r.disputed.Load() {
 			return errDisputed
@@ -165,16 +175,27 @@ func (r *replica) watch(ctx context.Context) error {
 				return err
 			}
 		}
-		// A peer that is no further is slow for the same reason, and of no help.
-		if p := r.position(); p < due {
-			replicas, _ := r.survey(ctx, p)
-			for _, peer := range replicas {
-				if peer.Stored >= due && peer.usable() && r.position() < due {
-					return errBehind
-				}
-			}
+		before := lag
+		lag = due - min(due, r.position())
+		if losing++; lag == 0 || lag < before {
+			losing = 0
+		}
+		if r.outrun.Store(losing >= outrunLooks); lag > 0 && r.canCopy(ctx, due) {
+			return errBehind
 		}
 		due = entry.Position(e.follower.last.Load())
 	}
 	return ctx.Err()
+}
+
+// canCopy reports whether a peer has results that lead towards a position. One that is no further is slow for the same reason, and of no help.
+func (r *replica) canCopy(ctx context.Context, due entry.Position) bool {
+	replicas, _ := r.survey(ctx, r.position())
+	return slices.ContainsFunc(replicas, func(p peer) bool {
+		if p.Stored < due || !p.usable() {
+			return false
+		}
+		limit, _ := r.copyLimit(ctx, p) // 0 if it does not answer
+		return r.position() < min(due, limit)
+	})
 }

@@ -32,6 +32,7 @@ const (
 type settlements struct {
 	mu sync.Mutex
 	*compare.Comparer
+	began    entry.Position // the store's end when the engine began
 	lookedUp entry.Position // settlements up to here are fetched by lookUpOverdue, and not with the entries
 	logged   int
 }

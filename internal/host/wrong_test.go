@@ -5,11 +5,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/lab/known"
 )
 
 // The host has stored a wrong result, under a right checksum. While its replicas are away nothing can show that, and the group must go on without them.
@@ -51,4 +55,75 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 	if _, err := protocol.Outcomes.Call(t.Context(), r.Dial(third).Member(first).Peer, &protocol.OutcomesRequest{}); err == nil {
 		t.Error("a disputed host gives its results to another host")
 	}
+}
+
+// aloneAndWrong leaves the first host running with a wrong result. The second has the right one, and the third is behind.
+func aloneAndWrong(t *testing.T) *hosttest.Rig {
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	for _, name := range []string{third, first} {
+		stockAt(t, r, name, r.Last())
+		r.Stop(name)
+		r.Run(100)
+	}
+	plant(t, r, first)
+	r.Rest()
+	stockAt(t, r, second, r.Last())
+	r.Stop(second)
+	r.StartHost(first)
+	r.Ready(first)
+	return r
+}
+
+func expectNoEcho(t *testing.T, r *hosttest.Rig) {
+	r.StartHost(third)
+	r.Until("the third has a result of its own, or the wrong one", func() bool {
+		tally := func(name string) (own protocol.Tally) {
+			if stock, err := protocol.Stock.Call(t.Context(), r.Operator.Member(name).Peer, &protocol.StockRequest{At: r.Last()}); err == nil && stock.At == r.Last() {
+				own = stock.Tally
+			}
+			return own
+		}
+		if copied := tally(third); copied != (protocol.Tally{}) && copied == tally(first) {
+			t.Fatal("the replica has copied a result that nothing had confirmed, and votes for it")
+		}
+		return strings.Contains(r.Env(third).NotReady(), "no majority")
+	})
+	r.StartHost(second)
+	expectCounted(r, first, "diverged")
+	r.Ready(first)
+	r.Check()
+	if n := r.Metric(second, "weft_host_diverged_total") + r.Metric(third, "weft_host_diverged_total"); n > 0 {
+		t.Error("a right host gave up its state")
+	}
+}
+
+func TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed(t *testing.T) {
+	expectNoEcho(t, aloneAndWrong(t))
+}
+
+func TestASnapshotOfALoneWrongHostIsNoSecondVote(t *testing.T) {
+	known.Bug(t, 361).MayFailWith("copied a result that nothing had confirmed")
+	r := aloneAndWrong(t)
+	r.SetFS(third, vfs.NewMem())
+	expectNoEcho(t, r)
+}
+
+func TestALoneHostGivesNoValueThatItHasComputedWrongly(t *testing.T) {
+	known.Bug(t, 177).FailsWith("it gives the wrong value")
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	plant(t, r, first)
+	planted := storedEnd(t, r, first)
+	r.Rest()
+	r.Stop(second)
+	r.Stop(third)
+	r.StartHost(first)
+	r.Until("it answers", func() bool {
+		read, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: r.Counters[:1]})
+		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
+			t.Fatal("it gives the wrong value")
+		}
+		return err == nil
+	})
 }

@@ -51,12 +51,17 @@ type pair struct {
 
 // A Comparer is not safe for concurrent use.
 type Comparer struct {
+	// Self is the host. A settlement that passes on its own answer confirms nothing.
+	Self entry.NodeID
+
 	group     entry.Group
 	last      entry.Position // of the entries expected
 	pairs     map[entry.Position]*pair
 	awaited   []*pair // in log order; it has all that lack their settlement
 	complete  []*pair // those that have both accounts
 	differing map[entry.Position]bool
+	// This span, or zeros, covers the entries since the last Agreed that no other node's settlement will confirm.
+	firstUnconfirmed, lastUnconfirmed entry.Position
 }
 
 // New returns the comparer of one of a group's hosts.
@@ -72,6 +77,7 @@ func (c *Comparer) Expect(e *entry.Entry) bool {
 	}
 	c.last = e.Position
 	if len(c.pairs) >= maxRemembered {
+		c.noteUnconfirmed(e.Position)
 		return false
 	}
 	p := &pair{entry: e}
@@ -125,7 +131,11 @@ func (c *Comparer) Compare() (compared int, differences []Difference) {
 	slices.SortFunc(c.complete, func(a, b *pair) int { return cmp.Compare(a.entry.Position, b.entry.Position) })
 	var postponed []*pair
 	for _, p := range c.complete {
-		if !p.agrees() {
+		agrees := p.agrees()
+		if !agrees || p.note.Answerer != 0 && p.note.Answerer == c.Self {
+			c.noteUnconfirmed(p.entry.Position)
+		}
+		if !agrees {
 			if dependsOn(p.entry, func(source entry.Position) bool { return c.pairs[source] != nil }) {
 				postponed = append(postponed, p) // the difference may have begun there
 				continue
@@ -147,12 +157,38 @@ func (c *Comparer) Forget(before entry.Position) (abandoned int) {
 	for len(c.awaited) > 0 && c.awaited[0].entry.Position < before {
 		if p := c.awaited[0]; p.note == nil {
 			delete(c.pairs, p.entry.Position)
+			c.noteUnconfirmed(p.entry.Position)
 			abandoned++
 		}
 		c.awaited = c.awaited[1:]
 	}
 	maps.DeleteFunc(c.differing, func(p entry.Position, _ bool) bool { return p < before })
 	return abandoned
+}
+
+func (c *Comparer) noteUnconfirmed(p entry.Position) {
+	c.firstUnconfirmed, c.lastUnconfirmed = min(cmp.Or(c.firstUnconfirmed, p), p), max(c.lastUnconfirmed, p)
+}
+
+// Agreed says that another replica has the same results up to a position.
+func (c *Comparer) Agreed(p entry.Position) {
+	if p >= c.lastUnconfirmed {
+		c.firstUnconfirmed, c.lastUnconfirmed = 0, 0
+	}
+}
+
+// Confirmed returns how far other nodes' settlements agree with the results of all the entries expected after a position.
+func (c *Comparer) Confirmed(after entry.Position) entry.Position {
+	through := entry.Forever
+	if after < c.lastUnconfirmed {
+		through = max(c.firstUnconfirmed-1, after)
+	}
+	for p := range c.pairs {
+		if p > after {
+			through = min(through, p-1)
+		}
+	}
+	return through
 }
 
 func (p *pair) agrees() bool {

@@ -138,3 +138,27 @@ func TestAnEntryThatIsNeverSettledIsGivenUp(t *testing.T) {
 		t.Errorf("it gave up on %d, and has %d", abandoned, len(c.pairs))
 	}
 }
+
+func TestOnlyAnotherNodesSettlementConfirmsAResult(t *testing.T) {
+	for name, change := range map[string]func(*entry.Settlement){
+		"it differs":            func(s *entry.Settlement) { s.GasUsed++ },
+		"the host had answered": func(s *entry.Settlement) { s.Answerer = replica },
+		"it has not come":       func(s *entry.Settlement) { s.Position = 9 },
+	} {
+		c := New(0)
+		c.Self = replica
+		for p := entry.Position(1); p <= 3; p++ {
+			e := entryAt(p, 0)
+			note := settle(run(e, 0, 0), gateway)
+			if p == 2 {
+				change(note)
+			}
+			c.Expect(e)
+			c.Ran(Result{Outcome: run(e, 0, 0)})
+			c.Settled(note)
+		}
+		if c.Compare(); c.Confirmed(0) != 1 || c.Confirmed(2) < 3 {
+			t.Errorf("%s at position 2, but results are confirmed up to %d, and after it up to %d", name, c.Confirmed(0), c.Confirmed(2))
+		}
+	}
+}

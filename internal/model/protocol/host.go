@@ -41,6 +41,8 @@ var (
 	Stall = rpc.Define[None, StallReply](75, "Stall", host, gateway, lane, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
+	// Checked says how far a second node has confirmed the stored results after a position.
+	Checked = rpc.Define[StockRequest, CheckedReply](79, "Checked", host)
 )
 
 // A Want asks for a version of a key that is no older than After.
@@ -279,6 +281,11 @@ type DigestReply struct {
 // A StockRequest asks for the tally at a position, or at the store's end if that is earlier.
 type StockRequest struct {
 	At entry.Position
+}
+
+// A CheckedReply names the end of a stretch of confirmed results.
+type CheckedReply struct {
+	Through entry.Position
 }
 
 // A StockReply says what a replica could give to another.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tinylib/msgp/msgp"
@@ -235,4 +236,12 @@ func (m *Method[Request, Reply]) HandleInline(s *Server, handle func(ctx context
 		})
 	}
 	s.handlers[m.id].Store(&h)
+}
+
+// notServed ends the answer to an unknown method, in every release.
+const notServed = "is not served here yet"
+
+// IsUnserved reports whether a node lacks the method, as one of an earlier release may.
+func IsUnserved(err error) bool {
+	return err != nil && CodeOf(err) == NotReady && strings.Contains(err.Error(), notServed)
 }

@@ -116,7 +116,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, in *arrival, out *ou
 			}
 			(*h)(c, id, body)
 		} else {
-			c.reply(id, nil, Errorf(NotReady, "method %d (%s) is not served here yet", method, methodNames[method]))
+			c.reply(id, nil, Errorf(NotReady, "method %d (%s) %s", method, methodNames[method], notServed))
 		}
 	})
 }

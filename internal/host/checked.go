@@ -1,0 +1,77 @@
+package host
+
+import (
+	"context"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// A replica that copied a wrong result would vote for it, and the two would outvote the one that is right. So it copies only
+// checked results: those that a second node has computed too, as a settlement or a replica's tally shows. It runs the rest itself.
+
+// checked answers a replica whose tally is the same at the request's position.
+func (h *host) checked(_ context.Context, request *protocol.StockRequest) (*protocol.CheckedReply, error) {
+	r := h.replica.Load()
+	if r == nil {
+		return nil, h.notReady()
+	}
+	return &protocol.CheckedReply{Through: r.checkedAfter(request.At)}, nil
+}
+
+// checkedAfter returns where the checked results that follow a position end.
+func (r *replica) checkedAfter(p entry.Position) entry.Position {
+	stored, e := r.position(), r.engine.Load()
+	p = min(max(p, entry.Position(r.agreed.Load())), stored)
+	if e == nil || e.store != r.store || p < e.settlements.began && !r.hasNoResults(p, e.settlements.began) {
+		return p
+	}
+	e.settlements.mu.Lock()
+	defer e.settlements.mu.Unlock()
+	return min(e.settlements.Confirmed(p), stored)
+}
+
+func (r *replica) hasNoResults(after, through entry.Position) bool {
+	before, err := r.store.Tally(after)
+	now, laterErr := r.store.Tally(through)
+	return err == nil && laterErr == nil && before == now
+}
+
+// noteAgreement takes a position at which another replica has the same tally. The voting lock is held.
+func (r *replica) noteAgreement(at entry.Position) {
+	r.agreed.Store(max(r.agreed.Load(), uint64(at)))
+	if e := r.engine.Load(); e != nil {
+		e.settlements.mu.Lock()
+		defer e.settlements.mu.Unlock()
+		e.settlements.Agreed(at)
+	}
+}
+
+// copyLimit returns the position up to which the peer's results may be copied.
+func (r *replica) copyLimit(ctx context.Context, p peer) (entry.Position, error) {
+	if r.stranded.Load() || r.outrun.Load() { // it can't compute them itself
+		return entry.Forever, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	reply, err := protocol.Checked.Call(ctx, p.Peer, &protocol.StockRequest{At: r.position()})
+	if rpc.IsUnserved(err) { // an earlier release can't tell
+		return entry.Forever, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return reply.Through, nil
+}
+
+// voteOnUnchecked has the replicas compare the store's end, unless all its results are checked. It fails if the store loses or ties.
+func (r *replica) voteOnUnchecked(ctx context.Context) error {
+	if at := r.position(); r.checkedAfter(0) < at {
+		urgeToStore(ctx, r.others(), at)
+		r.compare(ctx, at)
+	}
+	if r.disputed.Load() {
+		return r.notReady()
+	}
+	return r.store.Err()
+}
