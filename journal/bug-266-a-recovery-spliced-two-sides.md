@@ -253,3 +253,19 @@ It refused an honest recovery that the first release makes. In `TestADamagedSegm
 the snapshot lies "before a gap without an index", and `weft recover` demands `--join-gaps`. That depends on the merges' timing, so the test had passed before, and the review had not found it.
 
 Before the patch goes in, decide whether a gap that holds no position, after a snapshot whose own hash history confirms, needs the operator's word. The patch's other two cases don't depend on that.
+
+## The eighth fix: more evidence, and no new refusal without it
+The seventh fix refused whatever no hash confirmed, and so refused an honest recovery. This one refuses only what is seen to differ.
+
+- **Relays keep the hashes of the newest 16 million batches,** beyond pruning. So a host of the wrong side is told apart without history. `TestAPrunedBatchOfAForksOtherSideIsNotConfirmed` has lost its mark.
+- **A restore judges a store by its results** wherever no hash confirms it (`ops/backup/results.go`). It runs the group's entries of the store's last 262,144 positions again, and compares the digests. That covers a snapshot whose last batch is beyond history's end, and an archive host's store that is kept through a recovery.
+  `TestASnapshotBeyondHistoryIsJudgedByItsResults` fails without it. The archive goes through the same function, and has no test of its own.
+
+**Cost.** A relay writes one more small key for each batch, and keeps a reckoned 250 MB of them at most. A restore of an unconfirmed store runs those entries once more.
+
+**Still open.** In each case nothing is left to compare with, and an honest store looks the same:
+- a snapshot or ledger in a gap without an index, or in the first release's blocks;
+- an unconfirmed store whose wrong results are older than those that it keeps, or than those that are compared;
+- a host whose last batch an earlier release has archived, or that was down for 16 million batches.
+
+`TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock` stays marked. Its snapshots have no results.

@@ -28,10 +28,12 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Pro
 	if ok {
 		return own, nil
 	}
-	var tenure uint64
+	var tenure, hash uint64
+	var hasHash bool
 	_, err := read(r, func(v *logstore.View) (_ *protocol.None, err error) {
 		if own, err = v.Proof(p.Seq); rpc.CodeOf(err) == rpc.Pruned {
 			tenure = v.Tenure(p.Seq)
+			hash, hasHash = v.Hash(p.Seq)
 		}
 		return nil, err
 	})
@@ -40,6 +42,9 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Pro
 	}
 	known := tenure != 0 && p.Tenure != 0
 	if known && tenure == p.Tenure {
+		if hasHash { // the sides of a release's fork have the same tenures
+			p.Hash = hash
+		}
 		return p, nil
 	}
 	// History keeps no batches. But a log that went back has made each lost block again at a later time.

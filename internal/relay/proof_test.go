@@ -6,12 +6,10 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/lab/known"
 )
 
 // The sides of a release's fork have the same tenures, and differ only in their batches' hashes.
 func TestAPrunedBatchOfAForksOtherSideIsNotConfirmed(t *testing.T) {
-	known.Bug(t, 266).FailsWith("confirms a batch that its log never had")
 	r := newRig(t, 10)
 	r.log.StepMs, r.log.Tenure = 100, 7
 	name := r.sequencers[0]
@@ -33,5 +31,9 @@ func TestAPrunedBatchOfAForksOtherSideIsNotConfirmed(t *testing.T) {
 	r.embed(name)
 	if own, err := r.fed[name].Counterpart(t.Context(), forked); err == nil && own.Hash == forked.Hash {
 		t.Error("the relay confirms a batch that its log never had")
+	}
+	honest := protocol.ProofOf(r.log.Batches[20])
+	if own, err := r.fed[name].Counterpart(t.Context(), honest); err != nil || own.Hash != honest.Hash {
+		t.Errorf("the relay does not confirm its own batch: %v", err)
 	}
 }

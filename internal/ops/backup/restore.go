@@ -52,8 +52,15 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		return 0, err
 	}
 	position, err := b.takeOut(ctx, g, state)
+	checkSide := func(original, copied folder) error {
+		known := past{b, sealed, id.lineage(), sealed.End()}
+		if err := known.checkSnapshot(ctx, g, original, copied); err != nil {
+			return err
+		}
+		return known.checkResults(ctx, id, g, original, copied)
+	}
 	if err == nil {
-		err = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, b.root().snapshot(g, uint64(position)), state)
+		err = checkSide(b.root().snapshot(g, uint64(position)), state)
 	}
 	if err == nil {
 		position, err = b.replay(ctx, id, sealed, g, state, position)
@@ -74,7 +81,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		}
 		if isArchive && mayReachFurtherBack(present, state) {
 			if damage == nil {
-				damage = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, present, present)
+				damage = checkSide(present, present)
 			}
 			if damage == nil {
 				_, damage = checkGroupFrom(sealed, b.loadLedger(id), g, p)
@@ -234,11 +241,7 @@ func (b *Backup) replay(ctx context.Context, id identity, sealed *catalog.Catalo
 			return 0, err
 		}
 	}
-	runners, code := make([]*history.Runner, runtime.GOMAXPROCS(0)), history.NewLibrary(sealed, b.Network)
-	code.Known = l.Code
-	for i := range runners {
-		runners[i] = history.NewRunner(b.Cluster.ChainID, code)
-	}
+	runners := b.newRunners(sealed, l)
 	for end, shown := sealed.End().Last, time.Now(); position < end; {
 		records, through, err := sealed.Share(ctx, g, position)
 		if err != nil {
@@ -275,6 +278,16 @@ func (b *Backup) proveReplay(ctx context.Context, id identity, sealed *catalog.C
 	}
 	s.ReplaceProof(protocol.Proof{Log: id.Log, Seq: block.Seq, Hash: block.Hash, Tenure: block.Tenures.At(block.Seq), Position: block.Last, Block: number, Time: block.Time})
 	return nil
+}
+
+// newRunners returns one for each core.
+func (b *Backup) newRunners(sealed *catalog.Catalog, l *ledger.Ledger) []*history.Runner {
+	runners, code := make([]*history.Runner, runtime.GOMAXPROCS(0)), history.NewLibrary(sealed, b.Network)
+	code.Known = l.Code
+	for i := range runners {
+		runners[i] = history.NewRunner(b.Cluster.ChainID, code)
+	}
+	return runners
 }
 
 // run returns what a group stores of some records. Each has its own inputs, so they run on all cores.

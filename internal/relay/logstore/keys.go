@@ -30,6 +30,7 @@ const (
 // The tables that outlive eras. They sort last, so that no file of new writes spans old eras.
 const (
 	metadata   = 'A' // the head and the layout
+	links      = 'B' // the complement of a Seq → its batch's hash; the newest sort first, beside the other new writes
 	code       = 'C' // hash → code
 	nonces     = 'N' // sender → its count as of the oldest era
 	placements = 'P' // position → placement

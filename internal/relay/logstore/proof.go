@@ -9,6 +9,29 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
+// keptHashes is how many batches' hashes outlive pruning. Only those tell a host that comes back from one of a fork's
+// other side. They cover 19 days of an idle log, or four hours of 1,000 batches a second.
+const keptHashes = 1 << 24
+
+func hashKey(seq uint64) key { return lasting.table(links).number(^seq) }
+
+// keepHash adds a batch's hash, and now and then drops the oldest.
+func (w *writer) keepHash(b *entry.Batch) {
+	w.set(hashKey(b.Seq), pack(nil, b.Hash))
+	if b.Seq > keptHashes && b.Seq%(keptHashes/64) == 0 {
+		_ = w.batch.DeleteRange(hashKey(b.Seq-keptHashes), hashKey(0), nil) // only an indexed batch can fail
+	}
+}
+
+// Hash returns that of a batch, pruned or not, if it is among those kept. Releases before the third kept none.
+func (v *View) Hash(seq uint64) (hash uint64, ok bool) {
+	value, ok := v.get(hashKey(seq))
+	if ok {
+		unpack(value, &hash)
+	}
+	return hash, ok
+}
+
 // Proof names the batch with a Seq, without reading its entries.
 func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	if oldest := v.Eras[0].Seq; seq < oldest {

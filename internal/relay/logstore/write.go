@@ -82,6 +82,7 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 		}
 		head, all = Advance(head, b), append(all, b.Entries...)
 		w.header(b)
+		w.keepHash(b)
 	}
 	w.set(w.table(blocks).number(head.Block), append(pack(nil, head.Time, uint64(head.Sealed+1), uint64(head.Position)), head.Ancestry...))
 	for _, e := range all {

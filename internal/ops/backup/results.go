@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// comparedPositions bounds how far back checkResults runs entries again. A host that leaves the true log is stopped within seconds.
+const comparedPositions = 1 << 18
+
+// checkResults is for a store whose last batch history's hashes neither confirm nor contradict, as when that lies beyond history's end.
+// It runs the store's last entries again, and refuses the store if a result differs. It opens a copy, which it may change.
+func (p past) checkResults(ctx context.Context, id identity, g entry.Group, original, copied folder) (err error) {
+	origin, err := store.OriginOf(copied.fs, copied.path)
+	if err != nil || origin.LastResult == 0 {
+		return err
+	}
+	if side, _ := p.sealed.SideOfHash(ctx, origin.Reached.Block, origin.Reached.Hash); side == segment.SameSide {
+		return nil
+	}
+	s, err := store.Open(copied.fs, copied.path, store.Options{Log: p.Log, Group: g})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+
+	last := min(origin.LastResult, p.end.Last)
+	after := max(s.Oldest(), last-min(last, comparedPositions))
+	for {
+		gap, isGap := errors.AsType[*gapError](checkWhole(p.sealed, after))
+		if !isGap {
+			break
+		}
+		after = gap.before.First - 1
+	}
+	for runners := p.newRunners(p.sealed, p.loadLedger(id)); after < last; {
+		records, through, err := p.sealed.Share(ctx, g, after)
+		// A record of version 1 may be wrong though the hosts were right.
+		records = slices.DeleteFunc(records, func(r *segment.Record) bool { return r.Entry.Position > last || r.Entry.Rules == compat.Version1 })
+		results, failure := run(ctx, runners, g, records)
+		if err := cmp.Or(err, failure); err != nil { // the restore does not need these entries
+			p.Log.Warn("can't compare a store's last results with history", "store", original.path, "error", err)
+			return ctx.Err()
+		}
+		for _, want := range results {
+			got, err := s.Result(want.Record.Position)
+			if err != nil {
+				return err
+			}
+			if got == nil || got.Outcome.Digest != want.Outcome.Digest {
+				return fmt.Errorf("%w: %s has another result at position %d than history. Move it away, or leave out that side of history",
+					entry.ErrFork, original.path, want.Record.Position)
+			}
+		}
+		after = through
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package backup_test
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+// The snapshot's last batch lies beyond history's end, where no hash tells a fork's sides apart.
+func TestASnapshotBeyondHistoryIsJudgedByItsResults(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	original := newBackup(t, r)
+	r.Run(100)
+	r.Check()
+	backUp(t, r, original)
+	for _, isForked := range []bool{false, true} {
+		b := afterPowerLoss(original)
+		names, err := b.FS.List(b.Dir)
+		mustSucceed(t, err)
+		path := b.Dir + "/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-0-") })]
+		s, err := store.Open(b.FS, path, store.Options{})
+		mustSucceed(t, err)
+		results, through, err := s.Results(0, 0, math.MaxInt)
+		proof := s.Reached()
+		mustSucceed(t, errors.Join(err, s.Close(), b.FS.RemoveAll(path)))
+		if isForked {
+			results[len(results)/2].Outcome.Digest++
+		}
+		proof.Seq, proof.Block, proof.Hash = proof.Seq+1e6, proof.Block+1e6, 7
+		s, err = store.Open(b.FS, path, store.Options{})
+		mustSucceed(t, err)
+		mustSucceed(t, s.Apply([]protocol.Result{{Outcome: r.File.GenesisOutcome(0)}}, 0))
+		s.Reach(proof)
+		mustSucceed(t, errors.Join(s.Apply(results, through), s.Close()))
+
+		if _, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); isForked {
+			mustFail(t, err, "has another result at position")
+		} else {
+			mustSucceed(t, err)
+		}
+	}
+}
