@@ -22,7 +22,6 @@ import (
 
 // settleWrongly plays the gateway, calls a void attempt committed, and saves another after it. It waits for the quarantine.
 func settleWrongly(t *testing.T, r *hosttest.Rig) (wrong, last entry.Position) {
-	r.Rest()
 	r.Until("all is sealed, and so settled", func() bool {
 		sealed := catalog.New(remote.Store(r.Operator), r.File)
 		return sealed.Refresh(t.Context(), true) == nil && sealed.End().Last >= r.Last()
@@ -59,6 +58,7 @@ func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T
 			r := hosttest.NewWithHistory(t, 2, 0, 600)
 			b := newBackup(t, r)
 			r.Run(50)
+			r.Check()
 			backUp(t, r, b)
 			wrong, last := settleWrongly(t, r)
 			var options backup.RecoverOptions
