@@ -20,3 +20,7 @@ None.
 
 ## What is left
 Clocks that make the very same error twice, to the second, look like clocks that were behind and have been put right. That is part of [bug 175](bug-175-most-clocks-ahead.md).
+
+## Review
+A tester of the fix found the same mistake in the new reckoning of hosts, relays and history nodes, which kept the highest time. They now go by the leader's latest prompt answer. `TestAReckoningForgetsATimeThatWasAhead` fails without that.
+The cost: if the time stood still because the clocks were behind, and the sequencers then all restart with right ones, the log needs `weft time confirm`.

@@ -58,3 +58,6 @@ It does not wait for one group alone, which answers the objection from P5, nor f
 **Cost.** After a loss of power, the sequencers are not ready until half of those nodes are back. Each sequencer asks every listed node that has never run once a second.
 
 **Still open.** Records that only the absent few have seen are still given out again. `TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued` is expected to fail. Any rule that passed it would stop the log for a group that is down.
+
+**Review.** A tester of the fix found that a disk from before the upgrade names no such nodes, and so waited for none. It now waits for most of the listed ones: `TestAnEarlierReleasesDiskWaitsForMostListedNodes` fails without that.
+Two more cases are open. A node that answers from an empty or old disk counts as heard, though it knows nothing. And a copy of a sequencer's disk from just after `weft restore` names no nodes.

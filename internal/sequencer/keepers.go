@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -17,6 +18,18 @@ const seekKeepersEvery = time.Second
 
 func keepsData(m *peers.Member) bool {
 	return m.Role == cluster.Host || m.Role == cluster.Relay || m.Role == cluster.History
+}
+
+// presumedKeepers is for a disk that names none. If it has a log, as an earlier release's does, any listed node may have followed that.
+func presumedKeepers(env *node.Env, empty bool) *[]string {
+	names := []string{}
+	for _, m := range env.Network.Members() {
+		if !empty && keepsData(m) {
+			names = append(names, m.Name)
+		}
+	}
+	slices.Sort(names)
+	return &names
 }
 
 // keepers returns the listed nodes that keep data: those that are known to have followed the log, and the rest.

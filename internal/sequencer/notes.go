@@ -52,6 +52,9 @@ func (b *notebook) open(env *node.Env, empty bool) error {
 	if err := env.LoadNote(notesFile, &b.notes); err != nil {
 		return err
 	}
+	if b.Keepers == nil {
+		b.change(func(n *notes) { n.Keepers = presumedKeepers(env, empty) })
+	}
 	token := cluster.FoundingToken(env.Home, env.Self.Name)
 	if _, err := os.Stat(token); errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -41,6 +41,9 @@ func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger, teams *protoc
 			return err
 		}
 	}
+	if err := env.SaveNote(notesFile, notes{Keepers: &[]string{}}); err != nil { // nobody has followed the new log
+		return err
+	}
 	if err := relay.Seed(ctx, own, l); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
 )
@@ -64,6 +65,18 @@ func TestAfterARebootTheLogWaitsForMostNodesThatKeepData(t *testing.T) {
 
 	l.putBack(l.stop(l.sequencers...))
 	l.start(keepers[1:]...)
+	l.save()
+}
+
+func TestAnEarlierReleasesDiskWaitsForMostListedNodes(t *testing.T) {
+	const name = "sequencer-0"
+	l := newLineage(t, cluster.Shape{Groups: 2})
+	l.store(name)
+	old := l.stop(name)
+	l.must(old[name].Remove(nodetest.Dir + "/continuity")) // which names no keepers there
+	l.putBack(old)
+	l.staysClosed(name, "nodes that keep data")
+	l.start("host-0-0")
 	l.save()
 }
 

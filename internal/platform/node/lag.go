@@ -87,7 +87,9 @@ func askEnd(env *Env, now time.Time, answers chan<- savedEnd) {
 		protocol.Latest.Go(m.Peer, &protocol.None{}, func(head *protocol.Head, err error) {
 			if err == nil {
 				env.extendLease(head.Roster, leaseEnd)
-				env.reckoning.hear(head)
+				if time.Since(now) < askEndEvery { // a late answer would seem behind
+					env.reckoning.hear(head)
+				}
 				select {
 				case answers <- savedEnd{head, now}:
 				default:

@@ -10,13 +10,13 @@ import (
 
 // A reckoning keeps the log's time by the monotonic clock alone, so that sequencers which have all restarted can check their wall clocks.
 type reckoning struct {
-	offset atomic.Int64 // the most by which a leader's time has been ahead of the uptime, or 0
+	offset atomic.Int64 // by how much the leader's time was last ahead of the uptime, or 0
 }
 
+// hear takes a head that has just been the leader's. An earlier one's time may have been ahead, and have stood still since.
 func (r *reckoning) hear(head *protocol.Head) {
-	offset := int64(time.Duration(head.Time)*time.Second - uptime.Now())
-	for old := r.offset.Load(); old < offset && !r.offset.CompareAndSwap(old, offset); {
-		old = r.offset.Load()
+	if head.Time != 0 {
+		r.offset.Store(int64(time.Duration(head.Time)*time.Second - uptime.Now()))
 	}
 }
 
