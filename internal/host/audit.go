@@ -36,7 +36,7 @@ func (r *replica) audit(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if count != confirmed {
-			peers, _ := r.compare(ctx, at)
+			peers := r.compare(ctx, at)
 			if len(peers) == len(r.others()) && !slices.ContainsFunc(peers, func(p peer) bool { return p.At != at || p.differs }) {
 				confirmed = count
 			}
@@ -51,22 +51,22 @@ func (r *replica) audit(ctx context.Context) error {
 
 // compare surveys the peers and, if one differs, holds a vote. Outvoted, the
 // replica condemns its store. With no majority, it is disputed until there is one.
-func (r *replica) compare(ctx context.Context, at entry.Position) (peers []peer, busy bool) {
+func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	r.voting.Lock()
 	defer r.voting.Unlock()
 	if r.disputed.Load() {
 		at = r.position()
 	}
-	peers, busy = r.survey(ctx, at)
+	peers := r.survey(ctx, at)
 	r.life.compared.Add(float64(len(peers)))
 	voters := peers
 	if i := slices.IndexFunc(peers, func(p peer) bool { return p.differs }); i >= 0 && peers[i].At != at {
 		at = peers[i].At
-		voters, _ = r.survey(ctx, at)
+		voters = r.survey(ctx, at)
 	}
 	own, err := r.store.Tally(at)
 	if err != nil {
-		return peers, busy
+		return peers
 	}
 	var votes []protocol.Tally
 	for _, p := range voters {
@@ -85,13 +85,13 @@ func (r *replica) compare(ctx context.Context, at entry.Position) (peers []peer,
 		r.disputed.Store(false)
 		r.noteAgreement(at)
 	}
-	return peers, busy
+	return peers
 }
 
 // seekVote compares at the store's end. For a while it tries again, if no replica has got that far but one yet may.
 func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 	for at, began := r.position(), time.Now(); ; {
-		replicas, busy := r.compare(ctx, at)
+		replicas := r.compare(ctx, at)
 		var behind []*peers.Member
 		for _, p := range replicas {
 			if p.Stored >= at || p.differs {
@@ -101,7 +101,8 @@ func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 				behind = append(behind, p.Member)
 			}
 		}
-		worthWaiting := r.store.Count() > 0 && (busy || len(behind) > 0)
+		someSilent := len(replicas) < len(r.others()) // even one that refuses the connection may be about to start
+		worthWaiting := r.store.Count() > 0 && (someSilent || len(behind) > 0)
 		if !worthWaiting || time.Since(began) >= patience || !wait.For(ctx, surveyPause) {
 			return replicas
 		}

@@ -83,8 +83,7 @@ func (r *replica) mend(ctx context.Context) error {
 // standIns returns the replicas whose stores hold all that this one's is sure to keep.
 func (r *replica) standIns(ctx context.Context, evenDamaged bool) (sources []*peers.Member) {
 	durable := r.store.Durable()
-	replicas, _ := r.survey(ctx, durable)
-	replicas = slices.DeleteFunc(replicas, func(p peer) bool {
+	replicas := slices.DeleteFunc(r.survey(ctx, durable), func(p peer) bool {
 		return !p.usable() || p.Damaged && !evenDamaged || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > 0)
 	})
 	for _, archive := range []bool{false, true} { // an archive host's store is far larger

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -102,21 +101,15 @@ func (r *replica) others() []*peers.Member {
 }
 
 // survey returns the peers that answer soon, in random order, so that a bad one is not tried first for ever.
-// busy says that another peer gave no answer. Even one that refuses the connection may be about to start.
-func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []peer, busy bool) {
-	var unheard atomic.Bool
+func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []peer) {
 	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
-		stock, err := protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
-		if err != nil {
-			unheard.Store(true)
-		}
-		return stock, err
+		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
 	}) {
 		own, err := r.store.Tally(stock.At)
 		replicas = append(replicas, peer{m, stock, err == nil && own != stock.Tally})
 	}
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	return replicas, unheard.Load()
+	return replicas
 }
 
 // askAll returns the answers of those members that give one soon.

@@ -190,7 +190,7 @@ func (r *replica) watch(ctx context.Context) error {
 
 // canCopy reports whether a peer has results that lead towards a position. One that is no further is slow for the same reason, and of no help.
 func (r *replica) canCopy(ctx context.Context, due entry.Position) bool {
-	replicas, _ := r.survey(ctx, r.position())
+	replicas := r.survey(ctx, r.position())
 	return slices.ContainsFunc(replicas, func(p peer) bool {
 		if p.Stored < due || !p.usable() {
 			return false

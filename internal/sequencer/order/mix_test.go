@@ -53,13 +53,15 @@ func checkSeeds(t *testing.T, rules compat.Version) {
 }
 
 func TestARecoveredLogHasANewSeed(t *testing.T) {
-	lost, seed := New(goldenCluster), entry.NewMixSeed()
-	last, _ := proposeWith(lost, compat.Version2, entry.NewMixSeed(), 1.8e12)
-	m, err := Resume(goldenCluster, &ledger.Ledger{Head: lost.Head()}, lost.ExportTeams()())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if batch, _ := proposeWith(m, compat.Version2, seed, 1.8e12); batch.Ancestry.Mix() != seed.Mix(2) || batch.Ancestry.Header().ParentHash != last.Ancestry.Hash() {
-		t.Errorf("the recovered log goes on with %+v", batch.Ancestry.Header())
+	for rules := compat.Version2; rules <= compat.Rules.Newest; rules++ {
+		lost, seed := New(goldenCluster), entry.NewMixSeed()
+		last, _ := proposeWith(lost, rules, entry.NewMixSeed(), 1.8e12)
+		m, err := Resume(goldenCluster, &ledger.Ledger{Head: lost.Head()}, lost.ExportTeams()())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if batch, _ := proposeWith(m, rules, seed, 1.8e12); batch.Ancestry.Mix() != seed.Mix(2) || batch.Ancestry.Header().ParentHash != last.Ancestry.Hash() {
+			t.Errorf("the recovered log goes on with %+v", batch.Ancestry.Header())
+		}
 	}
 }

@@ -1,0 +1,56 @@
+# What testers tried and found after the second release
+
+Each tester was a model that had written none of the code, and worked on real processes. A find counts once it has repeated, and has passed without its trigger.
+
+## On `d9dab741`
+
+| Part | Found | Held |
+|---|---|---|
+| The core, against every promise | 475, 476, 479: all are stalls on slow links | Seven runs with 168 faults and 92 moves, four of them at over 2,000 tx/s. All 792,386 receipts and 38,473 reads matched a replay. Of 183 promises, 59 were kept, 30 broken and **94 untried**. Known bugs broke 23 of the 30 |
+| Clients, keys and quotas | 463, 465 to 468 | 41,173 receipts under 230 faults and 87 changes of keys. Every account matched a model, and none of 2,163 refused transactions ran |
+| The operator's tools | 469 to 474, 477, 478, and one more case of 451 | 70 losses of power on a backup's disk; large transactions through a recovery; 115 moves under faults |
+
+## On the fixes
+
+| Fixes tried | Broken | Only read, or not reached |
+|---|---|---|
+| The cluster file, refusals and reads | 129, 306, 426, 450 | 410, 416, 430, 445 |
+| The log, stores' owners and backups | 96, 402, 408, 414, 447 | 296, 326, 419, 433, 448 |
+| Dropping history | 421, twice | 33, 107, 310, 313, 361, 404, 405, 409, 423, 425, 435, 436, 454, 469 to 474, 477. The try of 183 showed nothing either way |
+| Rules 3, waits and quotas | 29, 440, 463, 465 | 145, 263, 439, 442, 475, 476, 479 |
+
+Each bug's page says what became of its break. Three were regressions: 306, 440 and 447. That of 447 was the worst, and came from two fixes that each passed alone: a removal made every sequencer exit.
+**No tester has yet tried the second fixes,** nor those of 39, 75, 179, 266, 413, 437, 438, 444, 451, 462, 464, 478 and 480.
+
+## Leads
+
+Seen, but not traced:
+- After a drop of history, one flipped bit in the backup's `ledger` or newest segment stops a recovery from the backup alone. So does one in its `cluster.json`, which has no spare.
+- Damage in a Raft log goes unnoticed if the file `end` is lost too.
+- After `droppedBeforeBlock` is set near history's end, `weft backup` can say "too far behind" for most of a minute.
+- A wiped relay becomes ready with a cluster file that lacks the history node.
+- A stranger's transaction with 35,000 logs gets a subscribed team's sends refused, since events count as calls.
+- One transaction whose logs exceed `replyBytes` seems to stop a filter for good.
+
+Only read:
+- History never compares writes, so it may seal wrong inputs after wrong writes with a right receipt.
+- `weft node check` and `weft node remove` trust another archive host without having it read its store.
+- A drop deletes a damaged segment that has no index, even if a backup has a good copy.
+- History's writer never reads its unsealed objects again. A late write of one is not tested as a late segment is.
+- A recovery resets the count of void attempts.
+- An edit of a node may be lost if it is made while a `weft node` command waits for a leader.
+- History's follower and a host's copying of results have fixed deadlines, as in bugs 475 and 479.
+- One watermark of pruning serves all groups, so a rebuilt host may send recent reads to history.
+
+Not tried: Foundry, go-ethereum's client and indexers under faults; loss of power during a restore; kills in the middle of a drop; quarantine or a recovery in the middle of an upgrade; slow syncs and full disks with the relays' journal.
+
+## Open, and not yet among the known issues
+
+These limits and residues are on their bugs' pages, but have no marked test yet.
+
+| Kind | Bugs |
+|---|---|
+| Order, losses and wrong answers | 147; what 177 never exposes; 414 (a recovery only warns if damage cost at most eight records); what 414, 420 and 452 can't protect of earlier releases' files |
+| Security | 174, 311, 343 (a client may learn a future `PREVRANDAO`), 480 (Amazon's customers have hosts in its domain too), 196 and 256 (a few addresses use up what all share) |
+| Stops | 1, 9, 35, 60, 168, 258, 435 (an only sequencer exits at a bad sector), and a wiped group that keeps leaving the log |
+| Waits and errors | 32, 57, 125, 171, 172, 185, 228, 254, 318, 327, 330, 346 |
