@@ -77,3 +77,10 @@ Nobody waits for those, so no client loses an answer. To drop every send that la
 `TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits` fails without it. A client that sends and hangs up without an answer can no longer count on a gateway that is 2 s behind.
 
 The rest stays open, by the argument above: a copy in a proxy, on a WebSocket that stays open, or in a pool that had read it already. `TestNoCopyOfARefusedTransactionRuns` shows that, and is expected to fail.
+
+## Several sends on one WebSocket
+A tester of that change put 40 sends on each of three sockets to a paused gateway, and hung up. From 21 to 114 of the 120 ran.
+The replies to the first sends could not be written, so the gateway closed the connection. Its reader went on with what it had buffered, and `hasHungUp`, which can't ask the kernel about a closed connection, said no.
+
+It now says yes. That costs nothing, since no answer can reach the client. `TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed` fails without it.
+In three runs of the tester's case no abandoned send ran, and all did whose clients waited. What the section above leaves open stays so.

@@ -57,3 +57,34 @@ func TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits(t *testing.T) {
 		})
 	}
 }
+
+// A reply to a client that has hung up fails, which closes the connection. Its reader may have more requests in its buffer.
+func TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed(t *testing.T) {
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tcp.Close()
+	client, err := net.Dial("tcp", tcp.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	conn, err := Watch(tcp).Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	isAbandoned := func() bool {
+		watched, e := conn.(*watchedConn), new(exchange)
+		watched.pile = newPile(new(pauses), time.Now().Add(-2*shortestPause))
+		e.pledges.arrived = time.Now()
+		e.arriveOn(watched)
+		return e.isAbandoned
+	}
+	if isAbandoned() {
+		t.Error("it is abandoned while its client waits")
+	}
+	if conn.Close(); !isAbandoned() {
+		t.Error("it would be submitted, though nobody can get its answer")
+	}
+}

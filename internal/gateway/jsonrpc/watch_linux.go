@@ -31,7 +31,9 @@ func silenceOf(conn *net.TCPConn) (silence time.Duration) {
 }
 
 // hasHungUp reports whether the far end has closed a connection, even if what it sent before has yet to be read.
-func hasHungUp(conn *net.TCPConn) (hungUp bool) {
+// One that is closed at this end counts too: the first reply to a client that has gone does that.
+func hasHungUp(conn *net.TCPConn) bool {
+	hungUp := true
 	control(conn, func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		hungUp = err == nil && info.State != unix.BPF_TCP_ESTABLISHED
