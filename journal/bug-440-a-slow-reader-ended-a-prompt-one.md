@@ -10,7 +10,17 @@ The 64 MiB were counted for each subscription, so several filled their client's 
 The backlog is counted for each connection (`subscriptions/readers.go`). When a client has its share, the connection that is furthest behind is ended first.
 
 ## Tests
-`TestAFullShareEndsTheReaderThatIsFurthestBehind` fails without the fix. `TestOneConnectionsSubscriptionsShareItsBacklog` covers the count.
+`TestAFullShareEndsTheReaderThatIsFurthestBehind` fails without the fix. `TestAFullShareEndsAWholeConnection` covers the count.
 
 ## Cost
-A connection with many subscriptions is closed sooner than it was, at the 64 MiB that the manual states.
+At first a connection with many subscriptions was closed sooner than before, at 64 MiB for all of them. That is undone: see below.
+
+## The fix closed prompt readers
+A tester of the fix had five subscriptions on one socket match a transaction with 39,000 logs. The socket was closed with none of its 195,000 events sent, which the release before delivers.
+Events count from when room is reserved for them, so their sum passed 64 MiB before the reader could take any.
+
+That limit is one subscription's again. To count only what has been published would let the next event close the socket, and was not built.
+The client's share still bounds the memory, and a connection's sum still decides which is furthest behind, which is all that this bug needs.
+
+`TestABurstForManySubscriptionsDoesNotEndAPromptConnection` fails without the change, and the tester's socket now gets all 195,000. The test that asserted the joint limit gave way to `TestAFullShareEndsAWholeConnection`.
+The cost is that a slow connection with several subscriptions may again hold over 64 MiB of its own client's share.

@@ -36,7 +36,7 @@ type Feed interface {
 	Close()
 }
 
-// A sharedFeed bounds what waits for all the feeds of one connection together.
+// A sharedFeed counts what waits for all the feeds of one connection together, to tell which is furthest behind.
 type sharedFeed interface{ ReadOn(connection any) }
 
 // A dispatcher sends the events of one socket's subscriptions, which take turns.

@@ -63,7 +63,7 @@ type Config struct {
 	EncodeHeader func(*chain.Span) []byte
 	// MemoryBytes is shared among clients, for their filters and for what waits to be sent to them.
 	MemoryBytes int
-	// BacklogBytes is the most that may wait for the subscriptions of one connection.
+	// BacklogBytes is the most that may wait for one subscription. A connection's sum has no such limit, since one transaction could fill it before anything is read.
 	BacklogBytes int
 	// FewSubscriptions is how many of a client's subscriptions are served apart from all clients' further ones. If it is 0, all are served together.
 	FewSubscriptions int

@@ -2,6 +2,8 @@ package subscriptions
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +15,7 @@ import (
 )
 
 // besideSlowReaders has one client read one subscription promptly, and three never. It returns how many of those have been ended.
-func besideSlowReaders(t *testing.T, memoryBytes, backlogBytes int, prepare func(slow *Subscription)) (ended int) {
+func besideSlowReaders(t *testing.T, memoryBytes, backlogBytes int) (ended int) {
 	l := newFakeLog()
 	h := l.newHub(memoryBytes, backlogBytes)
 	var all []*Subscription
@@ -24,9 +26,6 @@ func besideSlowReaders(t *testing.T, memoryBytes, backlogBytes int, prepare func
 	}
 	for range 20 {
 		logs = append(logs, logs[0])
-	}
-	for _, slow := range all[1:] {
-		prepare(slow)
 	}
 	for range 60 {
 		l.emit(logs...)
@@ -45,20 +44,49 @@ func besideSlowReaders(t *testing.T, memoryBytes, backlogBytes int, prepare func
 
 func TestAFullShareEndsTheReaderThatIsFurthestBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if besideSlowReaders(t, 20_000, 1<<20, func(*Subscription) {}) == 0 {
+		if besideSlowReaders(t, 20_000, 1<<20) == 0 {
 			t.Error("no slow reader was ended")
 		}
 	})
 }
 
-// Each has under 300 bytes waiting in the end.
-func TestOneConnectionsSubscriptionsShareItsBacklog(t *testing.T) {
+// The last subscription has nothing waiting, and goes with its connection.
+func TestAFullShareEndsAWholeConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if ended := besideSlowReaders(t, 1<<30, 500, func(*Subscription) {}); ended > 0 {
-			t.Errorf("%d were ended, on connections of their own", ended)
+		l := newFakeLog()
+		h := l.newHub(20_000, 1<<20)
+		var last *Subscription
+		for g := range entry.Group(2) {
+			last = subscribe(t, h, l, "a", protocol.Filter{Addresses: []common.Address{addressIn(g)}})
+			last.ReadOn("one")
 		}
-		if besideSlowReaders(t, 1<<30, 500, func(slow *Subscription) { slow.ReadOn("one") }) == 0 {
-			t.Error("none was ended, on one connection")
+		l.emit(slices.Repeat([]entry.Log{{Address: addressIn(0)}}, 1000)...)
+		if _, err := drain(last); !errors.Is(err, ErrBehind) {
+			t.Errorf("it ended with %v", err)
 		}
+	})
+}
+
+// Each subscription gets under 200 bytes, and the five together over 500.
+func TestABurstForManySubscriptionsDoesNotEndAPromptConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newFakeLog()
+		h := l.newHub(1<<30, 500)
+		var all []*Subscription
+		for range 5 {
+			s := subscribe(t, h, l, "a", protocol.Filter{Addresses: []common.Address{addressIn(0)}})
+			s.ReadOn("one")
+			all = append(all, s)
+		}
+		l.emit(slices.Repeat([]entry.Log{{Address: addressIn(0)}}, 50)...)
+		var readers sync.WaitGroup
+		for _, s := range all {
+			readers.Go(func() {
+				if heard, err := drain(s); err != nil || len(heard) != 50 {
+					t.Errorf("a subscription got %d events, and %v", len(heard), err)
+				}
+			})
+		}
+		readers.Wait()
 	})
 }
