@@ -20,7 +20,7 @@ A tester of the fix had five subscriptions on one socket match a transaction wit
 Events count from when room is reserved for them, so their sum passed 64 MiB before the reader could take any.
 
 That limit is one subscription's again. To count only what has been published would let the next event close the socket, and was not built.
-The client's share still bounds the memory, and a connection's sum still decides which is furthest behind, which is all that this bug needs.
+The client's share still bounds the memory, and a connection's sum still decides which is furthest behind, and the first case still passes.
 
 `TestABurstForManySubscriptionsDoesNotEndAPromptConnection` fails without the change, and the tester's socket now gets all 195,000. The test that asserted the joint limit gave way to `TestAFullShareEndsAWholeConnection`.
-The cost is that a slow connection with several subscriptions may again hold over 64 MiB of its own client's share.
+The cost is that a slow connection with several subscriptions may again hold over 64 MiB of its own client's share. The manual says 64 MiB for the connection, so that part is open: `TestASlowConnectionIsEndedAtOneBacklogForAllItsSubscriptions` is expected to fail. A fix must go by how long the backlog has waited.

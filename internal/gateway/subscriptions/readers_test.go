@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 // besideSlowReaders has one client read one subscription promptly, and three never. It returns how many of those have been ended.
@@ -71,13 +72,7 @@ func TestAFullShareEndsAWholeConnection(t *testing.T) {
 func TestABurstForManySubscriptionsDoesNotEndAPromptConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newFakeLog()
-		h := l.newHub(1<<30, 500)
-		var all []*Subscription
-		for range 5 {
-			s := subscribe(t, h, l, "a", protocol.Filter{Addresses: []common.Address{addressIn(0)}})
-			s.ReadOn("one")
-			all = append(all, s)
-		}
+		all := fiveOnOneConnection(t, l)
 		l.emit(slices.Repeat([]entry.Log{{Address: addressIn(0)}}, 50)...)
 		var readers sync.WaitGroup
 		for _, s := range all {
@@ -89,4 +84,36 @@ func TestABurstForManySubscriptionsDoesNotEndAPromptConnection(t *testing.T) {
 		}
 		readers.Wait()
 	})
+}
+
+// Each subscription has under 300 bytes waiting in the end, and the five together have had over 500 for half a minute.
+func TestASlowConnectionIsEndedAtOneBacklogForAllItsSubscriptions(t *testing.T) {
+	known.Bug(t, 440).FailsWith("none was ended")
+	ended := false
+	synctest.Test(t, func(t *testing.T) {
+		l := newFakeLog()
+		all := fiveOnOneConnection(t, l)
+		for range 60 {
+			l.emit(entry.Log{Address: addressIn(0)})
+			time.Sleep(time.Second)
+		}
+		for _, s := range all {
+			_, err := drain(s)
+			ended = ended || errors.Is(err, ErrBehind)
+		}
+	})
+	if !ended {
+		t.Error("none was ended")
+	}
+}
+
+func fiveOnOneConnection(t *testing.T, l *fakeLog) []*Subscription {
+	h := l.newHub(1<<30, 500)
+	var all []*Subscription
+	for range 5 {
+		s := subscribe(t, h, l, "a", protocol.Filter{Addresses: []common.Address{addressIn(0)}})
+		s.ReadOn("one")
+		all = append(all, s)
+	}
+	return all
 }
