@@ -13,3 +13,13 @@ Such an address may send what adds nothing. A gateway stops it altogether only o
 So an address that does mislead gets one more burst at each gateway, and after each restart, within the bound on unfinished transactions.
 
 `TestAnAddressWhoseShareOthersHaveShrunkMayStillUseAndClearItsState` fails without the fix.
+
+## One race shut it out again
+A tester of the fix had the wallet overwrite a slot while a keeper cleared it through another gateway. The overwrite came second and added 100 bytes, and any excess at all counted as misleading.
+
+Now the first excess sets a ceiling: what the address held, and a 256th of the quota. The gateway stops it only while it holds more than that, so what is cleared makes room again. The ceiling goes once the address is no longer well past its share.
+A 64th was tried first, but let a misleading address take 68% of a quota at three gateways that restart, which `TestOneAddressCannotUseUpTheState` refuses.
+
+`TestAnAddressPastItsShareIsStoppedOnlyForAddingMuchMore` fails without the mend.
+
+It costs that 256th at each gateway, and after each restart. An honest address whose lost races add more than that in all (40 slots of a quota of 1 MiB) is still stopped at that gateway, until some state is cleared or the quota is raised.

@@ -52,7 +52,7 @@ func (m *Meter) endCharge(c *charge, o *entry.Outcome) {
 		expected := c.usage.StateBytes
 		c.set(protocol.Usage{Transactions: int64(min(o.GasUsed, 1)), Gas: int64(o.GasUsed), StateBytes: o.Growth.Added()})
 		if c.usage.StateBytes > expected {
-			payer{c.team, c.ip}.noteMisled()
+			payer{c.team, c.ip}.noteExcess(c.usage.StateBytes - expected)
 		}
 	}
 }
@@ -101,5 +101,8 @@ func (m *Meter) adoptAccounts(reply *protocol.TeamsReply) {
 			c.team.gas.add(c.ip, -c.owed)
 			c.owed = 0
 		}
+	}
+	for t := range changed {
+		t.liftCeilings()
 	}
 }

@@ -84,7 +84,7 @@ type team struct {
 	stateByIP map[string]int64
 	gas       bucket
 
-	misled map[string]bool // the IP addresses that have added more than was expected, while well past their share
+	ceilings map[string]int64 // on the state of IP addresses. See noteExcess
 
 	stakes    map[string]*stake        // by payer.ip
 	inquiries map[common.Hash]*inquiry // of its transactions

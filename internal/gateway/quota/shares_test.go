@@ -186,3 +186,20 @@ func TestAnAddressGetsItsShareBackBesideItsSponsorsOwnState(t *testing.T) {
 		n.syncAll()
 	}
 }
+
+// A wallet overwrites a slot that a keeper has just cleared, and so adds what nobody expected.
+func TestAnAddressPastItsShareIsStoppedOnlyForAddingMuchMore(t *testing.T) {
+	sharedQuotas(t, 1, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 1 << 20}, func(t *testing.T, n *network) {
+		for i, bytes := range []int64{500_000, 250_000, 100_000} {
+			n.runs(wallet(i), &dapp, storing(bytes))
+			n.syncAll()
+		}
+		races := 0
+		for ; races < 1000 && n.send(wallet(0), &dapp, storing(0), storing(100)) == ""; races++ {
+			n.syncAll()
+		}
+		if races < 30 || races > 50 {
+			t.Errorf("it was stopped after %d unexpected slots", races)
+		}
+	})
+}

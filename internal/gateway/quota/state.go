@@ -12,7 +12,7 @@ import (
 // A team that is at its quota may go on using and clearing the state that it has. But a transaction
 // can be made to add more than was expected, so a team that has got well past its quota may send nothing.
 // An IP address's share is as much as is free, and so shrinks as others add state. One that is well past
-// it is therefore stopped only once it has added more than was expected there.
+// it is therefore stopped only once it has added much more than was expected there.
 func (p payer) checkState(bytes int64) *protocol.Refusal {
 	quota := p.Quota.StateBytes
 	if quota == cluster.Unlimited {
@@ -21,7 +21,8 @@ func (p payer) checkState(bytes int64) *protocol.Refusal {
 	used := max(p.total.StateBytes, 0)
 	free, held := quota-used, p.stateByIP[p.ip]
 	quotaIsFull := bytes > 0 && bytes > free || -free > toleranceOf(quota)
-	shareIsFull := bytes > 0 && held+bytes > free-bytes || p.misled[p.ip] && p.isWellPastShare()
+	ceiling, hasCeiling := p.ceilings[p.ip]
+	shareIsFull := bytes > 0 && held+bytes > free-bytes || hasCeiling && held > ceiling && p.isWellPastShare()
 	switch {
 	case quotaIsFull && p.ip == "":
 		return p.refusal("has added %d bytes of state, and its quota of %d has no room for this transaction", used, quota)
@@ -39,12 +40,19 @@ func (p payer) isWellPastShare() bool {
 	return quota != cluster.Unlimited && p.stateByIP[p.ip]-free > min(toleranceOf(quota), quota/4)
 }
 
-// noteMisled follows a transaction that has added more than was expected.
-func (p payer) noteMisled() {
-	maps.DeleteFunc(p.misled, func(ip string, _ bool) bool { return !payer{p.team, ip}.isWellPastShare() })
-	if p.isWellPastShare() {
-		p.misled[p.ip] = true
+// An honest transaction adds more than was expected if it loses a race, so an IP address has the quota divided by leewayParts to spare.
+const leewayParts = 256
+
+// noteExcess follows a transaction that has added so many bytes more than was expected. The first that is well past its share sets its address's ceiling.
+func (p payer) noteExcess(bytes int64) {
+	p.liftCeilings()
+	if _, has := p.ceilings[p.ip]; !has && p.isWellPastShare() {
+		p.ceilings[p.ip] = p.stateByIP[p.ip] - bytes + p.Quota.StateBytes/leewayParts
 	}
+}
+
+func (t *team) liftCeilings() {
+	maps.DeleteFunc(t.ceilings, func(ip string, _ int64) bool { return !payer{t, ip}.isWellPastShare() })
 }
 
 // toleranceOf returns how far past a quota of state is well past it.
