@@ -15,5 +15,18 @@ Once a transaction comes to the quota after being held up for longer than that, 
 ## Cost
 For that time, a client that really is over its quota waits too, as far as there is room. A gateway that had none of the backlog still refuses the team while another's backlog takes its gas.
 
+## Three delays that the fix missed
+A tester of the fix still got a team at 45% of its quota refused after a pause of 10 s, at one gateway.
+
+| How it showed, of 400 | Cause | Mend |
+|---|---|---|
+| One sender had a nonce refused, and about 39 behind it | Its first nonce was held up after its admission, and waiting for an earlier nonce counts as no delay | A delay is also noted when a job passes its nonce on, and when it ends |
+| 106 were refused after the gateway itself was paused | Time in a socket did not count | A request says how long it may have lain unread in a pause |
+| One of many senders' was refused | Probably this, though it was not traced: a client is forgotten with its last job, but its debt stays | It still waits for gas for 2 s after its last job |
+
+`TestOtherPausesGetNoSteadyClientRefusedForGas` and `TestAClientStillWaitsForGasWhenItsBacklogHasEnded` fail without the mends.
+Remembering a client for all ten times the delay was tried first. The first test caught it: a burst long after the backlog was not refused.
+The cost above now also follows any transaction that took over 2 s to end, and any that came within a second of a gateway's pause.
+
 ## Still open
 The fix does not cover a backlog at another gateway. `TestABacklogAtOneGatewayGetsNothingRefusedAtAnother` shows that, and is expected to fail.

@@ -42,6 +42,7 @@ type exchange struct {
 	socket *socket // nil over HTTP
 	// isAbandoned means that the request lay unread for long, and its client hung up meanwhile.
 	isAbandoned bool
+	unread      time.Duration // see share.WithUnread
 
 	request       []byte   // until it is parsed
 	text          sendText // of a socket's request
@@ -56,7 +57,9 @@ type exchange struct {
 }
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
-	return &exchange{Server: s, name: name, from: from, socket: k, endTurn: func() {}, pledges: pledges{pauses: &s.pauses, patience: s.api.Patience, arrived: s.pauses.arrival(time.Now())}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+	now := time.Now()
+	arrived := s.pauses.arrival(now)
+	return &exchange{Server: s, name: name, from: from, socket: k, unread: now.Sub(arrived), endTurn: func() {}, pledges: pledges{pauses: &s.pauses, patience: s.api.Patience, arrived: arrived}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // of gives the exchange a request from hold. The caller must release what is held.
@@ -304,7 +307,7 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 		done(nil, e.exceeded("sends in flight"))
 	} else {
 		e.calls.WithLabelValues("send").Inc()
-		send(ctx, params, done)
+		send(share.WithUnread(ctx, e.unread), params, done)
 	}
 }
 

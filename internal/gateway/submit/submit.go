@@ -137,7 +137,7 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 		}
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
-	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Missed: share.Missed(ctx)}, arrived: time.Now(), done: done}
+	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Unread: share.Unread(ctx), Missed: share.Missed(ctx)}, arrived: time.Now(), done: done}
 	c.Done = func(result txpool.Result, err error) { p.answer(c, result, err) }
 	p.intake.add(c.Client, func() {
 		p.join(ctx, c)

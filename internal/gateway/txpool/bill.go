@@ -85,7 +85,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 		charge, refusal = p.config.Admit(j.client.name, j.tx, result)
 	}
 	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
-	if p.noteDelay(j); isOverRate && p.clock.Now() < j.client.catchesUpUntil {
+	if p.noteDelay(j); isOverRate && p.isCatchingUp(j.client) {
 		refusal.Counted.Withdraw()
 		return nil, protocol.Postponed
 	}
@@ -96,11 +96,34 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 // for gas, in place of being refused, for catchUpTimes the delay. That is enough for one that sends at nine tenths of its quota.
 const catchUpTimes = 10
 
+// mostCatchingUp bounds Pool.catchesUpUntil.
+const mostCatchingUp = 1 << 14
+
+// noteDelay is called when a job comes to the quota, passes its nonce on, and ends: one that is held up after its admission holds up others too.
 func (p *Pool) noteDelay(j *job) {
-	now := p.clock.Now()
-	if delay := now - max(j.timeline.Arrived, j.freedAt); delay > protocol.BurstSeconds*time.Second && !j.wasPostponed {
-		j.client.catchesUpUntil = max(j.client.catchesUpUntil, now+catchUpTimes*delay)
+	if !j.wasPostponed {
+		p.letCatchUp(j.client.name, p.clock.Now()-max(j.timeline.Arrived, j.freedAt))
 	}
+}
+
+func (p *Pool) letCatchUp(client string, delay time.Duration) {
+	if delay > protocol.BurstSeconds*time.Second {
+		until, _ := p.catchesUpUntil.Peek(client)
+		p.catchesUpUntil.Add(client, max(until, p.clock.Now()+catchUpTimes*delay))
+	}
+}
+
+// noteCaughtUp leaves a client that has no more jobs just the time for its bucket to drain.
+func (p *Pool) noteCaughtUp(c *client) {
+	drainedAt := p.clock.Now() + protocol.BurstSeconds*time.Second
+	if until, _ := p.catchesUpUntil.Peek(c.name); until > drainedAt {
+		p.catchesUpUntil.Add(c.name, drainedAt)
+	}
+}
+
+func (p *Pool) isCatchingUp(c *client) bool {
+	until, _ := p.catchesUpUntil.Peek(c.name)
+	return p.clock.Now() < until
 }
 
 func (p *Pool) mayLead(j *job) bool {

@@ -72,3 +72,55 @@ func TestABacklogAtOneGatewayGetsNothingRefusedAtAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestOtherPausesGetNoSteadyClientRefusedForGas(t *testing.T) {
+	t.Parallel()
+	const from, to = time.Second, 11 * time.Second
+	for name, gatewayPauses := range map[string]bool{"one sender's first nonce is held up": false, "the gateway pauses": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := startAlone(t, setup{})
+				g, sender := n.gateways[0], n.newAccount()
+				g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: 1_000_000, StateBytes: cluster.Unlimited})
+				var all []*submission
+				for due := n.now; n.now < 30*time.Second; n.pass(5 * ms) {
+					time.Sleep(5 * ms) // for the meter
+					isFaulty := n.now > from && n.now < to
+					if isFaulty && gatewayPauses {
+						continue
+					}
+					g.holdQuestions[submissions] = isFaulty
+					for ; due <= n.now; due += 50 * ms { // at 42% of the quota
+						g.unread = n.now - due
+						all = append(all, g.takeFrom(keyless, sender.light(uint64(len(all)), addressIn(1, n.newName()), nil)))
+					}
+				}
+				for _, s := range all {
+					s.runs(promptly)
+				}
+			})
+		})
+	}
+}
+
+// The first is held up after its admission, and leaves its client with a debt but no job.
+func TestAClientStillWaitsForGasWhenItsBacklogHasEnded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := startAlone(t, setup{})
+		g := n.gateways[0]
+		g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: 10_000, StateBytes: cluster.Unlimited})
+		send := func() *submission {
+			return g.takeFrom(keyless, n.newAccount().withGas(21_000, new(addressIn(1, n.newName())), nil))
+		}
+		g.holdQuestions[submissions] = true
+		first := send()
+		n.pass(3 * time.Second)
+		g.holdQuestions[submissions] = false
+		first.runs(5 * time.Second)
+		second := send()
+		n.pass(time.Second)
+		time.Sleep(5 * time.Second) // for the meter
+		second.runs(5 * time.Second)
+	})
+}

@@ -86,7 +86,7 @@ func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
 func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) *submission {
 	n := g.n
 	s := &submission{n: n, sentAt: n.now}
-	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Done: func(result txpool.Result, err error) {
+	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Unread: g.unread, Done: func(result txpool.Result, err error) {
 		if s.answered {
 			n.Errorf("a second answer: %v", err)
 		}

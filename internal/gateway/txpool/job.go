@@ -323,6 +323,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		p.wakePostponed(j.client.postponed[p.payerOf(j)])
 	}
 	j.settle(j.owedFor(place, outcome))
+	p.noteDelay(j)
 	if p.age(j) > backlogAge {
 		j.client.lateUntil, j.mayMissClient = p.clock.Now()+gapPatience, true
 		p.noteLateEnd(j)

@@ -135,6 +135,8 @@ type Pool struct {
 	unanswered lru.BasicLRU[common.Hash, struct{}]
 	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
 	signers lru.BasicLRU[common.Hash, common.Address]
+	// catchesUpUntil goes by a client's name, since its debt of gas outlasts its last job. See catchUpTimes.
+	catchesUpUntil lru.BasicLRU[string, time.Duration]
 
 	// resubmittedBytes is the sum over the jobs that are submitted.
 	resubmittedBytes int
@@ -165,6 +167,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.fetcher.OnReturn = p.unpark
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
+	p.catchesUpUntil = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
 	p.deadlines.due = map[time.Duration][]*Request{}
 	p.orphans = map[entry.Position]common.Hash{}
 	p.room.init(config.Waiting)

@@ -23,6 +23,8 @@ type Request struct {
 	Key     protocol.APIKeyID // that the client showed
 	// Patience, unless it is 0, is when the request ends with context.DeadlineExceeded. The transaction goes on.
 	Patience time.Duration
+	// Unread is how long it may have lain in its socket while the gateway was paused.
+	Unread time.Duration
 	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
 	// does an Invalid. After any other error the transaction may yet run.
 	Done func(Result, error)
@@ -54,6 +56,7 @@ func (i Invalid) Unwrap() error { return i.Err }
 
 // Receive takes a transaction to its final outcome. A duplicate joins the original, and keeps its place.
 func (p *Pool) Receive(r *Request) {
+	p.letCatchUp(r.Client, r.Unread)
 	j := p.find(r.Tx.Hash)
 	if j != nil {
 		j.mayMissClient = true

@@ -80,8 +80,6 @@ type client struct {
 	lateUntil time.Duration
 	// Until parkedUntil, one of its jobs waited for a group. See mayHaveMetOutage.
 	parkedUntil time.Duration
-	// See catchUpTimes.
-	catchesUpUntil time.Duration
 
 	postponed map[string]*step.FIFO[jobRef] // by payer, each with a timer. See postpone
 
@@ -137,6 +135,7 @@ func (r *room) setSpare(j *job, bytes int) {
 func (p *Pool) forgetClient(c *client) {
 	if c.footprint.all == 0 && !c.takesTurn {
 		delete(p.room.clients, c.name)
+		p.noteCaughtUp(c)
 	}
 }
 

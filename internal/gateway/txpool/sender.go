@@ -255,6 +255,9 @@ func (p *Pool) stopSender(s *sender, next uint64) {
 	old := s.next
 	if next > old && s.known {
 		s.reach, s.movedAt = p.reach(s)+float64(next-old), p.clock.Now()
+		for _, j := range s.jobs.At(old) {
+			p.noteDelay(j)
+		}
 	}
 	s.known, s.next, s.isStuck = true, next, s.isStuck && next <= old
 	s.changes++
