@@ -1,6 +1,6 @@
 # Bug 453: with a bucket, a copy of the backup did not let one return to the first release
 
-**The procedure is mended,** and no code. A tester of recoveries found it.
+**Open.** The procedure is mended, and no code. A tester of recoveries found it.
 
 ## How it showed
 After an upgrade by the manual, the first release's `weft recover` failed on the copy of the backup: "unknown version 2 of the wire protocol".
@@ -13,4 +13,5 @@ The upgrade's first step now copies the store too, and a return puts that copy b
 Whoever has upgraded without that copy still has no way back.
 
 ## Test
-The tester's case was run with the new step, a bucket, and the first release's binary. The project has no test of its own.
+The tester's case was run with the new step, a bucket, and the first release's binary.
+`TestTheFirstReleaseRecoversFromAStoreThatALaterOneHasUsed` leaves that step out, and is expected to fail.

@@ -417,7 +417,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [458](bug-458-large-genesis-code-never-moves.md) | A move of the genesis's large contracts never ends | open: [known issue](../docs/known-issues.md) |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed, but for a listed heir once the nodes have been changed: [known issue](../docs/known-issues.md) |
-| [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | the procedure is mended |
+| [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | open; the procedure is mended |
 | [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
 | [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |
 | [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |

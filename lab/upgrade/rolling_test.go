@@ -14,10 +14,18 @@ import (
 const lastRelease = "d9dab741"
 
 func TestTheLastReleaseIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
-	if exec.Command("git", "cat-file", "-e", lastRelease).Run() != nil {
-		t.Skipf("this needs the commit %s from git's history", lastRelease)
+	old := buildRelease(t, lastRelease)
+	this, err := devnet.Build(t.Context(), t.TempDir())
+	must(t, err)
+	startOn(t, old, this, present).upgradeUnderLoad(lastRelease)
+}
+
+// buildRelease returns the binary of an earlier commit.
+func buildRelease(t *testing.T, commit string) string {
+	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("this needs the commit %s from git's history", commit)
 	}
-	source, binaries := t.TempDir(), t.TempDir()
+	source := t.TempDir()
 	run := func(dir, program string, args ...string) {
 		command := exec.CommandContext(t.Context(), program, args...)
 		command.Dir = dir
@@ -26,10 +34,8 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 		}
 	}
 	old := filepath.Join(source, "weft")
-	run("../..", "git", "archive", "-o", filepath.Join(source, "source.tar"), lastRelease)
+	run("../..", "git", "archive", "-o", filepath.Join(source, "source.tar"), commit)
 	run(source, "tar", "-xf", "source.tar")
-	run(source, "go", "build", "-buildvcs=false", "-ldflags", nameFlag+lastRelease, "-o", old, "./cmd/weft")
-	this, err := devnet.Build(t.Context(), binaries)
-	must(t, err)
-	startOn(t, old, this, present).upgradeUnderLoad(lastRelease)
+	run(source, "go", "build", "-buildvcs=false", "-ldflags", nameFlag+commit, "-o", old, "./cmd/weft")
+	return old
 }
