@@ -29,3 +29,18 @@ Each history node then notes the drop in its store, reads the indexes through, a
 ## Cost
 Indexes grow by 71 bytes a block (over 3,000 made-up empty blocks), which is 60 MB a day, and a merge reads its segments' tables of blocks. The first drop writes old indexes once more.
 A history node of the second release leaves the headers out when it merges, so the command waits for the end of the upgrade.
+
+## The command trusted any archive host that answered
+A tester of the command recovered a network with a bucket. Its archive host came back from an ordinary snapshot, and a drop then deleted the only source of old state.
+The command asked how far an archive host had got, but not where its state began, or whether it was damaged or in dispute.
+
+It now refuses in all three cases. A late beginning passes only once every history node has dropped the first entry, since a refusal then saves nothing.
+The note of a drop does not count for that, because a restore can bring dropped segments back (bug 454).
+`TestTheCommandKeepsWhatAnArchiveHostMayBeBuiltFrom` fails without the fix.
+
+The cost is that such a host must be built again or removed before a drop, even if its group has a whole one. Damage that a host's scrub has yet to find does not stop a drop.
+
+## Backups by group got a wrong reason
+The same tester backed two groups up into two folders. The command dropped nothing "until its next round", which no round could change.
+Keeping was right: a recovery reads one folder, and replays a group without a snapshot from its beginning. The command now names that group.
+`TestTheCommandNamesTheGroupThatABackupLacks` fails without that.

@@ -1,6 +1,8 @@
 package history_test
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -9,8 +11,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/historyadmin"
+	"weft.dev/weft/internal/platform/node"
 )
 
 func TestTheCommandDropsOnlyWhatNothingNeeds(t *testing.T) {
@@ -71,4 +77,60 @@ func TestTheCommandDropsOnlyWhatNothingNeeds(t *testing.T) {
 	n.restart("history-1", "gateway-0")
 	n.askAgain()
 	n.expectPruned("eth_getTransactionReceipt", last.Get("transactionHash").Str)
+}
+
+// claimStock puts in a host's place a node that only describes its store.
+func (n *network) claimStock(name string, stock protocol.StockReply) {
+	n.Stop(name)
+	n.Start(name, func(ctx context.Context, env *node.Env) error {
+		protocol.Stock.Handle(env.Server, func(context.Context, *protocol.StockRequest) (*protocol.StockReply, error) { return &stock, nil })
+		<-ctx.Done()
+		return nil
+	})
+}
+
+func TestTheCommandKeepsWhatAnArchiveHostMayBeBuiltFrom(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{}, "host-0-0")
+	last := n.trade()
+	edge := n.edgeAfter(last)
+	n.until("the relay prunes it", func() bool { return !n.relayHas(last) })
+	expect := func(words string, stock protocol.StockReply) {
+		stock.Stored = entry.Forever
+		n.claimStock("host-0-0", stock)
+		var err error
+		n.until("the command succeeds, or says "+words, func() bool {
+			_, err = historyadmin.Drop(t.Context(), n.operator, 2, nil, t.Output())
+			return err == nil || strings.Contains(err.Error(), words)
+		})
+		if !strings.Contains(fmt.Sprint(err), words) {
+			t.Errorf("with the stock %+v, got %v, want %q", stock, err, words)
+		}
+	}
+	expect("has a damaged store", protocol.StockReply{Damaged: true})
+	expect("differs from a replica", protocol.StockReply{Disputed: true})
+	expect("lacks the state before position 3", protocol.StockReply{Oldest: 3})
+
+	n.dropBefore(edge) // as after a restore that has brought dropped segments back
+	n.restart("history-0")
+	expect("lacks the state before position 3", protocol.StockReply{Oldest: 3})
+
+	n.dropByHand(edge) // now a refusal would save nothing
+	expect("<nil>", protocol.StockReply{Oldest: 3})
+}
+
+func TestTheCommandNamesTheGroupThatABackupLacks(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{})
+	b := &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: n.File, Log: slog.New(slog.DiscardHandler)}
+	last := n.trade()
+	lacked := entry.Group(n.remember("weft_groupOf", last.Get("to").Str).Uint())
+	n.awaitPruning(last)
+	n.must(b.Keep(t.Context(), n.operator, backup.Schedule{Groups: []entry.Group{1 - lacked}}))
+	var said strings.Builder
+	n.until("the backup is what holds the drop back", func() bool {
+		_, err := historyadmin.Drop(t.Context(), n.operator, n.sealed().EndBlock, []*backup.Backup{b}, &said)
+		return err == nil && strings.Contains(said.String(), "kept for the backup")
+	})
+	if want := fmt.Sprintf("no usable snapshot of group %d", lacked); !strings.Contains(said.String(), want) {
+		t.Errorf("it said %q, want %q", &said, want)
+	}
 }

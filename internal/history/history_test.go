@@ -59,10 +59,13 @@ type answer struct {
 	result string
 }
 
-func start(t *testing.T, historyNodes int, settings cluster.HistorySettings) *network {
+func start(t *testing.T, historyNodes int, settings cluster.HistorySettings, archives ...string) *network {
 	t.Parallel()
 	n := &network{T: t, Cluster: nodetest.New(t, cluster.Shape{Gateways: 1, Groups: 2, History: historyNodes}), envs: map[string]*node.Env{}}
 	n.File.RetentionSeconds, n.File.History = 2, settings
+	for i, member := range n.File.Nodes {
+		n.File.Nodes[i].Archive = slices.Contains(archives, member.Name)
+	}
 	for _, member := range n.File.Nodes {
 		n.run(member.Name)
 	}

@@ -15,6 +15,7 @@ import (
 type Need struct {
 	After     entry.Position
 	FromBlock uint64
+	Unsaved   []entry.Group // have entries but no usable snapshot, and so need history from their beginning
 }
 
 // Needs returns what the backup needs of a running network's history. It may run beside Keep.
@@ -46,19 +47,24 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 	if accounts := lastUpTo(sealed.End().Last, teams.Passed, teams.Export); accounts != nil {
 		first = min(first, accounts.Position)
 	}
+	var unsaved []entry.Group
 	for g := range entry.Group(net.Groups()) {
-		start, err := b.lastUsable(ctx, sealed, g)
-		if err == nil {
-			start, err = checkGroupFrom(sealed, l, g, start)
-		}
+		saved, err := b.lastUsable(ctx, sealed, g)
 		if err != nil {
 			return Need{}, err
+		}
+		start, err := checkGroupFrom(sealed, l, g, saved)
+		if err != nil {
+			return Need{}, err
+		}
+		if saved == 0 && start < l.Head.Position {
+			unsaved = append(unsaved, g)
 		}
 		first = min(first, start)
 	}
 	// The teams may have changed since they were saved, in blocks without entries.
 	sinceTeams := uint64(max(int64(l.Head.Time+1)-teams.Time.Unix(), 0)) * entry.BlocksPerSecond
-	return Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams)}, nil
+	return Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams), unsaved}, nil
 }
 
 // lastUsable returns the position of a group's last whole snapshot that history has passed, or 0.

@@ -46,7 +46,11 @@ func firstNeeded(ctx context.Context, net *peers.Network, before uint64, backups
 		if err != nil {
 			return 0, "", fmt.Errorf(`can't tell what the backup in %s needs, so run "weft backup" first: %w`, b.Dir, err)
 		}
-		needs = append(needs, need{needed, fmt.Sprintf("the backup in %s, until its next round", b.Dir)})
+		why := "until its next round"
+		if len(needed.Unsaved) > 0 {
+			why = fmt.Sprintf("which has no usable snapshot of group %d. A recovery takes all groups from one folder", needed.Unsaved[0])
+		}
+		needs = append(needs, need{needed, fmt.Sprintf("the backup in %s, %s", b.Dir, why)})
 	}
 	ofHosts, err := hostsNeeds(ctx, net)
 	if err != nil {
@@ -85,17 +89,16 @@ func hostsNeeds(ctx context.Context, net *peers.Network) (needs []need, _ error)
 	stocks := health.AskAll(hosts, protocol.Stock, &protocol.StockRequest{At: entry.Forever})
 	for _, m := range hosts {
 		stock := stocks[m.Name]
-		switch {
-		case stock != nil && !stock.Stranded:
+		if m.Archive {
+			if err := checkArchive(ctx, net, m.Name, stock); err != nil {
+				return nil, err
+			}
+		}
+		if stock != nil && !stock.Stranded {
 			if m.Archive || !follows[m.Group] {
 				needs = append(needs, entriesAfter(stock.Stored, m.Name))
 			}
 			follows[m.Group] = true
-		case !m.Archive:
-		case stock == nil:
-			return nil, fmt.Errorf("the archive host %s does not say how far it is: start it, or remove it", m.Name)
-		case !isGone(ctx, net, stock.Stored+1): // otherwise no later block is of use to it
-			return nil, fmt.Errorf("the archive host %s is still reading history: wait until it is ready", m.Name)
 		}
 	}
 	var restarts []protocol.Restart

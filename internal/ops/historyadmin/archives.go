@@ -1,0 +1,42 @@
+package historyadmin
+
+import (
+	"context"
+	"fmt"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// checkArchive refuses while history may be the only source of old state that an archive host should have.
+func checkArchive(ctx context.Context, net *peers.Network, name string, stock *protocol.StockReply) error {
+	switch {
+	case stock == nil:
+		return fmt.Errorf("the archive host %s does not say how far it is: start it, or remove it", name)
+	case stock.Damaged:
+		return fmt.Errorf("the archive host %s has a damaged store: wait until it is ready, or remove it", name)
+	case stock.Disputed:
+		return fmt.Errorf("the archive host %s differs from a replica: settle that first", name)
+	case stock.Oldest > 0 && !isStartDropped(ctx, net):
+		return fmt.Errorf("the archive host %s lacks the state before position %d, which it can't build after a drop: "+
+			"empty its disk and wait until it is ready, or remove it", name, stock.Oldest)
+	case stock.Stranded && !isGone(ctx, net, stock.Stored+1): // otherwise no later block is of use to it
+		return fmt.Errorf("the archive host %s is still reading history: wait until it is ready", name)
+	}
+	return nil
+}
+
+// isStartDropped reports whether every history node is known to have dropped the first entry.
+// The note of a drop is not enough, since a restore may have brought the segments back.
+func isStartDropped(ctx context.Context, net *peers.Network) bool {
+	for _, m := range net.History() {
+		if claim, err := ask(ctx, m, protocol.Sealed, &protocol.None{}); err != nil || !claim.Dropped {
+			return false
+		}
+		if _, err := ask(ctx, m, protocol.Inputs, &protocol.AwaitRequest{Position: 1}); rpc.CodeOf(err) != rpc.Pruned {
+			return false
+		}
+	}
+	return true
+}
