@@ -5,24 +5,24 @@ package upgrade
 import (
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
-	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
-	"weft.dev/weft/lab/testnet"
 	"weft.dev/weft/lab/upgrade/release1"
 )
 
 func TestTheFirstReleaseRecoversFromAStoreThatALaterOneHasUsed(t *testing.T) {
 	known.Bug(t, 453).MayFailWith(`the first release can't recover: (?s:.*)unknown version`)
 	first, stored := buildRelease(t, "470fde3b"), release1.Unpack(t)
+	unsealed := filepath.Join(stored.Dir, "history", "unsealed", "*")
+	old, err := filepath.Glob(unsealed)
+	must(t, err)
 	n := resume(t, stored, stored.Dir)
 	n.probe(stored.LastBlock)
-	last := testnet.Quantity(n.client.Call("eth_blockNumber"))
-	n.Until("history has the new blocks", func() bool {
-		sealed, err := peers.AskHistory(t.Context(), n.Operator, protocol.Sealed, &protocol.None{})
-		return err == nil && sealed.EndBlock > last
+	n.Until("this release has written to the store", func() bool {
+		now, err := filepath.Glob(unsealed)
+		return err == nil && slices.ContainsFunc(now, func(name string) bool { return !slices.Contains(old, name) })
 	})
 	n.Stop()
 	args := []string{"recover", "--from", stored.Backup, "--history", filepath.Join(stored.Dir, "history"), "--out", t.TempDir()}
