@@ -90,10 +90,12 @@ func fetchSpan(ctx context.Context, link *rpc.Peer, request protocol.OutcomesReq
 		if page.Stored < request.Limit {
 			return rpc.Errorf(rpc.NotReady, "%s has gone back to position %d", link.Name, page.Stored)
 		}
-		if !send(ctx, pages, page) {
+		request.After = page.Through
+		whole := page.Through == request.Limit || request.Limit == 0 && page.Through >= page.Stored
+		if !send(ctx, pages, page) { // from here on the page is the receiver's, who may cut it short
 			return ctx.Err()
 		}
-		if request.After = page.Through; page.Through == request.Limit || request.Limit == 0 && page.Through >= page.Stored {
+		if whole {
 			return nil
 		}
 	}

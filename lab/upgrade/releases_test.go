@@ -140,7 +140,9 @@ type resumed struct {
 }
 
 func resume(t *testing.T, stored *sample.Network, dir string) *resumed {
-	go timeadmin.Follow(t.Context(), devnet.ClusterFile(dir)) // as "weft dev" does: the network has been stopped for long
+	if stored.NeedsTime {
+		go timeadmin.Follow(t.Context(), devnet.ClusterFile(dir)) // as "weft dev" does
+	}
 	n := &resumed{Net: testnet.Start(t, devnet.Config{Dir: dir}), stored: stored}
 	n.client = n.Client(0)
 	n.Until("the log has switched by itself", func() bool {

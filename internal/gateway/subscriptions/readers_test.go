@@ -51,6 +51,14 @@ func TestAFullShareEndsTheReaderThatIsFurthestBehind(t *testing.T) {
 	})
 }
 
+func TestSeparateConnectionsDoNotShareABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if ended := besideSlowReaders(t, 1<<30, 500); ended != 0 {
+			t.Errorf("%d were ended, each within its own backlog", ended)
+		}
+	})
+}
+
 // The last subscription has nothing waiting, and goes with its connection.
 func TestAFullShareEndsAWholeConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -86,7 +94,7 @@ func TestABurstForManySubscriptionsDoesNotEndAPromptConnection(t *testing.T) {
 	})
 }
 
-// Each subscription has under 300 bytes waiting in the end, and the five together have had over 500 for half a minute.
+// Each subscription has under 300 bytes waiting in the end, and the five together have had over 500 for six seconds.
 func TestASlowConnectionIsEndedAtOneBacklogForAllItsSubscriptions(t *testing.T) {
 	known.Bug(t, 440).FailsWith("none was ended")
 	ended := false
@@ -95,7 +103,7 @@ func TestASlowConnectionIsEndedAtOneBacklogForAllItsSubscriptions(t *testing.T) 
 		all := fiveOnOneConnection(t, l)
 		for range 60 {
 			l.emit(entry.Log{Address: addressIn(0)})
-			time.Sleep(time.Second)
+			time.Sleep(4 * roundInterval)
 		}
 		for _, s := range all {
 			_, err := drain(s)

@@ -12,4 +12,8 @@ import (
 var packed []byte
 
 // Unpack makes a copy in a folder of the test's.
-func Unpack(t testing.TB) *sample.Network { return sample.Unpack(t, packed) }
+func Unpack(t testing.TB) *sample.Network {
+	n := sample.Unpack(t, packed)
+	n.NeedsTime = true
+	return n
+}

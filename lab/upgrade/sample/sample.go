@@ -53,6 +53,8 @@ type Answer struct {
 type Network struct {
 	Facts
 	Dir, Backup string
+	// NeedsTime says that the release's log waits for the operator to confirm the time, after so long a stop.
+	NeedsTime bool
 }
 
 // Unpack makes a copy of a network.zip in a folder of the test's. Its nodes get ports that no other network has.
