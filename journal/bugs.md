@@ -356,86 +356,86 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [349](bug-349-a-backup-lacked-what-follows-an-unsettled-entry.md) | A backup lacked what follows an unsettled entry | fixed |
 | [350](bug-326-a-recovery-revives-keys.md) | A deposed leader's unsaved change of a team hid a later saved one in a recovery | fixed |
 | [351](bug-351-a-nonce-taken-without-a-wake.md) | The pool missed a wake-up, so a transaction waited | fixed |
-| [401](bug-401-a-drop-outran-the-ledger.md) | A drop that the manual allowed left nothing to recover, because the ledger was older than the snapshots | fixed |
-| [424](bug-424-a-drop-outran-the-usable-snapshot.md) | A drop just after a round of snapshots left nothing to recover | fixed |
-| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
 | [352](checks-of-version-2.md#bug-352-the-judge-called-a-right-trace-wrong) | The judge of the promises called a right trace wrong | fixed |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
+| [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied a wrong result, and the two outvoted the right one | partly fixed |
+| [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed, but for an earlier release's first 20 s: [known issue](../docs/known-issues.md) |
+| [401](bug-401-a-drop-outran-the-ledger.md) | A drop that the manual allowed left nothing to recover, because the ledger was older than the snapshots | fixed |
 | [402](bug-402-a-backup-stopped-at-128-mib.md) | `weft backup` exited with 0, but lacked transactions that had receipts | fixed |
-| [420](bug-420-a-running-backup-lost-its-identity.md) | A running backup that had lost its file `network` logged no error | fixed |
-| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
 | [403](bug-403-a-damaged-label-joins-another-log.md) | A folder from before a recovery joined the new log if its label was damaged | fixed |
-| [408](bug-408-clocks-that-were-once-ahead.md) | Clocks that had once been ahead moved `block.timestamp` again | fixed |
-| [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed, but for earlier releases' stores: [known issue](../docs/known-issues.md) |
-| [419](bug-419-an-old-file-takes-a-live-folder.md) | With an old cluster file, a host took an archive host's folder, and pruned it | fixed |
-| [431](bug-431-an-empty-node-believes-another-log.md) | An empty node believed a node of another log, and that stopped the running log | fixed |
-| [432](bug-432-reads-hang-with-one-voter-left.md) | Going from two sequencers to one, under reads, hung the network | fixed |
-| [433](bug-433-a-second-logs-commit.md) | A second log's commit stopped the true log for good | fixed |
-| [447](bug-447-a-leader-dies-amid-a-removal.md) | Losing the leader as a sequencer was removed stopped the log | fixed |
-| [448](bug-448-a-sequencer-that-never-ran.md) | A sequencer that was added and never ran stopped a restart of all five voters | fixed |
 | [404](bug-404-a-receipt-went-with-its-void-attempt.md) | A kept transaction lost its receipt by hash with a dropped void attempt | fixed |
 | [405](bug-405-a-trace-went-with-a-deployment.md) | A kept call lost its trace with a dropped deployment | fixed |
-| [421](bug-421-a-drop-took-the-headers.md) | A drop of history took the archive hosts' old state out of reach | fixed |
-| [422](bug-422-a-drop-took-the-nonces.md) | A drop of history took the nonces at kept blocks | fixed |
-| [423](bug-423-a-drop-outlived-a-recovery.md) | A recovered network gave up its new blocks | fixed |
-| [425](bug-425-a-repeated-recovery-lost-an-index.md) | A repeated recovery lost the index of dropped blocks | fixed |
-| [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
-| [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
-| [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
-| [479](bug-479-a-relay-on-a-narrow-line.md) | A relay on a narrow line never caught up | fixed |
-| [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
-| [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed, but for an earlier release's first 20 s: [known issue](../docs/known-issues.md) |
 | [406](bug-406-refused-after-it-ran.md) | A transaction that had run was refused once `allowUnprotectedTxs` was turned off | fixed |
-| [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
-| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed, but for what strangers create with a sponsored factory: [known issue](../docs/known-issues.md) |
-| [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed, but for a log that an earlier release founded so: [known issue](../docs/known-issues.md) |
-| [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
-| [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |
-| [438](bug-438-an-old-file-names-live-nodes.md) | A node never found the network, though its file named nodes that were left | fixed |
-| [445](bug-445-refusals-end-all-keys.md) | One team's refusals ended all teams' keys while the log saved nothing | fixed |
-| [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
-| [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
 | [407](bug-407-refused-on-old-values.md) | A call that could deploy nothing was refused for deploying | fixed |
+| [408](bug-408-clocks-that-were-once-ahead.md) | Clocks that had once been ahead moved `block.timestamp` again | fixed |
+| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed, but for what strangers create with a sponsored factory: [known issue](../docs/known-issues.md) |
 | [410](bug-410-bearer-in-lower-case.md) | A key after "bearer" in lower case was ignored | fixed |
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
+| [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
+| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
+| [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed, but for earlier releases' stores: [known issue](../docs/known-issues.md) |
+| [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed, but for a log that an earlier release founded so: [known issue](../docs/known-issues.md) |
+| [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [418](bug-418-a-ready-history-node-had-read-nothing.md) | Replacing a history disk by the manual deleted the only good copy | fixed |
+| [419](bug-419-an-old-file-takes-a-live-folder.md) | With an old cluster file, a host took an archive host's folder, and pruned it | fixed |
+| [420](bug-420-a-running-backup-lost-its-identity.md) | A running backup that had lost its file `network` logged no error | fixed |
+| [421](bug-421-a-drop-took-the-headers.md) | A drop of history took the archive hosts' old state out of reach | fixed |
+| [422](bug-422-a-drop-took-the-nonces.md) | A drop of history took the nonces at kept blocks | fixed |
+| [423](bug-423-a-drop-outlived-a-recovery.md) | A recovered network gave up its new blocks | fixed |
+| [424](bug-424-a-drop-outran-the-usable-snapshot.md) | A drop just after a round of snapshots left nothing to recover | fixed |
+| [425](bug-425-a-repeated-recovery-lost-an-index.md) | A repeated recovery lost the index of dropped blocks | fixed |
 | [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed, but for other senders' predicted charges: [known issue](../docs/known-issues.md) |
+| [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |
+| [431](bug-431-an-empty-node-believes-another-log.md) | An empty node believed a node of another log, and that stopped the running log | fixed |
+| [432](bug-432-reads-hang-with-one-voter-left.md) | Going from two sequencers to one, under reads, hung the network | fixed |
+| [433](bug-433-a-second-logs-commit.md) | A second log's commit stopped the true log for good | fixed |
 | [434](bug-434-filters-never-caught-up.md) | Filters that fell behind together never caught up | fixed |
+| [435](bug-435-a-bad-sector-kept-a-node-down.md) | One bad sector made a node exit at each start | fixed |
+| [436](bug-436-a-bad-sector-failed-a-recovery.md) | One bad sector in a survivor failed the whole recovery | fixed |
+| [437](bug-437-a-restore-could-not-link.md) | `weft restore` failed on a backup that another user had made | fixed |
+| [438](bug-438-an-old-file-names-live-nodes.md) | A node never found the network, though its file named nodes that were left | fixed |
 | [439](bug-439-a-backfill-dropped-sockets.md) | A client's backfill got its prompt sockets dropped | fixed, but for a client that fills its reserve too: [known issue](../docs/known-issues.md) |
 | [440](bug-440-a-slow-reader-ended-a-prompt-one.md) | A slow reader got a prompt reader's connection closed | fixed; that the slow one is closed late is a [known issue](../docs/known-issues.md) |
 | [441](bug-441-a-backfill-shut-out-recent-blocks.md) | While history was away, a backfill shut out its client's recent blocks | fixed |
 | [442](bug-442-traces-waited-for-another-group.md) | Traces that waited for a group shut out their client's other traces | fixed |
 | [443](bug-443-a-filter-failed-for-ever.md) | A filter whose events were gone failed for ever with "try again" | fixed |
-| [435](bug-435-a-bad-sector-kept-a-node-down.md) | One bad sector made a node exit at each start | fixed |
-| [436](bug-436-a-bad-sector-failed-a-recovery.md) | One bad sector in a survivor failed the whole recovery | fixed |
-| [437](bug-437-a-restore-could-not-link.md) | `weft restore` failed on a backup that another user had made | fixed |
 | [444](bug-444-a-folders-placeholder-stopped-history.md) | An empty "folder" object in the bucket stopped history | fixed |
+| [445](bug-445-refusals-end-all-keys.md) | One team's refusals ended all teams' keys while the log saved nothing | fixed |
 | [446](bug-446-paging-by-position.md) | Paging by position failed whenever the reader was up to date | fixed |
+| [447](bug-447-a-leader-dies-amid-a-removal.md) | Losing the leader as a sequencer was removed stopped the log | fixed |
+| [448](bug-448-a-sequencer-that-never-ran.md) | A sequencer that was added and never ran stopped a restart of all five voters | fixed |
+| [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
+| [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
+| [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed, but for a listed heir once the nodes have been changed: [known issue](../docs/known-issues.md) |
+| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
+| [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | open; the procedure is mended |
+| [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
+| [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
 | [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed; others still wait for such a run |
 | [457](bug-457-no-trace-over-the-code-limit.md) | A transaction that failed for its codes has no trace | open: [known issue](../docs/known-issues.md) |
 | [458](bug-458-large-genesis-code-never-moves.md) | A move of the genesis's large contracts never ends | open: [known issue](../docs/known-issues.md) |
+| [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
+| [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
-| [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed, but for a listed heir once the nodes have been changed: [known issue](../docs/known-issues.md) |
-| [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | open; the procedure is mended |
+| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed, but for a backlog at another gateway: [known issue](../docs/known-issues.md) |
+| [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
 | [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
 | [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |
 | [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |
 | [468](bug-468-a-revoked-key-sponsors.md) | `weft_sponsor` was saved after its key had been revoked | fixed |
-| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed, but for a backlog at another gateway: [known issue](../docs/known-issues.md) |
-| [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
-| [477](bug-477-a-damaged-ledger-after-a-drop.md) | One flipped bit in the backup's ledger stopped a recovery, though every folder had survived | fixed |
-| [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
-| [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed, but for a lane that never ends its offers: [known issue](../docs/known-issues.md) |
-| [476](bug-476-orphans-filled-the-line.md) | Saved transactions that waited for a group were sent to their gateway again and again | fixed |
 | [469](bug-469-no-recovery-after-a-wrong-settlement.md) | After one wrong settlement, a recovery failed or lost all later receipts | fixed |
 | [470](bug-470-verify-passed-a-wrong-settlement.md) | `weft verify` passed the settlement that had put a gateway in quarantine | fixed |
 | [471](bug-471-verify-accused-a-healthy-network.md) | `weft verify` reported mismatches on a healthy network | fixed |
 | [472](bug-472-a-recovery-ended-a-quarantine.md) | A recovery let a node out of quarantine | fixed |
 | [473](bug-473-an-innocent-gateway-was-stopped.md) | Objections of two faulty hosts stopped a gateway that was right | fixed |
 | [474](bug-474-verify-could-not-judge-two-replicas.md) | `weft verify` could not say which of two replicas was wrong | fixed |
+| [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed, but for a lane that never ends its offers: [known issue](../docs/known-issues.md) |
+| [476](bug-476-orphans-filled-the-line.md) | Saved transactions that waited for a group were sent to their gateway again and again | fixed |
+| [477](bug-477-a-damaged-ledger-after-a-drop.md) | One flipped bit in the backup's ledger stopped a recovery, though every folder had survived | fixed |
+| [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
+| [479](bug-479-a-relay-on-a-narrow-line.md) | A relay on a narrow line never caught up | fixed |
 | [480](bug-480-a-roles-token-went-to-any-store.md) | A cloud role's token went to any store | fixed |
-| [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied a wrong result, and the two outvoted the right one | partly fixed |
 
 ## Earlier bugs
 

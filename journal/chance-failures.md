@@ -32,3 +32,19 @@ Now the race detector and the slow tests each have the whole machine, in turn. A
 
 `known.Bug` took any failure for the expected one, and a pass for no failure. So a marked test could break in its set-up, or its bug could be gone, and nobody would know.
 Each mark now names the words of its failure. Another failure fails CI, and so does a pass. Only a bug that shows with some timings or machines may pass, and its mark says so: `MayFailWith`.
+
+## Full runs of `.ci/run` since
+
+Each ran on a fresh clone, on 32 cores that other work was using too. Every failure was traced, and came from a new change.
+
+| Commit | Took | Failed | Cause |
+|---|---|---|---|
+| `2d98f8c5` | 28 min | Six tests of `sequencer`, under the race detector | The fix of bug 460 read the cluster file while one test's role edited it |
+| | | Two tests that remove a sequencer | The fixes of bugs 447 and 449 together made every sequencer exit |
+| | | Five tests of the stored networks | The second release's had been stopped for over an hour by then, so its log waited for `weft time confirm`. They had passed when it was new |
+| | | `TestAHostThatFollowsASlowRelayIsNotReady` | Its set-up relied on [bug 479](bug-479-a-relay-on-a-narrow-line.md) |
+| `87052937` | 25 min | One test of `host`, under the race detector | The fix of bug 361 cut a page of results short while its fetcher still read it |
+
+Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised.
+
+Still untraced: the one failure of `TestCallsThatReadTheBlockDoNotStopARealLane`, and the failures of [the check of version 2](checks-of-version-2.md).

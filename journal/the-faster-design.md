@@ -15,3 +15,4 @@ On one machine it carried 1.8 to 2 times the release's rate. On 400 groups it he
 ## Its bugs that the release has too
 
 [Bug 359](bug-359-a-put-made-the-store-anew.md) was taken over with its fix and test, and so were its corrections of tests that failed by chance.
+[Bug 361](bug-361-a-replica-copied-unconfirmed-results.md) and bug 266 were mended anew, since its fixes changed messages. Its other bugs seem by their descriptions to be of the new mechanisms, but were not tried on the release.
