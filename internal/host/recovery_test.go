@@ -214,12 +214,14 @@ func TestAFlippedBitLeadsToARebuild(t *testing.T) {
 }
 
 // plant gives a stopped host's counter a value that no entry wrote.
-func plant(t *testing.T, r *hosttest.Rig, name string) {
+func plant(t *testing.T, r *hosttest.Rig, name string) { plantAt(t, r, name, r.Counters[0]) }
+
+func plantAt(t *testing.T, r *hosttest.Rig, name string, key entry.Key) {
 	inStore(t, r, name, func(s *store.Store) {
 		p, _ := s.Position()
-		before, err := s.Get(r.Counters[0], p)
+		before, err := s.Get(key, p)
 		noError(t, err)
-		wrong := &entry.Outcome{Verdict: entry.Committed, Changes: []entry.Change{{Key: r.Counters[0], Before: before, After: common.Hash{0xba, 0xd}}}}
+		wrong := &entry.Outcome{Verdict: entry.Committed, Changes: []entry.Change{{Key: key, Before: before, After: common.Hash{0xba, 0xd}}}}
 		noError(t, s.Apply([]protocol.Result{{Record: protocol.Record{Position: p + 1}, Outcome: wrong}}, p+1))
 	})
 	r.Run(100)

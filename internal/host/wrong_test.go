@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
@@ -113,14 +114,16 @@ func TestALoneHostGivesNoValueThatItHasComputedWrongly(t *testing.T) {
 	known.Bug(t, 177).FailsWith("it gives the wrong value")
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
-	plant(t, r, first)
+	// No later entry touches this slot. One that did would bring the right earlier value along.
+	stray := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
+	plantAt(t, r, first, stray)
 	planted := storedEnd(t, r, first)
 	r.Rest()
 	r.Stop(second)
 	r.Stop(third)
 	r.StartHost(first)
 	r.Until("it answers", func() bool {
-		read, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: r.Counters[:1]})
+		read, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: []entry.Key{stray}})
 		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
 			t.Fatal("it gives the wrong value")
 		}
