@@ -60,3 +60,20 @@ The marked test became `TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGiv
 ## Listed again
 It loses data, so it is an open bug again, with `TestWithoutHistoryAGroupOutlivesAllButAnOldDisk`. To keep a group's entries for an absent host, up to a budget of bytes, was weighed once more, and was not built.
 It would help a lightly used network, but only moves the point, as above.
+
+## Relays keep what an absent host lacks
+The point was ten minutes, however little the group had done. It is now a number of bytes. Before each pruning, a relay without history asks which hosts are ready, and spares all that it has of any other's group (`relay/absent.go`).
+It stores nothing new, so a restarted or copied relay does the same, and the second release reads the archive.
+
+| Option | |
+|---|---|
+| Prune nothing while a host is away | No copying, but one host holds the whole network's log, and each lookup visits more eras |
+| Remember each host's position | A new message and a stored list, to save a few seconds of entries |
+| Spare the group's entries, as for a group that is down | **Chosen** |
+| Refuse the group's transactions at the budget | One dead host of three would stop its group. An alert comes at half of the budget instead |
+
+`TestWithoutHistoryAGroupOutlivesAllButAnOldDisk` now passes, and fails without the fix. `TestTheSmallestGroupsAreHeldWithinTheBudget` has the budget. The other tests of hosts and relays set it to 0, since they are about a log that no longer reaches a host.
+
+**Cost.** While a host is away, each pruning copies up to the budget: 1 GiB every 75 s at the default retention. That was not measured. A network with history does nothing new.
+
+**Still open** beyond the budget, and for an old copy of a disk, by the argument above: `TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget`.

@@ -225,6 +225,12 @@ groups:
         annotations:
           summary: Over five minutes of the log are not sealed. Disks are filling, and new transactions will be refused before they are full.
 
+      - alert: WeftAbsentHostFallsBehind
+        expr: max(weft_relay_absent_host_percent) > 50
+        labels: {severity: page}
+        annotations:
+          summary: Relays will soon prune what an absent host lacks, and there is no history. Start or replace that host.
+
       - alert: WeftTransactionsRefused
         expr: weft_relay_full == 1
         labels: {severity: page}

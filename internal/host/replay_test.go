@@ -160,7 +160,7 @@ func TestHistoryProvesHowFarItsResultsReach(t *testing.T) {
 	}
 }
 
-// withOnlyAnOldDisk leaves a group one disk, which is older than the retention, and no history. So no copy of the newer state exists.
+// withOnlyAnOldDisk leaves a group one disk, which is older than all that the relays keep, and no history. So no copy of the newer state exists.
 func withOnlyAnOldDisk(t *testing.T) *hosttest.Rig {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
@@ -176,8 +176,32 @@ func withOnlyAnOldDisk(t *testing.T) *hosttest.Rig {
 }
 
 func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
+	r := hosttest.NewKeepingForAbsent(t, 2, shortRetention)
+	r.Run(100)
+	r.Stop(first)
+	for range 2 { // for longer than a silent host's reports count, and with restarts of the relay
+		r.Run(100)
+		r.Outlast()
+	}
+	for _, name := range []string{second, third} {
+		r.Stop(name)
+		r.SetFS(name, vfs.NewMem())
+	}
+	r.Outlast()
+	r.StartHost(first)
+	expectGroupBack(t, r)
+	r.StartHost(second)
+	r.StartHost(third)
+	r.Run(100)
+	r.Check()
+}
+
+func TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget(t *testing.T) {
 	known.Bug(t, 33).FailsWith("the group is lost")
-	r := withOnlyAnOldDisk(t)
+	expectGroupBack(t, withOnlyAnOldDisk(t))
+}
+
+func expectGroupBack(t *testing.T, r *hosttest.Rig) {
 	r.Until("it is ready", func() bool {
 		why := r.Env(first).NotReady()
 		if strings.Contains(why, "the log no longer reaches back there") {

@@ -202,7 +202,11 @@ func (r *Relay) prune(ctx context.Context) time.Duration {
 // pruneEra drops the oldest era. The archive keeps enough to find the inputs of every entry that stays.
 // History has those too, but only until the operator drops them, which no relay can foresee.
 func (r *Relay) pruneEra(ctx context.Context) error {
+	incomplete := r.incompleteGroups() // first, so that a host which has just become ready has also said where it would restart
 	durable := r.durablePositions(ctx)
+	if err := r.hold(durable, incomplete); err != nil {
+		return err
+	}
 	executor := execute.New(r.env.Cluster.ChainID)
 	return r.archive.PruneAlone(durable, func(w *entry.Work, library func(common.Hash) ([]byte, bool)) (*entry.Outcome, error) {
 		var message *evm.Message

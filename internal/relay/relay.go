@@ -44,6 +44,9 @@ type Relay struct {
 	unsealedMs atomic.Int64  // as in protocol.HealthReply
 	oldest     atomic.Uint64 // oldestBlock, lately: a report of health must not wait for the disk
 
+	heldPercent atomic.Uint64 // of the budget for absent hosts, as of the last pruning
+	overBudget  []entry.Group // have passed that budget, and have not been complete since; only pruning uses it
+
 	// needed is the Seq up to which this node has the log nowhere but in its archive. See Need.
 	needed    atomic.Uint64
 	flushedAt atomic.Pointer[time.Time]
@@ -233,6 +236,7 @@ func (r *Relay) measure() {
 		blocks, _ := r.unsealed()
 		return blocks
 	})
+	gauge("absent_host_percent", "How much of the room for what absent hosts lack is in use, in a network without history.", r.heldPercent.Load)
 	gauge("full", "Whether the relay has so little room that new transactions are refused, if this node leads.", func() uint64 { return uint64(min(len(r.Full()), 1)) })
 	gauge("disk_bytes", "The size of the relay's archive.", func() (size uint64) {
 		_ = r.withArchive(func(a *logstore.Archive) error { // none has no size

@@ -38,6 +38,7 @@ func newRig(t *testing.T, retentionSeconds int) *rig {
 	t.Parallel()
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Relays: 1, Groups: 4})
 	c.File.RetentionSeconds = retentionSeconds
+	c.File.AbsentHostMiB = new(uint32) // the tests play the hosts, which would all count as absent
 	r := &rig{Cluster: c, t: t, log: logtest.New(c.File, 1), client: c.Dial(certs.Operator), fed: map[string]*relay.Relay{}}
 	r.standalone = c.File.WithRole(cluster.Relay)[0].Name
 	for _, n := range c.File.WithRole(cluster.Sequencer) {

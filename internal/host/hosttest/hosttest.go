@@ -71,6 +71,11 @@ func New(t *testing.T, groups, retentionSeconds int) *Rig {
 	return NewWithEmpty(t, groups, 0, retentionSeconds)
 }
 
+// NewKeepingForAbsent is New with relays that keep as much for absent hosts as they do by default. In other rigs they keep nothing.
+func NewKeepingForAbsent(t *testing.T, groups, retentionSeconds int) *Rig {
+	return start(t, groups, 0, 0, retentionSeconds, "", func(f *cluster.File) { f.AbsentHostMiB = nil })
+}
+
 // NewWithEmpty is New with some more groups, which host nothing until it is moved there.
 func NewWithEmpty(t *testing.T, groups, empty, retentionSeconds int) *Rig {
 	return start(t, groups, empty, 0, retentionSeconds, "")
@@ -86,10 +91,14 @@ func NewWithHistories(t *testing.T, groups, historyNodes, retentionSeconds int) 
 	return start(t, groups, 0, historyNodes, retentionSeconds, "")
 }
 
-func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int, store string) *Rig {
+func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int, store string, edits ...func(*cluster.File)) *Rig {
 	t.Parallel()
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3, History: historyNodes})
 	c.File.Groups, c.File.RetentionSeconds, c.File.History.Store = groups, retentionSeconds, store
+	c.File.AbsentHostMiB = new(uint32) // so that a test can leave a host behind the log in seconds
+	for _, edit := range edits {
+		edit(c.File)
+	}
 	r := &Rig{Cluster: c, Operator: c.Dial(certs.Operator), t: t, envs: map[string]*node.Env{}, counted: make([][]entry.Position, groups)}
 	for n := byte(0); len(r.Counters) < groups; n++ {
 		if address := (common.Address{0xc0, n}); int(placement.ByHash(address, groups)) == len(r.Counters) {

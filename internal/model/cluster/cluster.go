@@ -58,6 +58,8 @@ type File struct {
 	RetentionSeconds int             `json:"retentionSeconds"`
 	Limits           Limits          `json:"limits,omitzero"`
 	History          HistorySettings `json:"history,omitzero"`
+	// AbsentHostMiB bounds the entries that a relay keeps beyond the retention for hosts that are away, in a network without history.
+	AbsentHostMiB *uint32 `json:"absentHostMiB,omitempty"`
 	// Anonymous is the first quota of the clients that show no API key. Without it they have none.
 	// Only the first leader reads it, and puts it in the log. "weft certs" puts a later edit there.
 	Anonymous *Quota `json:"anonymous,omitempty"`
@@ -109,6 +111,14 @@ const foreverSeconds = 100 * 365 * 24 * 60 * 60
 // Retention is RetentionSeconds as a duration, up to foreverSeconds.
 func (f *File) Retention() time.Duration {
 	return time.Duration(min(f.RetentionSeconds, foreverSeconds)) * time.Second
+}
+
+// AbsentHostBytes is AbsentHostMiB, or its default. That is less with a short retention, since each pruning copies those entries.
+func (f *File) AbsentHostBytes() uint64 {
+	if f.AbsentHostMiB != nil {
+		return uint64(*f.AbsentHostMiB) << 20
+	}
+	return min(max(2*uint64(f.Retention().Seconds()), 64), 1024) << 20
 }
 
 // DrainNotice is DrainSeconds, or its default, as a duration.

@@ -16,7 +16,7 @@ import (
 // These calls only describe the network to people. No transaction depends on their answers.
 var (
 	// Health is answered by every node, at once, ready or not.
-	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, gateway, history, operator).WithoutLease()
+	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, relay, gateway, history, operator).WithoutLease()
 	// Activity has a relay sum up the last second of its log.
 	Activity = rpc.Define[ActivityRequest, ActivityReply](111, "Activity", gateway, operator)
 	// Timeline asks a gateway where the time went for a transaction that it handled lately.
