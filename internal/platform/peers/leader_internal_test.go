@@ -1,8 +1,12 @@
 package peers
 
 import (
+	"crypto/tls"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -22,4 +26,16 @@ func TestAPositionIsPlacedOnlyInABlockKnownToHoldIt(t *testing.T) {
 			t.Errorf("position %d is in block %d, want %d", p, head.Block, want)
 		}
 	}
+}
+
+func TestASearchForSequencersEndsWithItsNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := New(&cluster.File{Groups: 1}, string(cluster.Operator), new(tls.Config))
+		n.seekSequencers()
+		n.Close()
+		time.Sleep(2 * seekPause)
+		if !n.search.mu.TryLock() {
+			t.Error("the search goes on")
+		}
+	})
 }
