@@ -18,7 +18,7 @@ We first thought of keeping the authority's certificate in the backup. But that 
 **A test's process keeps the ports of its stopped networks** (`node.KeepReleasedPorts`), and gives them only to a network that asks for them by address. An earlier design reserved them again after `Stop`. That leaves a gap, and covers only networks that stop through that method.
 
 ## Tests
-`TestOnlyWhatMayBeANodeOfTheNetworkCountsAsRunning` and `TestAStoppedNetworkKeepsItsPortsUntilItResumes`.
+`TestOnlyWhatMayBeANodeOfTheNetworkCountsAsRunning` and `TestAStoppedNetworkKeepsItsPortsUntilItResumes`. Each fails with its half of the fix taken out.
 
 ## Cost, and what is left
 A paused node is now named after 2 s, not at once. Three kinds of stranger still stop a recovery, because nothing tells them from the old node: a listener that never speaks, a node of an earlier release, and a node of a network with the same chain ID and genesis. The message names the address.

@@ -33,6 +33,10 @@ Now the race detector and the slow tests each have the whole machine, in turn. A
 `known.Bug` took any failure for the expected one, and a pass for no failure. So a marked test could break in its set-up, or its bug could be gone, and nobody would know.
 Each mark now names the words of its failure. Another failure fails CI, and so does a pass. Only a bug that shows with some timings or machines may pass, and its mark says so: `MayFailWith`.
 
+That made a new way to fail by chance, and it cost a landing. `TestALoneHostGivesNoValueThatItHasComputedWrongly`, of bug 177, *passed* in CI.
+It planted a wrong value in a counter, and read it back at that position. But a settled entry brings the values before it along, and a store answers for earlier positions from those. So if the next entry was such a one, and the host applied it before the read came, the answer was right.
+Six copies on one core passed 7 times of 60. The test now plants a slot that no entry touches, and passed 0 times of 126. All other quick marked tests then ran six times each on crowded cores, and ended as marked.
+
 ## Full runs of `.ci/run` since
 
 Each ran on a fresh clone, on 32 cores that other work was using too. Every failure was traced, and came from a new change.
@@ -44,6 +48,8 @@ Each ran on a fresh clone, on 32 cores that other work was using too. Every fail
 | | | Five tests of the stored networks | The second release's had been stopped for over an hour by then, so its log waited for `weft time confirm`. They had passed when it was new |
 | | | `TestAHostThatFollowsASlowRelayIsNotReady` | Its set-up relied on [bug 479](bug-479-a-relay-on-a-narrow-line.md) |
 | `87052937` | 25 min | One test of `host`, under the race detector | The fix of bug 361 cut a page of results short while its fetcher still read it |
+| `5540f4a6` | 19 min | None | Go's cache of results spared some packages. Later runs turn it off |
+| `5540f4a6` | 25 min | The marked test of bug 177 | It passed by chance: see above |
 
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised.
 
