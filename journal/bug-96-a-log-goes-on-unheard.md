@@ -61,3 +61,19 @@ It does not wait for one group alone, which answers the objection from P5, nor f
 
 **Review.** A tester of the fix found that a disk from before the upgrade names no such nodes, and so waited for none. It now waits for most of the listed ones: `TestAnEarlierReleasesDiskWaitsForMostListedNodes` fails without that.
 Two more cases are open. A node that answers from an empty or old disk counts as heard, though it knows nothing. And a copy of a sequencer's disk from just after `weft restore` names no nodes.
+
+## A node that knows nothing counted as heard
+A tester of the fix started one host on an empty folder. Its answer ended the wait, and a position got a second receipt.
+
+**Fix.** To ask for a proof is not enough, since an empty node can copy one from the very sequencers that have gone back. So each node now keeps, and reports, how far it has followed the log *while that had a leader*.
+It vouches for the log's end only if that reaches the last transaction, or to within a minute of the last block. That also discounts a disk that is much older than the sequencers'.
+The log waits only for nodes that are silent, so a network whose hosts have all lost their disks still starts by itself.
+
+The same mistake was in a sequencer with an empty disk, which knew of no such nodes and so waited for none. Unless it founds the log, it now presumes all that are listed.
+
+**Tests.** `TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers` and `TestAWipedSequencerWaitsForMostListedNodes` fail without the fix, as does the tester's script. `TestOnlyKeepersThatFollowedTheLogToItsEndVouchForIt` has the rule's cases.
+`TestAnEarlierReleasesDiskWaitsForMostListedNodes` ended its wait with a host that had never run. That host now follows the log first.
+
+**Cost.** In an idle network, each node but the sequencers writes a small file every 20 s.
+
+**Still open.** A node whose disk went back together with the sequencers' looks like a whole one. And a copy of a sequencer's disk from before its log's first second names no nodes to wait for.

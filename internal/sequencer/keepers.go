@@ -1,18 +1,21 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 // Once most sequencers' machines have restarted, only the other nodes can tell whether their disks have gone back.
-// So the log then waits while most of the keepers are silent: the hosts, relays and history nodes that have followed it.
+// So the log then waits while most of the keepers are silent or have forgotten: the hosts, relays and history nodes that have followed it.
 
 const seekKeepersEvery = time.Second
 
@@ -20,11 +23,11 @@ func keepsData(m *peers.Member) bool {
 	return m.Role == cluster.Host || m.Role == cluster.Relay || m.Role == cluster.History
 }
 
-// presumedKeepers is for a disk that names none. If it has a log, as an earlier release's does, any listed node may have followed that.
-func presumedKeepers(env *node.Env, empty bool) *[]string {
+// presumedKeepers is for a disk that names none: an empty one, or an earlier release's. Unless the log is new, any listed node may have followed it.
+func presumedKeepers(env *node.Env, founding bool) *[]string {
 	names := []string{}
 	for _, m := range env.Network.Members() {
-		if !empty && keepsData(m) {
+		if !founding && keepsData(m) {
 			names = append(names, m.Name)
 		}
 	}
@@ -75,23 +78,52 @@ func namesOf(members []*peers.Member) (names []string) {
 }
 
 // awaitedKeepers returns those that a leader must wait for after a canvass, if any. It runs on the loop.
-func (s *sequencer) awaitedKeepers(answers []answer) []*peers.Member {
-	heard, remembers := map[string]bool{}, map[uint64]bool{s.raft.ID: s.witness.sawGrowth.Load()}
+func (s *sequencer) awaitedKeepers(answers []answer, end protocol.Proof) []*peers.Member {
+	said, remembers := map[string]*protocol.Testimony{}, map[uint64]bool{s.raft.ID: s.witness.sawGrowth.Load()}
 	for _, a := range answers {
-		heard[a.from.Name], remembers[idOf(a.from.Name)] = true, a.SawGrowth
+		said[a.from.Name], remembers[idOf(a.from.Name)] = a.Testimony, a.SawGrowth
 	}
 	voters := s.status.Members.Voters
 	if unbroken := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !remembers[id] }); len(unbroken) > len(voters)/2 {
 		return nil
 	}
 	known, _ := s.keepers()
-	silent := slices.DeleteFunc(slices.Clone(known), func(m *peers.Member) bool { return heard[m.Name] || s.standstill.givenUp[m.Name] })
+	return awaited(known, said, s.standstill.givenUp, end)
+}
+
+// awaited returns the silent keepers, if those that have spoken are too few to vouch for the log's end.
+func awaited(known []*peers.Member, said map[string]*protocol.Testimony, givenUp map[string]bool, end protocol.Proof) (silent []*peers.Member) {
+	type kind struct {
+		role  cluster.Role
+		group entry.Group
+	}
+	vouchers, kinds, vouched := 0, map[kind]bool{}, map[kind]bool{}
+	for _, m := range known {
+		if t := said[m.Name]; givenUp[m.Name] || t != nil && wouldKnowMore(t, end) {
+			vouchers++
+			vouched[kind{m.Role, m.Group}] = true
+		} else if t == nil {
+			silent = append(silent, m)
+		}
+	}
+	for _, m := range known {
+		if k := (kind{m.Role, m.Group}); !vouched[k] || slices.Contains(silent, m) {
+			kinds[k] = true
+		}
+	}
 	// One group that is down must stop no other, however small the network. The same goes for history, and for the relays.
-	differ := slices.ContainsFunc(silent, func(m *peers.Member) bool { return m.Role != silent[0].Role || m.Group != silent[0].Group })
-	if len(silent) > len(known)/2 && differ {
+	if len(known)-vouchers > len(known)/2 && len(kinds) > 1 {
 		return silent
 	}
 	return nil
+}
+
+// wouldKnowMore reports whether a node was following the log when that reached its present end, and so may have seen it go on.
+// One with an empty disk was not, nor one whose disk is older than the sequencers'.
+func wouldKnowMore(t *protocol.Testimony, end protocol.Proof) bool {
+	followed := cmp.Or(t.Followed, &t.Proof)
+	isBlank := followed.Log != end.Log || t.Followed == nil && followed.Seq == 0 && end.Position > 0
+	return !isBlank && (followed.Position >= end.Position || followed.Block+protocol.FollowedWithin >= end.Block)
 }
 
 func waitingForKeepers(silent []*peers.Member) string {

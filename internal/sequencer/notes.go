@@ -52,14 +52,18 @@ func (b *notebook) open(env *node.Env, empty bool) error {
 	if err := env.LoadNote(notesFile, &b.notes); err != nil {
 		return err
 	}
-	if b.Keepers == nil {
-		b.change(func(n *notes) { n.Keepers = presumedKeepers(env, empty) })
-	}
 	token := cluster.FoundingToken(env.Home, env.Self.Name)
-	if _, err := os.Stat(token); errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(token)
+	hasToken := !errors.Is(err, fs.ErrNotExist)
+	roster, _ := env.Roster()
+	founding := hasToken && empty && roster.Log == 0 && !env.HasHadLog()
+	if b.Keepers == nil {
+		b.change(func(n *notes) { n.Keepers = presumedKeepers(env, founding || n.MayFound) })
+	}
+	if !hasToken {
 		return nil
 	}
-	if roster, _ := env.Roster(); empty && roster.Log == 0 && !env.HasHadLog() {
+	if founding {
 		b.MayFound = true
 		if err := env.SaveNote(notesFile, b.notes); err != nil {
 			return err

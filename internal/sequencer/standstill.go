@@ -189,8 +189,10 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	for _, a := range answers {
 		recall(a.from.Name, a.Recalled)
 	}
+	end := s.reached()
+	end.Log = s.env.Server.Log.Load()
 	s.post(func() {
-		if silent := s.awaitedKeepers(answers); silent != nil {
+		if silent := s.awaitedKeepers(answers, end); silent != nil {
 			l.waitsFor = waitingForKeepers(silent)
 			time.AfterFunc(listenTime, func() { s.post(func() { l.checking = false }) })
 			return

@@ -17045,8 +17045,8 @@ func (z TeamsRequest) Msgsize() (s int) {
 func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.SawGrowth == false {
 		zb0001Len--
@@ -17055,6 +17055,10 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ReckonedMs == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Followed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -17098,6 +17102,19 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ReckonedMs"
 			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x6b, 0x6f, 0x6e, 0x65, 0x64, 0x4d, 0x73)
 			o = msgp.AppendInt64(o, z.ReckonedMs)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Followed"
+			o = append(o, 0xa8, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x64)
+			if z.Followed == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Followed.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Followed")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -17168,6 +17185,23 @@ func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReckonedMs")
 				return
 			}
+		case "Followed":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Followed = nil
+			} else {
+				if z.Followed == nil {
+					z.Followed = new(Proof)
+				}
+				bts, err = z.Followed.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Followed")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17188,7 +17222,12 @@ func (z *Testimony) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size
+	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size + 9
+	if z.Followed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Followed.Msgsize()
+	}
 	return
 }
 

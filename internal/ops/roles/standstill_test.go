@@ -3,6 +3,7 @@ package roles_test
 import (
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,12 @@ func (l *lineage) staysClosed(name, words string) {
 func (l *lineage) meet(names ...string) {
 	l.t.Helper()
 	l.start(names...)
+	for _, name := range names {
+		l.until(name+" has had the time from a leader", func() bool {
+			said, err := protocol.AskProof.Call(l.t.Context(), l.envs["sequencer-0"].Network.Member(name).Peer, &protocol.Testimony{})
+			return err == nil && said.ReckonedMs != 0
+		})
+	}
 	for _, sequencer := range l.sequencers {
 		l.until(sequencer+" has noted them", func() bool {
 			var notes struct{ Keepers []string }
@@ -72,6 +79,8 @@ func TestAnEarlierReleasesDiskWaitsForMostListedNodes(t *testing.T) {
 	const name = "sequencer-0"
 	l := newLineage(t, cluster.Shape{Groups: 2})
 	l.store(name)
+	l.meet("host-0-0")
+	l.stop("host-0-0")
 	old := l.stop(name)
 	l.must(old[name].Remove(nodetest.Dir + "/continuity")) // which names no keepers there
 	l.putBack(old)
@@ -155,12 +164,6 @@ func TestAHostThatKeptRunningMeasuresAnOutageOfTheSequencers(t *testing.T) {
 	l, running := newLineage(t, cluster.Shape{Sequencers: 3, Relays: 1}), []string{"host-0-0", "relay-0"}
 	l.start(l.sequencers...)
 	l.meet(running...) // so that the log waits for one of them, however slow the machine is
-	for _, name := range running {
-		l.until(name+" has had the time from a leader", func() bool {
-			said, err := protocol.AskProof.Call(t.Context(), l.envs["sequencer-0"].Network.Member(name).Peer, &protocol.Testimony{})
-			return err == nil && said.ReckonedMs != 0
-		})
-	}
 	for _, wrong := range []time.Duration{30 * time.Minute, 24 * time.Hour} {
 		if ahead := l.restartWithClocks(wrong); ahead.Abs() > 5*time.Minute {
 			t.Fatalf("with clocks %v ahead, the log's time is %v ahead", wrong, ahead)
@@ -175,4 +178,54 @@ func TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped(t *testing.T) {
 	if ahead := l.restartWithClocks(30 * time.Minute); ahead > 5*time.Minute {
 		t.Errorf("the log's time is %v ahead", ahead)
 	}
+}
+
+// Most nodes that keep data would be silent, but for one that answers from a disk which knows nothing of the lost records.
+func TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers(t *testing.T) {
+	for _, blank := range []string{"host-1-0", "relay-0", "history-0"} {
+		t.Run(blank, func(t *testing.T) {
+			const waiting, holder = "nodes that keep data", "host-0-0"
+			l := newLineage(t, cluster.Shape{Groups: 2, Relays: 1, History: 1})
+			l.start(l.sequencers...)
+			l.meet(holder, blank)
+			l.save()
+			old := l.stop(l.sequencers...)
+			l.start(l.sequencers...)
+			l.show(holder)
+			l.stop(holder, blank)
+			newer := l.stop(l.sequencers...)
+
+			l.putBack(map[string]vfs.FS{blank: vfs.NewCrashableMem()})
+			l.putBack(old)
+			l.until("it has joined the log", func() bool { return l.envs[blank].Server.Log.Load() != 0 })
+			old = l.stop(l.sequencers...)
+			l.putBack(l.stop(blank)) // its disk is no longer empty, but has only what the old one told it
+			l.putBack(old)
+			l.staysClosed("sequencer-0", waiting)
+			if head, err := l.try(2 * time.Second); err == nil {
+				t.Fatalf("position %d was given out a second time", head.Position)
+			}
+
+			// Once all have answered, nobody is left to wait for, however little they know.
+			l.putBack(map[string]vfs.FS{holder: vfs.NewCrashableMem(), "sequencer-0": newer["sequencer-0"]})
+			l.save()
+		})
+	}
+}
+
+// The sequencer that is wiped meets none of the others before the next reboot.
+func TestAWipedSequencerWaitsForMostListedNodes(t *testing.T) {
+	l, keepers := newLineage(t, cluster.Shape{Sequencers: 3, Groups: 2}), []string{"host-0-0", "host-1-0"}
+	l.start(l.sequencers...)
+	l.meet(keepers...)
+	l.stop(keepers...)
+	for _, name := range l.sequencers {
+		l.says("", l.sequencers...)
+		l.putBack(map[string]vfs.FS{name: vfs.NewCrashableMem()})
+	}
+	l.says("", l.sequencers...)
+	l.putBack(l.stop(l.sequencers...))
+	l.until("the leader waits", func() bool {
+		return slices.ContainsFunc(l.sequencers, func(name string) bool { return strings.Contains(l.envs[name].NotReady(), "nodes that keep data") })
+	})
 }

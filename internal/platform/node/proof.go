@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -47,24 +48,53 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	if e.trustsSenders() {
 		e.Network.ReachHeads()
 	}
-	var saved protocol.Proof
+	var saved proofNote
 	if err := e.LoadNote(proofFile, &saved); err != nil {
 		e.Log.Warn("can't read how far this node had seen the log", "err", err)
 	}
-	e.Network.Reach(saved)
+	e.Network.Reach(saved.Proof)
+	saved.Followed = cmp.Or(saved.Followed, new(saved.Proof))
+	atStart := saved.Followed
+	current := func() proofNote {
+		reached := e.Network.Reached()
+		if e.reckoning.now() == 0 { // no leader has answered since the start
+			return proofNote{reached, atStart}
+		}
+		followed := reached
+		followed.Log = e.Server.Log.Load()
+		return proofNote{reached, &followed}
+	}
 	protocol.AskProof.Handle(e.Server, func(_ context.Context, question *protocol.Testimony) (*protocol.Testimony, error) {
-		return e.Testify(question, e.Network.Reached()), nil
+		now := current()
+		answer := e.Testify(question, now.Proof)
+		answer.Followed = now.Followed
+		return answer, nil
 	})
 	tasks.Go(func() { e.showProof(ctx) })
 	tasks.Go(func() {
 		for more := true; more; {
-			more = wait.For(ctx, saveProofEvery)
-			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
-			if p := e.Network.Reached(); p.Position > saved.Position && e.SaveNote(proofFile, p) == nil {
-				saved = p
+			pause := saveProofEvery
+			if saved.Followed.Log == 0 { // until the first write, a crash would make the disk pass for empty
+				pause = lookEvery / 5
+			}
+			more = wait.For(ctx, pause)
+			// A write that fails is tried again, and the role reports a bad disk.
+			if now := current(); now.outdates(saved) && e.SaveNote(proofFile, now) == nil {
+				saved = now
 			}
 		}
 	})
+}
+
+// A proofNote is what proofFile holds.
+type proofNote struct {
+	protocol.Proof
+	Followed *protocol.Proof // see protocol.Testimony; nil in the note of an earlier release
+}
+
+// outdates reports whether a note is worth a write. Empty blocks seldom are.
+func (n proofNote) outdates(saved proofNote) bool {
+	return n.Position > saved.Position || n.Followed.Log != saved.Followed.Log || n.Followed.Block > saved.Followed.Block+protocol.FollowedWithin/3
 }
 
 // showProof speaks up at the start, while the role finds what its disk has, and whenever
