@@ -61,3 +61,15 @@ The new tests of limits [29](bug-29-a-refusal-after-unknown.md), 86, [147](bug-1
 ## Listed as open
 A developer of the gateway went through the argument again, and built nothing: each way above either trades skips for repeats, or needs an argument that no library sends.
 But a reader does miss events, so this is now among the known issues. `TestAFilterGivesTheEventsOfALostReplyAgain` shows it, and is expected to fail.
+
+## Narrowed: the last bytes wait for the others' acknowledgement
+A reply counted as given once the gateway's kernel had taken it. But a kernel takes megabytes for a client whose link is cut, or who gives up while it is still receiving. So those ordinary faults skipped events, and a gateway can see them.
+
+To wait for the acknowledgement of the *whole* reply was turned down above, since a lost acknowledgement makes a repeat. The gateway now waits for that of all *but the last bytes*, before it writes those (`jsonrpc/delivery.go`).
+If it does not come, the reply is never finished and the cursor stays. No client can have used that reply, so this adds no repeat. Silence counts against the poll's 9 s, and a client that only reads slowly has 30 s.
+
+`TestNoPledgeHoldsIfTheLinkToItsClientIsCut` and `TestNoPledgeHoldsIfItsClientLeavesInTheMiddleOfTheReply`, in `gateway/jsonrpc`, fail without it, over HTTP and WebSockets, with and without TLS.
+
+A poll with events takes a round trip to its client longer, and the client's kernel may delay its acknowledgement, by 40 ms on Linux. A WebSocket's other messages wait behind it. Polls that overlap on one socket share that wait.
+
+What is left is what the argument covers: a fault within the last round trip, a loss beyond a proxy or inside the client, and a gateway that dies next to its last write.

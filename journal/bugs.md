@@ -91,7 +91,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [83](bug-83-a-scrub-misses-files.md) | A scrub could miss files, and so forget known damage | fixed |
 | [84](bug-84-a-slow-reply-repeats-events.md) | A filter's events came twice if a gateway failed while its reply was slow | fixed |
 | [85](bug-85-subscriptions-that-end-together.md) | Subscriptions that ended together stopped everybody's events | fixed |
-| [86](bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | open; no fix is possible for the standard call |
+| [86](bug-86-a-reply-that-is-lost.md) | A filter can't know whether its last reply arrived | open for a reply that is lost beyond a proxy, or in its last round trip: no fix is possible for that |
 | [87](bug-87-a-stake-taken-out-of-turn.md) | Under a quota, a burst that signed much gas crawled | fixed |
 | [88](bug-88-a-removed-gateways-witness.md) | A lane used a removed gateway's false witness for others' transactions | fixed |
 | [89](bug-89-history-ready-on-an-empty-disk.md) | A history node on an empty disk was ready before it had a copy | fixed |

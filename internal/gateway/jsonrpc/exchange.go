@@ -39,7 +39,8 @@ type exchange struct {
 	*Server
 	name   string // the client's
 	from   *client
-	socket *socket // nil over HTTP
+	socket *socket      // nil over HTTP
+	conn   *watchedConn // nil unless the listener is watched
 	// isAbandoned means that the request lay unread for long, and its client hung up meanwhile.
 	isAbandoned bool
 	unread      time.Duration // see share.WithUnread

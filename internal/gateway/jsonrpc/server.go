@@ -264,7 +264,7 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 			return
 		}
 		// Afterwards the client may hang up because it has the reply.
-		e.pledges.settle(respondIf(w, reply, func() bool { return e.pledges.hold() && r.Context().Err() == nil }))
+		e.pledges.settle(respondIf(w, reply, func() bool { return e.mayFinish(r.Context()) }))
 	})
 }
 

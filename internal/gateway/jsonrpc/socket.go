@@ -147,7 +147,7 @@ func (e *exchange) start() {
 			k.writeThrough(nil, reply, isCounted)
 			return
 		}
-		g := &gate{mayPass: func() bool { return e.pledges.hold() && k.ctx.Err() == nil }}
+		g := &gate{mayPass: func() bool { return e.mayFinish(k.ctx) }}
 		e.pledges.settle(k.writeThrough(g, reply, isCounted) && k.conn.NetConn().(*coalescer).awaitWritten(g))
 	})
 }

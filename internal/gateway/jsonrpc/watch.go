@@ -3,13 +3,14 @@ package jsonrpc
 import (
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
 // A read that takes over longRead may have been kept off its core, so the kernel is asked when its bytes came.
 const longRead = afterPause / 10
 
-// Watch lets a Server see how long its requests have lain unread: see API.Patience. It must lie beneath TLS, which reads ahead.
+// Watch lets a Server see how long its requests have lain unread (see API.Patience), and whether its replies arrive. It must lie beneath TLS, which reads ahead.
 func Watch(tcp net.Listener) net.Listener { return watchedListener{tcp} }
 
 type watchedListener struct{ net.Listener }
@@ -25,6 +26,8 @@ func (l watchedListener) Accept() (net.Conn, error) {
 type watchedConn struct {
 	*net.TCPConn
 	pile *pile // nil until it is a WebSocket
+	// deliveredAt is when awaitDelivery last found all acknowledged.
+	deliveredAt atomic.Pointer[time.Time]
 }
 
 // A watchedAddr leads a handler to its connection, through whatever wraps that.
@@ -72,6 +75,6 @@ var errAbandoned = Errorf(Unknown, "outcome unknown (the client had hung up befo
 
 // arriveOn notes what is known of a request that has just been read. The connection may be nil.
 func (e *exchange) arriveOn(c *watchedConn) {
-	e.pledges.arrived = c.arrival(e.pledges.arrived)
+	e.conn, e.pledges.arrived = c, c.arrival(e.pledges.arrived)
 	e.isAbandoned = c != nil && time.Since(e.pledges.arrived) > shortestPause && hasHungUp(c.TCPConn)
 }

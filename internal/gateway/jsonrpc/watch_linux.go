@@ -41,6 +41,16 @@ func hasHungUp(conn *net.TCPConn) bool {
 	return hungUp
 }
 
+func outgoingOf(conn *net.TCPConn) (out outgoing) {
+	control(conn, func(fd int) {
+		if out.bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ); out.bytes > 0 {
+			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			out.isInFlight = err == nil && info.Unacked > 0
+		}
+	})
+	return out
+}
+
 // control does nothing once a connection is closed, and then no reply is written either.
 func control(conn *net.TCPConn, do func(fd int)) {
 	if raw, err := conn.SyscallConn(); err == nil {
