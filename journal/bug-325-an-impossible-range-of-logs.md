@@ -22,3 +22,13 @@ So only slower blocks would help. `TestAWatcherThatLooksBackTenBlocksMissesNothi
 
 viem misses events if its filter was deleted, after five idle minutes and for want of room. It is told "filter not found", and installs another without reading the gap.
 To delete idle filters only for a client that holds fewer was worked through, and not built. Closed browser tabs leave one filter each, and those would then shut out for good any client that needs two.
+
+## Narrowed: idle filters have a room of their own
+Any client that reached its own share had every idle filter in the network deleted, though half of the room was free.
+Under rules 3 such a sweep only takes them out of the count. They stay in a second room, a quarter as large, and count again at their next poll. That room keeps those that were used last, and one client gets half of it at most.
+So no client is shut out, and no single client can have another's filter deleted. `TestAGreedyClientGetsNoOtherClientsIdleFilterDeleted`, in `sequencer/order`, fails without it. The sequencers keep up to 8 MiB more.
+
+## Why the rest has no fix
+- **viem.** Clients may abandon any number of filters, and an abandoned one looks like one whose client sleeps. So some must go. An error in place of "filter not found" would only have viem poll for ever, and miss all later events too.
+- **ethers 5** asks for the ten blocks up to the number that it was last told. It misses nothing only if that number rises by at most ten in 4 s, while the chain grows by 40. A gateway that said so would fall behind without end, and could not tell this client from any other.
+- **ethers 6** gives its listener whatever each search returns. To leave events out of the second of two overlapping searches is a wrong answer for a client that repeats a search because it lost the first reply.

@@ -1,18 +1,24 @@
 package order
 
 import (
+	"cmp"
+	"slices"
+
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 )
 
 const (
-	// queryRoomBytes bounds the Bytes of all filters, which are part of every snapshot.
+	// queryRoomBytes bounds the Bytes of the filters in use, which are part of every snapshot.
 	queryRoomBytes = 32 << 20
 	// A filter outlives its last use by filterLifeBlocks, and for longer unless its room is needed.
 	// That is the five minutes that clients are promised, and some more, since gateways do not report every use.
 	filterLifeBlocks = 3100
 	// sweepBlocks keeps a client that is at its limit from having all filters searched at every try.
 	sweepBlocks = 10
+	// From rules 3 on, idle filters have a room of their own: that of the others, divided by idleParts.
+	idleParts = 4
 )
 
 // filters are those that clients have installed. They are here because every gateway must agree on them. They alter no batch.
@@ -20,7 +26,10 @@ type filters struct {
 	byID    map[string]protocol.InstalledFilter // also the cursors that have no query, which take no room and are never swept
 	sweptAt uint64                              // a block
 
-	// These are sums over the queries of byID.
+	inUse filterSums // over those that are not idle
+}
+
+type filterSums struct {
 	total    filterUse
 	byClient map[string]filterUse
 }
@@ -28,10 +37,11 @@ type filters struct {
 type filterUse struct{ count, bytes int }
 
 func newFilters(byID map[string]protocol.InstalledFilter, sweptAt uint64) *filters {
-	fs := &filters{byID: map[string]protocol.InstalledFilter{}, sweptAt: sweptAt, byClient: map[string]filterUse{}}
+	fs := &filters{byID: map[string]protocol.InstalledFilter{}, sweptAt: sweptAt, inUse: newFilterSums()}
 	for id, f := range byID {
-		fs.byID[id] = f
-		fs.count(f.Query, 1)
+		if fs.byID[id] = f; !fs.isIdle(&f) {
+			fs.inUse.count(f.Query, 1)
+		}
 	}
 	return fs
 }
@@ -55,9 +65,11 @@ func (m *Machine) changeCursor(change *protocol.CursorChange) *protocol.FilterCu
 		m.filters.remove(change.ID)
 		return c
 	}
-	if !c.Found && change.Install != nil && m.filters.makeRoom(change.Install, change.Room, c.Now) {
+	if !c.Found && change.Install != nil && m.filters.makeRoom(change.Install, change.Room, &m.head) {
 		f.Query, c.Found = change.Install, true
-		m.filters.count(f.Query, 1)
+		m.filters.inUse.count(f.Query, 1)
+	} else if m.filters.isIdle(f) {
+		m.filters.inUse.count(f.Query, 1) // even beyond its client's share, since it had its place
 	}
 	if c.Found = c.Found || change.Open; !c.Found {
 		return c
@@ -74,37 +86,75 @@ func (m *Machine) changeCursor(change *protocol.CursorChange) *protocol.FilterCu
 	return c
 }
 
-// makeRoom deletes unused filters if it has to, and reports whether a query's client may have it.
-func (fs *filters) makeRoom(q *protocol.FilterQuery, room int, now uint64) bool {
-	if !fs.hasRoom(q, room) && now >= fs.sweptAt+sweepBlocks {
-		fs.sweptAt = now
-		for id, f := range fs.byID {
-			if f.Query != nil && now > f.Cursor.UsedAt+filterLifeBlocks {
-				fs.remove(id)
+// isIdle reports whether the last sweep found a filter unused, and nobody has used it since.
+func (fs *filters) isIdle(f *protocol.InstalledFilter) bool {
+	return f.Query != nil && fs.sweptAt > f.Cursor.UsedAt+filterLifeBlocks
+}
+
+// makeRoom sweeps if it has to, and reports whether a query's client may have it.
+func (fs *filters) makeRoom(q *protocol.FilterQuery, count int, head *protocol.Head) bool {
+	room := filterUse{count, queryRoomBytes}
+	if !fs.inUse.hasRoom(q, room) && head.Block >= fs.sweptAt+sweepBlocks {
+		var forIdle filterUse
+		if head.Rules >= compat.Version3 {
+			forIdle = filterUse{room.count / idleParts, room.bytes / idleParts}
+		}
+		fs.sweep(head.Block, forIdle)
+	}
+	return fs.inUse.hasRoom(q, room)
+}
+
+// sweep makes the unused filters idle. Of the idle ones it keeps those that were used last, each within its client's share of a room.
+func (fs *filters) sweep(now uint64, room filterUse) {
+	type use struct {
+		block uint64
+		id    string
+	}
+	var idle []use
+	usedBefore := fs.inUse.total
+	for id, f := range fs.byID {
+		if f.Query != nil && now > f.Cursor.UsedAt+filterLifeBlocks {
+			if idle = append(idle, use{f.Cursor.UsedAt, id}); !fs.isIdle(&f) {
+				fs.inUse.count(f.Query, -1)
 			}
 		}
 	}
-	return fs.hasRoom(q, room)
-}
-
-func (fs *filters) hasRoom(q *protocol.FilterQuery, room int) bool {
-	own, freeBytes := fs.byClient[q.Client], queryRoomBytes-fs.total.bytes
-	return fair.HasRoom(own.count, room-fs.total.count) && fair.HasRoom(own.bytes, freeBytes) && q.Bytes() <= freeBytes
+	if fs.sweptAt = now; fs.inUse.total == usedBefore {
+		return
+	}
+	slices.SortFunc(idle, func(a, b use) int { return cmp.Or(cmp.Compare(b.block, a.block), cmp.Compare(a.id, b.id)) })
+	kept := newFilterSums()
+	for _, last := range idle {
+		if q := fs.byID[last.id].Query; kept.hasRoom(q, room) {
+			kept.count(q, 1)
+		} else {
+			delete(fs.byID, last.id)
+		}
+	}
 }
 
 func (fs *filters) remove(id string) {
-	fs.count(fs.byID[id].Query, -1)
+	if f := fs.byID[id]; !fs.isIdle(&f) {
+		fs.inUse.count(f.Query, -1)
+	}
 	delete(fs.byID, id)
 }
 
+func newFilterSums() filterSums { return filterSums{byClient: map[string]filterUse{}} }
+
+func (s *filterSums) hasRoom(q *protocol.FilterQuery, room filterUse) bool {
+	own, freeBytes := s.byClient[q.Client], room.bytes-s.total.bytes
+	return fair.HasRoom(own.count, room.count-s.total.count) && fair.HasRoom(own.bytes, freeBytes) && q.Bytes() <= freeBytes
+}
+
 // count adds a query to the sums, or with -1 takes it off. It may be nil.
-func (fs *filters) count(q *protocol.FilterQuery, sign int) {
+func (s *filterSums) count(q *protocol.FilterQuery, sign int) {
 	if q == nil {
 		return
 	}
 	add := func(use filterUse) filterUse { return filterUse{use.count + sign, use.bytes + sign*q.Bytes()} }
-	fs.total, fs.byClient[q.Client] = add(fs.total), add(fs.byClient[q.Client])
-	if fs.byClient[q.Client].count == 0 {
-		delete(fs.byClient, q.Client)
+	s.total, s.byClient[q.Client] = add(s.total), add(s.byClient[q.Client])
+	if s.byClient[q.Client].count == 0 {
+		delete(s.byClient, q.Client)
 	}
 }

@@ -1,12 +1,14 @@
 package order
 
 import (
+	"reflect"
 	"strconv"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -102,5 +104,48 @@ func TestAClientGetsOnlyItsShareOfFiltersAndUnusedOnesMakeRoom(t *testing.T) {
 				t.Fatal("the room is needed, but not just the unused filters have gone")
 			}
 		})
+	}
+}
+
+// viem installs a new filter when it is told that its own is gone, and misses the events in between.
+func TestAGreedyClientGetsNoOtherClientsIdleFilterDeleted(t *testing.T) {
+	const room = 100
+	file := &cluster.File{Groups: 1}
+	m, wallMs, installed := New(file), int64(0), 0
+	block := func() {
+		wallMs += 100
+		m.Apply(&protocol.Proposal{Rules: compat.Version3, WallMs: wallMs})
+	}
+	install := func(client string) bool {
+		installed++
+		return m.changeCursor(&protocol.CursorChange{ID: strconv.Itoa(installed), Install: &protocol.FilterQuery{Client: client}, Room: room, Given: at(7)}).Found
+	}
+	block()
+	install("asleep")
+	for round := range 6 {
+		count := 0
+		for install("greedy") {
+			count++
+		}
+		if count < room/2 || len(m.filters.byID) > room+room/idleParts {
+			t.Fatalf("round %d: it got %d filters, and the log keeps %d", round, count, len(m.filters.byID))
+		}
+		for i := 0; i <= filterLifeBlocks || m.Snapshot() == nil; i++ {
+			block()
+		}
+		restored, err := Restore(file, m.Snapshot()())
+		if err != nil || !reflect.DeepEqual(restored.filters.inUse, m.filters.inUse) {
+			t.Fatalf("the snapshot has changed the sums, or failed: %v", err)
+		}
+		m = restored
+	}
+	if c := m.changeCursor(&protocol.CursorChange{ID: "1"}); c.Given != at(7) || m.filters.inUse.byClient["asleep"].count != 1 {
+		t.Errorf("the filter is gone, or takes no room again: %+v", c)
+	}
+	for id := range m.filters.byID {
+		m.changeCursor(&protocol.CursorChange{ID: id, Remove: true})
+	}
+	if use := m.filters.inUse; use.total != (filterUse{}) || len(use.byClient) > 0 {
+		t.Errorf("without filters, the sums are %+v", use)
 	}
 }
