@@ -41,5 +41,10 @@ A choice that shows only in the very word that holds the gas, and fails no call,
 A tester broke the first form of that, which made only one run with nearly all the gas. Words that follow the gas, such as dice or its lowest byte, were the same there by chance, and the estimate became 16,777,216.
 A word that differs is now looked at in up to 20 runs, with uneven amounts down to half of the gas. It is left out if it changes in the first, or more than once. `TestAnEstimateIsCloseHoweverAContractRecordsItsGas` fails with the first form.
 
-## Still open
-The fix does not cover a choice in the word that holds the gas. `TestAnEstimateCoversAChoiceThatSharesItsWordWithTheGas` shows that, and is expected to fail.
+## The last residue: a choice in the word that holds the gas
+Leaving a word out also left out a flag that was packed into it. To compare bytes or bits was worked through, and fails: the highest bit of the gas looks just like such a flag.
+
+So if the estimate's run differs at all from that with all the gas, a second search compares the choices themselves: how each comparison and each branch came out, by its place in the code (`choices`, in `ethapi/effects.go`).
+They are judged as words are, so a coin that is tossed with the gas is still left out. `TestAnEstimateCoversAChoiceThatSharesItsWordWithTheGas` lost only its mark. It and `TestAnEstimateCoversABranchThatSharesItsSlotWithTheGas` fail without this.
+
+A contract that records its gas costs two more runs with a tracer, or some dozens if it also chooses by it. What such a contract merely computes from its gas differs with any amount, so no estimate can keep it.

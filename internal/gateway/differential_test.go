@@ -27,7 +27,6 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/lab/known"
 )
 
 const randomCalls = 1000
@@ -328,12 +327,24 @@ func TestAnEstimateIsCloseHoweverAContractRecordsItsGas(t *testing.T) {
 }
 
 func TestAnEstimateCoversAChoiceThatSharesItsWordWithTheGas(t *testing.T) {
-	known.Bug(t, 306).FailsWith("the contract found too little gas")
 	u := newUser(t)
 	chooser := u.deploy(program.New().Push(100_000).Op(vm.GAS, vm.GT, vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0))
 	gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": chooser}))
 	receipt := u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: chooser, Gas: gas}))
 	if word := common.FromHex(receipt.Get("logs.0.data").Str); word[31] != 1 {
 		t.Errorf("with the estimate of %d, the contract found too little gas", gas)
+	}
+}
+
+// It branches on a quotient, so it compares nothing. Beside that it tosses a coin, which no amount of gas settles.
+func TestAnEstimateCoversABranchThatSharesItsSlotWithTheGas(t *testing.T) {
+	u := newUser(t)
+	code := program.New().Op(vm.GAS).Push(1).Op(vm.AND, vm.ISZERO, vm.POP).Push(1).Push(200_000).Op(vm.GAS, vm.DIV)
+	code.Push(code.Size()+5).Op(vm.JUMPI, vm.POP, vm.PUSH0, vm.JUMPDEST, vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.SSTORE)
+	chooser := u.deploy(code)
+	gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": chooser}))
+	u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: chooser, Gas: gas}))
+	if word := number(u.call("eth_getStorageAt", chooser, "0x0", "latest")); word&0xff != 1 || gas > 250_000 {
+		t.Errorf("with the estimate of %d it stored %x", gas, word)
 	}
 }

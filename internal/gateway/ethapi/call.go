@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
@@ -289,26 +290,39 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 		return 0, failedRun{&evm.Result{Err: result.Err, Output: result.Output}}, nil
 	}
 	// Success is not enough, since a caller may go on after an inner call has run out of gas. A try must have the effects of that run.
-	wanted := effectsOf(result)
+	gas, isAlike, err := searchGas(ctx, s.effectsWith, effectsOf(result), max(least, result.PeakGas, result.GasUsed), most)
+	if err != nil || isAlike {
+		return gas, nil, err
+	}
+	// Some words record the gas, and may hide a choice that was made by it. Only a slow run shows the choices themselves.
+	wanted, err := s.choicesWith(ctx, most)
+	if err == nil {
+		gas, _, err = searchGas(ctx, s.choicesWith, wanted, gas, most)
+	}
+	return gas, nil, err
+}
+
+// searchGas finds the gas that has the wanted effects, which are those of the most. isAlike means that not even a record of the gas differs.
+func searchGas(ctx context.Context, run func(context.Context, uint64) (effects, error), wanted effects, least, most uint64) (gas uint64, isAlike bool, _ error) {
 	prober := gasProber{most: most, all: wanted, last: wanted, changes: make([]uint8, len(wanted.parts))}
-	prober.run = func(gas uint64) (effects, error) { return s.effectsWith(ctx, gas) }
+	prober.run = func(gas uint64) (effects, error) { return run(ctx, gas) }
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
-	short, enough := max(least, result.PeakGas, result.GasUsed)-1, most
+	short, enough, isAlike := least-1, most, true
 	for try, step := short+1, short/32; enough-short > max(1, enough/64); try, step = min(short+step, (short+enough)/2), 2*step {
-		got, err := s.effectsWith(ctx, try)
+		got, err := run(ctx, try)
 		if err != nil {
-			return 0, nil, err
+			return 0, false, err
 		}
 		isEnough, err := prober.isEnough(&got)
 		if err != nil {
-			return 0, nil, err
+			return 0, false, err
 		} else if isEnough {
-			enough = try
+			enough, isAlike = try, got.digest == wanted.digest
 		} else {
 			short = try
 		}
 	}
-	return enough, nil, nil
+	return enough, isAlike, nil
 }
 
 func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, error) {
@@ -318,6 +332,33 @@ func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, erro
 		return effects{}, err
 	}
 	return effectsOf(result), nil
+}
+
+// choicesWith is effectsWith, and counts the run's choices too.
+func (s *simulation) choicesWith(ctx context.Context, gas uint64) (effects, error) {
+	s.message.Gas = gas
+	var made choices
+	result, err := s.observe(ctx, func() *tracing.Hooks {
+		made = choices{}
+		return made.hooks()
+	})
+	if err != nil {
+		return effects{}, err
+	}
+	got := effectsOf(result)
+	got.add(&made)
+	return got, nil
+}
+
+// observe runs with a tracer, perhaps repeatedly. Only the last that newTracer has made counts.
+func (s *simulation) observe(ctx context.Context, newTracer func() *tracing.Hooks) (*evm.Result, error) {
+	// A run with a tracer has no budget, and does not note whether it looks at its block. So a plain one settles its class, block and state.
+	if _, err := s.run(ctx); err != nil {
+		return nil, err
+	}
+	return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		return machine.Trace(env, &s.message, overridden{state, s.overrides}, newTracer())
+	})
 }
 
 // maxAccessListRuns ends the search for a contract that touches something new with every list. The gas is still true of the list.
@@ -367,18 +408,15 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 // runListed also returns what the run's opcodes named, but for the warm accounts whose storage it left alone.
 // Result.Accesses won't do: it has the accounts that the run creates, and lacks the key of an opcode that failed for gas.
 func (s *simulation) runListed(ctx context.Context, warm map[common.Address]struct{}) (*evm.Result, types.AccessList, error) {
-	// A run with a tracer has no budget, and does not note whether it looks at its block. So a plain one settles its class, block and state.
-	if _, err := s.run(ctx); err != nil {
+	var tracer *logger.AccessListTracer
+	result, err := s.observe(ctx, func() *tracing.Hooks {
+		tracer = logger.NewAccessListTracer(nil, warm)
+		return tracer.Hooks()
+	})
+	if err != nil {
 		return nil, nil, err
 	}
-	var touched types.AccessList
-	result, err := s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-		tracer := logger.NewAccessListTracer(nil, warm)
-		result := machine.Trace(env, &s.message, overridden{state, s.overrides}, tracer.Hooks())
-		touched = tracer.AccessList()
-		return result
-	})
-	return result, touched, err
+	return result, tracer.AccessList(), nil
 }
 
 // union is sorted. It leaves out precompiles, which are warm anyway.
