@@ -149,10 +149,13 @@ func (g *gathering) add(ctx context.Context, page []protocol.Event) error {
 		g.trim()
 	}
 	more := g.bytes - g.reserved
+	if !g.unbounded { // the first transaction may have more, which no one reply gives
+		more = min(g.bytes, g.maxBytes) - g.reserved
+	}
 	if more <= 0 {
 		return nil
 	}
-	g.reserved = g.bytes
+	g.reserved += more
 	return share.Reserve(ctx, 2*more)
 }
 

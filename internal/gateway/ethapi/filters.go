@@ -203,7 +203,7 @@ func (b *backend) nextEvents(ctx context.Context, f *filters.Filter, head chain.
 	case n == 0:
 		return nil, share.LimitError{}
 	case n < len(found):
-		found, to = found[:n], f.Cursor
+		found, to = slices.Clone(found[:n]), f.Cursor // the rest has no room
 		for i := range found {
 			to = to.Join(markOf(&found[i]))
 		}
