@@ -20,9 +20,10 @@ var (
 
 // A Grant is what an API key entitles its bearer to.
 type Grant struct {
-	Team  string
-	Key   protocol.APIKeyID
-	Calls *rate.Limiter // shared by the team's keys
+	Team string
+	Key  protocol.APIKeyID
+	// The team's keys share these. Events is for what subscriptions deliver.
+	Calls, Events *rate.Limiter
 	// Valid ends with the grant. Its cause is ErrRevoked or ErrKeysUnconfirmed.
 	Valid context.Context
 	// Lapsed reports whether the gateway's lease on the keys has run out. After a pause it says so before Valid does.

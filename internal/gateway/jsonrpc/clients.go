@@ -26,11 +26,20 @@ type client struct {
 	name  string
 	calls *rate.Limiter   // nil if there is no limit
 	grant *identity.Grant // nil if it has no key
+	// events has the same rate as calls. Anybody can cause events, so they take nothing from the allowance of calls.
+	events *rate.Limiter
 }
 
 // Allow takes one call from the allowance, if there is one left.
 func (c *client) Allow() bool {
-	return c == nil || (c.grant == nil || c.grant.Holds()) && (c.calls == nil || c.calls.Allow())
+	if c == nil {
+		return true
+	}
+	isAllowed := (c.grant == nil || c.grant.Holds()) && (c.calls == nil || c.calls.Allow())
+	if isAllowed && c.events != nil {
+		c.events.Allow() // events save up no burst from what calls have used
+	}
+	return isAllowed
 }
 
 type clientKey struct{}
@@ -45,12 +54,12 @@ func CallCounter(ctx context.Context) func(calls int) {
 	return func(calls int) { c.calls.ReserveN(time.Now(), min(calls, c.calls.Burst())) }
 }
 
-// await takes one call from the allowance, and returns how long it had to wait for that. It fails if that would be longer than patience.
+// await takes one event from the allowance, and returns how long it had to wait for that. It fails if that would be longer than patience.
 func (c *client) await(ctx context.Context, patience time.Duration) (time.Duration, error) {
-	if c.calls == nil {
+	if c.events == nil {
 		return 0, ctx.Err()
 	}
-	reservation := c.calls.Reserve()
+	reservation := c.events.Reserve()
 	delay := reservation.Delay()
 	if delay > patience {
 		reservation.Cancel()
@@ -83,7 +92,7 @@ func (c *clients) identify(r *http.Request) (*client, error) {
 		case err != nil:
 			return nil, err
 		case grant != nil:
-			return &client{grant.Team, grant.Calls, grant}, nil
+			return &client{grant.Team, grant.Calls, grant, grant.Events}, nil
 		}
 	}
 	switch {
@@ -100,7 +109,8 @@ func (c *clients) identify(r *http.Request) (*client, error) {
 	defer c.mu.Unlock()
 	known, ok := c.byAddress.Get(address)
 	if !ok {
-		known = &client{name: address, calls: rate.NewLimiter(rate.Limit(perSecond), max(1, int(2*perSecond)))}
+		limit, burst := rate.Limit(perSecond), max(1, int(2*perSecond))
+		known = &client{name: address, calls: rate.NewLimiter(limit, burst), events: rate.NewLimiter(limit, burst)}
 		c.byAddress.Add(address, known)
 	}
 	return known, nil

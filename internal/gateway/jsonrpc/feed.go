@@ -174,7 +174,7 @@ func (p *dispatcher) run() {
 	}
 }
 
-// send gives a subscription its turn. Each event counts as one of the client's calls. It returns
+// send gives a subscription its turn. Events are held to the client's rate of calls. It returns
 // how long it waited for the client's rate, and fails if that would be longer than patience.
 func (p *dispatcher) send(d *delivery, patience time.Duration) (throttled time.Duration, _ error) {
 	events, err := d.feed.Take(eventsAtOnce, d.wake)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
@@ -310,6 +311,22 @@ func TestEventsCountAsCalls(t *testing.T) {
 			t.Fatalf("got event %d, want %d", got, i)
 		}
 	}
+}
+
+// Anybody can make a contract emit events, so they must not use up what their subscriber needs for its sends.
+func TestEventsGetNoCallRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(t, cluster.Limits{CallsPerSecond: 100}, simpleSends)
+		subscriber, _ := s.clients.identify(httptest.NewRequest(http.MethodGet, "/", nil))
+		for range 500 {
+			if _, err := subscriber.await(t.Context(), maxThrottled); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, reply := post(s, "/", request(1, "send", "1")); !gjson.Get(reply, "result").Exists() {
+			t.Errorf("its send got %s", reply)
+		}
+	})
 }
 
 type receipts struct{ receipt json.RawMessage }

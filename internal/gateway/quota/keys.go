@@ -22,7 +22,7 @@ type key struct {
 
 func (m *Meter) newKey(digest common.Hash, t *team) key {
 	valid, end := context.WithCancelCause(context.Background())
-	return key{&identity.Grant{Team: t.Name, Key: protocol.APIKeyIDOf(digest), Calls: t.calls, Valid: valid, Lapsed: m.lapsed}, end}
+	return key{&identity.Grant{Team: t.Name, Key: protocol.APIKeyIDOf(digest), Calls: t.calls, Events: t.events, Valid: valid, Lapsed: m.lapsed}, end}
 }
 
 // Grant returns what an API key entitles its bearer to. A network that has no
@@ -75,7 +75,7 @@ func (m *Meter) Loaded() bool {
 func (m *Meter) configure(settings protocol.Team) *team {
 	t := m.teams[settings.Name]
 	if t == nil {
-		t = &team{ceilings: map[string]int64{}, calls: rate.NewLimiter(rate.Inf, 1<<30), gas: bucket{drainedAt: m.now()}}
+		t = &team{ceilings: map[string]int64{}, calls: rate.NewLimiter(rate.Inf, 1<<30), events: rate.NewLimiter(rate.Inf, 1<<30), gas: bucket{drainedAt: m.now()}}
 		if m.teams[settings.Name] = t; len(m.teams) > 1 {
 			m.heedKeys()
 		}
@@ -86,11 +86,13 @@ func (m *Meter) configure(settings protocol.Team) *team {
 			delete(m.keys, digest)
 		}
 	}
-	if calls := settings.CallsPerSecond; calls > 0 {
-		t.calls.SetBurst(protocol.BurstSeconds * int(min(calls, 1<<29)))
-		t.calls.SetLimit(rate.Limit(calls))
-	} else {
-		t.calls.SetLimit(rate.Inf)
+	for _, limiter := range []*rate.Limiter{t.calls, t.events} {
+		if calls := settings.CallsPerSecond; calls > 0 {
+			limiter.SetBurst(protocol.BurstSeconds * int(min(calls, 1<<29)))
+			limiter.SetLimit(rate.Limit(calls))
+		} else {
+			limiter.SetLimit(rate.Inf)
+		}
 	}
 	m.setSponsored(t, settings.Sponsored, settings.Tentative)
 	t.Team = settings

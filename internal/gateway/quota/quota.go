@@ -72,6 +72,7 @@ type team struct {
 	protocol.Team
 	number  uint16 // as in entry.Entry.Payer, if the sequencers have said it
 	calls   *rate.Limiter
+	events  *rate.Limiter
 	changes *rate.Limiter // of what it sponsors; nil until the first
 
 	tentative map[common.Address]bool // indexes Team.Tentative
