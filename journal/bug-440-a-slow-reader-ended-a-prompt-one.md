@@ -23,4 +23,7 @@ That limit is one subscription's again. To count only what has been published wo
 The client's share still bounds the memory, and a connection's sum still decides which is furthest behind, and the first case still passes.
 
 `TestABurstForManySubscriptionsDoesNotEndAPromptConnection` fails without the change, and the tester's socket now gets all 195,000. The test that asserted the joint limit gave way to `TestAFullShareEndsAWholeConnection`.
-The cost is that a slow connection with several subscriptions may again hold over 64 MiB of its own client's share. The manual says 64 MiB for the connection, so that part is open: `TestASlowConnectionIsEndedAtOneBacklogForAllItsSubscriptions` is expected to fail. A fix must go by how long the backlog has waited.
+
+## The limit for a connection
+That left a slow connection with several subscriptions free to hold over 64 MiB. It is now closed once its backlog has been over that for 5 s, and is higher than at any time since (`isFallingBehind`).
+So a reader that is working off one burst stays, however long that takes. `TestASlowConnectionIsEndedAtOneBacklogForAllItsSubscriptions` lost only its mark.

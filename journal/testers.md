@@ -29,8 +29,6 @@ Seen, but not traced:
 - Damage in a Raft log goes unnoticed if the file `end` is lost too.
 - After `droppedBeforeBlock` is set near history's end, `weft backup` can say "too far behind" for most of a minute.
 - A wiped relay becomes ready with a cluster file that lacks the history node.
-- A stranger's transaction with 35,000 logs gets a subscribed team's sends refused, since events count as calls.
-- One transaction whose logs exceed `replyBytes` seems to stop a filter for good.
 
 Only read:
 - History never compares writes, so it may seal wrong inputs after wrong writes with a right receipt.

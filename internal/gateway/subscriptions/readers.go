@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A reader takes the messages of some subscriptions: those of one connection.
@@ -12,6 +13,31 @@ type reader struct {
 	name          any
 	backlogBytes  atomic.Int64 // of all their messages
 	subscriptions map[*Subscription]struct{}
+
+	// These describe the backlog since it was last within its limit. Both hubs may change them.
+	overSince atomic.Pointer[time.Time]
+	peakBytes atomic.Int64
+}
+
+// burstTime is how long a reader's backlog may grow beyond its limit. One transaction can match many of its subscriptions before it can take any.
+const burstTime = 5 * time.Second
+
+// isFallingBehind reports whether so many more bytes would be a new peak, of a backlog that has been over a limit for longer than a burst.
+func (r *reader) isFallingBehind(more, limit int) bool {
+	bytes, since := r.backlogBytes.Load()+int64(more), r.overSince.Load()
+	switch {
+	case bytes <= int64(limit):
+		if since != nil {
+			r.overSince.Store(nil)
+		}
+	case since == nil:
+		r.overSince.Store(new(time.Now()))
+		r.peakBytes.Store(bytes)
+	case bytes > r.peakBytes.Load():
+		r.peakBytes.Store(bytes)
+		return time.Since(*since) >= burstTime
+	}
+	return false
 }
 
 // readers has each client's. Its lock is taken after a subscription's.

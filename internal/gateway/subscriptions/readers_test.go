@@ -12,7 +12,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // besideSlowReaders has one client read one subscription promptly, and three never. It returns how many of those have been ended.
@@ -96,7 +95,6 @@ func TestABurstForManySubscriptionsDoesNotEndAPromptConnection(t *testing.T) {
 
 // Each subscription has under 300 bytes waiting in the end, and the five together have had over 500 for six seconds.
 func TestASlowConnectionIsEndedAtOneBacklogForAllItsSubscriptions(t *testing.T) {
-	known.Bug(t, 440).FailsWith("none was ended")
 	ended := false
 	synctest.Test(t, func(t *testing.T) {
 		l := newFakeLog()

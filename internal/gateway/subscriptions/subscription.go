@@ -127,7 +127,7 @@ func (s *Subscription) reserve(m message) bool {
 func (s *Subscription) tryReserve(m message) (reserved, lacksMemory bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failure != nil || s.backlogBytes+len(m.json) > s.hub.config.BacklogBytes {
+	if limit := s.hub.config.BacklogBytes; s.failure != nil || s.backlogBytes+len(m.json) > limit || s.reader.isFallingBehind(len(m.json), limit) {
 		return false, false
 	}
 	if !s.hub.memory.Take(s.client, m.chargedBytes) {
