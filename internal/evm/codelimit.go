@@ -2,8 +2,12 @@ package evm
 
 import (
 	"fmt"
+	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/tracing"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -50,4 +54,32 @@ func (m *Machine) failForCode(env Env, msg *Message) *Result {
 	result := &Result{Err: ErrTooMuchCode, GasUsed: msg.Gas, PeakGas: msg.Gas, ReadNumber: true, ReadTime: true}
 	w.finish(result)
 	return result
+}
+
+// trackingFrames returns hooks, and a function that tells them how a run has ended which was unwound for its codes: each open frame fails with all its gas.
+func (m *Machine) trackingFrames(hooks *tracing.Hooks) (_ *tracing.Hooks, fail func(*Message)) {
+	if hooks == nil || hooks.OnExit == nil {
+		return hooks, func(*Message) {}
+	}
+	var open []uint64 // the gas of each frame
+	tracked := *hooks
+	tracked.OnEnter = func(depth int, kind byte, from, to common.Address, input []byte, gas uint64, value *big.Int) {
+		if open = append(open, gas); hooks.OnEnter != nil {
+			hooks.OnEnter(depth, kind, from, to, input, gas, value)
+		}
+	}
+	tracked.OnExit = func(depth int, output []byte, gasUsed uint64, err error, reverted bool) {
+		if !m.world.codes.exceeded() { // as it is unwound, the EVM says that its calls have succeeded
+			open = open[:len(open)-1]
+			hooks.OnExit(depth, output, gasUsed, err, reverted)
+		}
+	}
+	return &tracked, func(msg *Message) {
+		for depth, gas := range slices.Backward(open) {
+			hooks.OnExit(depth, nil, gas, ErrTooMuchCode, true)
+		}
+		if hooks.OnTxEnd != nil {
+			hooks.OnTxEnd(&types.Receipt{GasUsed: msg.Gas}, nil)
+		}
+	}
 }

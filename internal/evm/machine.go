@@ -197,12 +197,15 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 	if env.NoDeploy && hooks != nil {
 		hooks = m.showingDeployment(hooks)
 	}
+	hooks, failFrames := m.trackingFrames(hooks)
 	m.begin(env, msg, state, hooks)
 	defer func() {
 		switch r := recover(); r {
 		case nil:
 		case abort{}:
-			result = m.aborted(env, msg, msg.Gas)
+			if result = m.aborted(env, msg, msg.Gas); result.Err == ErrTooMuchCode {
+				failFrames(msg)
+			}
 		case overBudget{}:
 			result = &Result{OverBudget: true}
 		default:

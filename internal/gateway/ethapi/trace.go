@@ -61,6 +61,7 @@ type replay struct {
 	*simulation
 	origin *tracers.Context
 	config *traceConfig
+	isCall bool // and no saved transaction
 	// firstLog is the index in its block of the run's first log.
 	firstLog uint64
 	// codeBytes is how much code its last traced run loaded.
@@ -105,7 +106,7 @@ func (d debug) traceCall(ctx context.Context, args callArgs, at *blockRef, confi
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{simulation: s, origin: new(tracers.Context), config: config}
+	r := &replay{simulation: s, origin: new(tracers.Context), config: config, isCall: true}
 	if err := d.fetch(ctx, r); err != nil {
 		return nil, err
 	}
@@ -243,7 +244,7 @@ func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawM
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "execution timeout")
 	case result.Err != nil && result.PeakGas == 0: // the message is invalid, and never started
 		return nil, result.Err
-	case errors.Is(result.Err, evm.ErrTooMuchCode): // it stopped in the middle of its calls
+	case errors.Is(result.Err, evm.ErrTooMuchCode) && (r.isCall || r.config.Tracer == prestateTracer): // that tracer looks at more codes than the run
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", result.Err)
 	case r.config.Tracer == prestateTracer && 2*r.codeBytes > limits.TraceBytes:
 		return nil, traceTooLarge("it would hold the code of every contract")

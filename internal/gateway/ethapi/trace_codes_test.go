@@ -2,6 +2,7 @@ package ethapi
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,11 +11,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth/tracers"
+	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
-	"weft.dev/weft/lab/known"
 )
 
 // codeEverywhere is a state in which each address but the zero one has this code, followed by that address.
@@ -32,7 +33,6 @@ func (c codeEverywhere) Get(k entry.Key) (common.Hash, bool) {
 }
 
 func TestATransactionThatFailedForItsCodesHasATrace(t *testing.T) {
-	known.Bug(t, 457).FailsWith("it has no trace: code limit exceeded")
 	looks := program.New()
 	for i := range limits.Codes {
 		looks.Push(1000+i).Op(vm.EXTCODEHASH, vm.POP)
@@ -48,5 +48,25 @@ func TestATransactionThatFailedForItsCodesHasATrace(t *testing.T) {
 	}
 	if _, err := r.resultOf(tracer, result); err != nil {
 		t.Errorf("it has no trace: %v", err)
+	}
+}
+
+// The contract logs and calls another, which looks at the codes.
+func TestTheTraceOfATransactionThatFailedForItsCodesShowsNoEffect(t *testing.T) {
+	code := program.New().Op(vm.PUSH0, vm.PUSH0, vm.LOG0, vm.CALLDATASIZE)
+	call := program.New().Call(nil, common.Address{2}, 0, 0, 1, 0, 0).Op(vm.STOP).Bytes()
+	code.Push(code.Size() + 3 + len(call)).Op(vm.JUMPI).Append(call).Op(vm.JUMPDEST)
+	for i := range limits.Codes {
+		code.Push(1000+i).Op(vm.EXTCODEHASH, vm.POP)
+	}
+	tracer, err := tracers.DefaultDirectory.New("callTracer", new(tracers.Context), []byte(`{"withLog":true}`), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	evm.NewMachine(1).Trace(evm.Env{}, &evm.Message{To: &common.Address{1}, Gas: limits.TxGas}, codeEverywhere(code.Op(vm.STOP).Bytes()), tracer.Hooks)
+	trace, err := tracer.GetResult()
+	want := fmt.Sprintf(`["%#x",%[2]q,%[2]q]`, limits.TxGas, evm.ErrTooMuchCode)
+	if got := gjson.GetBytes(trace, "[gasUsed,error,calls.0.error,logs,calls.0.logs]").Raw; got != want {
+		t.Errorf("got %s and %v", trace, err)
 	}
 }
