@@ -14,7 +14,8 @@ Room is made for a whole message before any of it is written, so a socket that m
 `TestAPromptSocketGoesOnWhileReadsHaveItsClientsShareOfMemory` and `TestASocketThatIsOwedTooMuchIsToldWhy`, in `gateway/jsonrpc`, fail without the fix.
 
 ## Cost
-The reserve is half of `heldBytes`. A client that fills its share of that too, with dozens of sockets that it does not read, can still get a prompt one closed.
+The reserve is half of `heldBytes`.
 
-## Still open
-The fix does not cover a client that fills its reserve too. `TestAPromptSocketGoesOnWhileUnreadOnesHaveItsClientsReserve` shows that, and is expected to fail.
+## The residue: unread sockets filled the reserve too
+Whichever socket needed room next was closed, though it was read promptly. Now the client's sockets that have been borrowing longest are cut off in its place, if that is over a second (`jsonrpc/reserve.go`). They get no close frame, since they would not read as far.
+`TestAPromptSocketGoesOnWhileUnreadOnesHaveItsClientsReserve` lost only its mark. It has no real unread sockets, so `TestTheSocketThatHasBeenUnreadLongestMakesWay` checks who goes.

@@ -395,7 +395,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [436](bug-436-a-bad-sector-failed-a-recovery.md) | One bad sector in a survivor failed the whole recovery | fixed |
 | [437](bug-437-a-restore-could-not-link.md) | `weft restore` failed on a backup that another user had made | fixed |
 | [438](bug-438-an-old-file-names-live-nodes.md) | A node never found the network, though its file named nodes that were left | fixed |
-| [439](bug-439-a-backfill-dropped-sockets.md) | A client's backfill got its prompt sockets dropped | fixed, but for a client that fills its reserve too: [known issue](../docs/known-issues.md) |
+| [439](bug-439-a-backfill-dropped-sockets.md) | A client's backfill got its prompt sockets dropped | fixed |
 | [440](bug-440-a-slow-reader-ended-a-prompt-one.md) | A slow reader got a prompt reader's connection closed | fixed |
 | [441](bug-441-a-backfill-shut-out-recent-blocks.md) | While history was away, a backfill shut out its client's recent blocks | fixed |
 | [442](bug-442-traces-waited-for-another-group.md) | Traces that waited for a group shut out their client's other traces | fixed |

@@ -54,9 +54,11 @@ func (w coalescing) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 type coalescer struct {
 	net.Conn
 	// What is owed is taken from memory. Reads may have all of the client's share of that, and then it comes from reserve.
-	memory, reserve *share.Pool
-	client          string
-	stall           time.Duration
+	memory   *share.Pool
+	reserve  *reserve
+	isCutOff bool // by the reserve, whose lock guards it
+	client   string
+	stall    time.Duration
 	// messageDue is when the message being read must be complete; zero between messages. Only the reader uses it.
 	messageDue time.Time
 	// lastWrite is when the last system call ended. Only drain uses it.
@@ -78,7 +80,7 @@ type coalescer struct {
 }
 
 func newCoalescer(conn net.Conn, memory *share.Pool, client string, stall time.Duration) *coalescer {
-	c := &coalescer{Conn: conn, memory: memory, reserve: share.NewPool(0), client: client, stall: stall}
+	c := &coalescer{Conn: conn, memory: memory, reserve: newReserve(0), client: client, stall: stall}
 	c.changed.L = &c.mu
 	return c
 }
@@ -191,7 +193,7 @@ func (c *coalescer) owe(bytes int, mayOverdraw bool) bool {
 	case more == 0:
 	case more < 0:
 		repaid := min(-more, c.borrowed)
-		c.reserve.Return(c.client, repaid)
+		c.reserve.repay(c, repaid)
 		c.memory.Return(c.client, -more-repaid)
 		c.borrowed, c.taken = c.borrowed-repaid, c.taken+more+repaid
 	case mayOverdraw:
@@ -199,7 +201,7 @@ func (c *coalescer) owe(bytes int, mayOverdraw bool) bool {
 		c.taken += more
 	case c.memory.Take(c.client, more):
 		c.taken += more
-	case c.reserve.Take(c.client, more):
+	case c.reserve.lend(c, more):
 		c.borrowed += more
 	default:
 		return false

@@ -2,6 +2,8 @@ package jsonrpc
 
 import (
 	"context"
+	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -9,8 +11,8 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 func TestAPromptSocketGoesOnWhileReadsHaveItsClientsShareOfMemory(t *testing.T) {
@@ -55,11 +57,48 @@ func TestADrainingSocketThatStaysOpenSaysThatACallDidNotRun(t *testing.T) {
 }
 
 func TestAPromptSocketGoesOnWhileUnreadOnesHaveItsClientsReserve(t *testing.T) {
-	known.Bug(t, 439).FailsWith("close 1013")
 	s := newServer(t, cluster.Limits{HeldBytes: replyMemory}, largeReceipts)
 	conn := dial(t, s)
 	if !s.heldReplyBytes.Take("127.0.0.1", replyMemory*3/4) || !s.socketReserve.Take("127.0.0.1", replyMemory*3/8) {
 		t.Fatal("the unread sockets found no room")
 	}
 	exchangeOn(t, conn, request(1, "send", ""))
+}
+
+func TestTheSocketThatHasBeenUnreadLongestMakesWay(t *testing.T) {
+	const bytes = owedStepBytes
+	shared := newReserve(5 * bytes)
+	write := func() (client net.Conn, _ error) {
+		client, server := net.Pipe()
+		t.Cleanup(func() { client.Close() })
+		c := newCoalescer(server, share.NewPool(0), "a", stall)
+		c.reserve = shared
+		_, err := c.Write(make([]byte, bytes))
+		return client, err
+	}
+	age := func(by time.Duration) {
+		shared.mu.Lock()
+		defer shared.mu.Unlock()
+		for c, l := range shared.loans["a"] {
+			shared.loans["a"][c] = loan{l.bytes, l.since.Add(-by)}
+		}
+	}
+	var clients [3]net.Conn
+	for i := range clients {
+		clients[i], _ = write()
+		age(time.Millisecond)
+	}
+	age(-time.Hour)
+	if _, err := write(); err != errOwedTooMuch {
+		t.Fatalf("beside sockets that may yet be prompt, a write got %v", err)
+	}
+	age(time.Hour + promptTime)
+	prompt, _ := write()
+	eventually(t, "the oldest has repaid", func() bool { return shared.Held("a") == 3*bytes })
+	for i, client := range append(clients[:], prompt) {
+		if _, err := io.ReadFull(client, make([]byte, bytes)); (err != nil) != (i == 0) {
+			t.Fatalf("socket %d got %v", i, err)
+		}
+	}
+	eventually(t, "all has been repaid", func() bool { return shared.Held("a") == 0 })
 }

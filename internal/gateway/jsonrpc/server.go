@@ -83,7 +83,7 @@ type Server struct {
 	pauses                        pauses
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
-	socketReserve             *share.Pool // see coalescer
+	socketReserve             *reserve
 
 	http        *http.Server
 	openSockets tally
@@ -127,7 +127,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		subscriptions:  share.NewPool(limits.Subscriptions),
 		heldBytes:      share.NewPool(limits.HeldBytes),
 		heldReplyBytes: share.NewPool(limits.HeldBytes),
-		socketReserve:  share.NewPool(limits.HeldBytes / 2),
+		socketReserve:  newReserve(limits.HeldBytes / 2),
 		calls: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "weft_rpc_calls_total", Help: "JSON-RPC calls that ran, by kind: send or read.",
 		}, []string{"kind"}),
