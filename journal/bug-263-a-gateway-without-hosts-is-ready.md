@@ -28,5 +28,6 @@ A tester of suspected bugs cut that gateway off from the host, and it was still 
 In a network with one group the sequencers now ping the hosts too (`Env.WatchHosts`), and a gateway asks them as well as the other gateways. `TestTheOnlyGatewayTellsThatItIsCutOffFromTheOnlyGroup` fails without that. It costs each such sequencer a ping a second.
 Hosts that neither a gateway nor a sequencer reaches still count as down. A gateway that starts while it is cut off is still ready for the 6 s that the manual gives it.
 
-## Still open
-The fix does not cover a gateway's first 6 s. `TestAGatewayThatHasNeverReachedAHostIsNotReady` shows that, and is expected to fail.
+## The first 6 s
+A gateway now begins as not ready, until the first host answers it, or it finds that the only group is down for all. `TestAGatewayThatHasNeverReachedAHostIsNotReady` lost only its mark.
+A gateway that starts before the hosts is ready up to a second later than they are.

@@ -267,7 +267,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [260](bug-260-a-slow-clock-revokes-nothing.md) | `weft operator replace` on a slow clock left a lost certificate working, and said that it was revoked | fixed |
 | [261](bug-261-remove-without-the-authority.md) | `weft node remove` without `ca.key` failed after it had taken effect | fixed |
 | [262](bug-262-recovery-with-the-replicas-of-group-0.md) | `weft recover --machines` gave every group as many hosts as group 0 | fixed |
-| [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed, but for a gateway's first 6 s: [known issue](../docs/known-issues.md) |
+| [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
 | [264](bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
 | [265](bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
 | [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed; for a release's fork, a [known issue](../docs/known-issues.md) |

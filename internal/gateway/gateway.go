@@ -54,7 +54,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	defer cancel()
 	metering.Go(func() { meter.Run(ctx, env) })
 	go env.Network.Hail(ctx)
-	go readyWhileHostsAnswer(ctx, env)
+	readyWhileHostsAnswer(ctx, env)
 	readyUnlessTwin(ctx, env)
 	go readyOnceLed(ctx, env, meter, installed)
 	server := jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics)

@@ -15,18 +15,21 @@ import (
 // After this many rounds of pings without an answer, a gateway takes itself to be cut off from the hosts.
 const silentRounds = 6
 
-// readyWhileHostsAnswer keeps a gateway from being ready while no host at all answers it, until the context ends.
+// readyWhileHostsAnswer keeps a gateway from being ready until a host has answered it, and while none does, until the context ends.
 // One group that is down must not take every gateway from the load balancer. So if there is no other group, another gateway or a sequencer must reach it.
 func readyWhileHostsAnswer(ctx context.Context, env *node.Env) {
-	var cutOff atomic.Bool
+	var hasReached, isDownForAll, cutOff atomic.Bool
 	env.ReadyUnless(func() string {
-		if cutOff.Load() {
+		if cutOff.Load() || !hasReached.Load() && !isDownForAll.Load() {
 			return "no host answers this gateway: it is cut off from them, or they are all down"
 		}
 		return ""
 	})
-	env.WatchHosts(ctx, func(silent int) {
-		cutOff.Store(silent >= silentRounds && (env.Network.Groups() > 1 || anotherReachesHosts(env.Network)))
+	go env.WatchHosts(ctx, func() { hasReached.Store(true) }, func(silent int) {
+		isSilent := silent >= silentRounds || !hasReached.Load()
+		isExcused := isSilent && env.Network.Groups() == 1 && !anotherReachesHosts(env.Network)
+		isDownForAll.Store(isExcused)
+		cutOff.Store(silent >= silentRounds && !isExcused)
 	})
 }
 

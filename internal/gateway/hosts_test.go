@@ -13,7 +13,6 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/lab/known"
 )
 
 func awaitReason(t *testing.T, env *node.Env, words string) {
@@ -90,7 +89,6 @@ func TestTheOnlyGatewayTellsThatItIsCutOffFromTheOnlyGroup(t *testing.T) {
 }
 
 func TestAGatewayThatHasNeverReachedAHostIsNotReady(t *testing.T) {
-	known.Bug(t, 263).MayFailWith("it is ready, though no host runs") // not if it takes six seconds to find the leader
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
 	c.StartAll(cluster.Sequencer, roles.Run)
 	for gateway := c.Start("gateway-0", roles.Run); !strings.Contains(gateway.NotReady(), "no host"); time.Sleep(20 * time.Millisecond) {

@@ -64,7 +64,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		}
 	}
 	if env.Self.Role == cluster.Sequencer && env.Cluster.Groups == 1 { // so that a gateway can tell being cut off from the only group being down
-		go env.WatchHosts(ctx, func(int) {})
+		go env.WatchHosts(ctx, func() {}, func(int) {})
 	}
 	return byName[env.Self.Role](ctx, env)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +14,12 @@ import (
 
 // WatchHosts pings hosts once a second until the context ends, and has the node's health say whether any answers.
 // After each round it calls heard, with how many rounds in a row have had no answer.
-func (e *Env) WatchHosts(ctx context.Context, heard func(silentRounds int)) {
+// It calls reached at the very first answer.
+func (e *Env) WatchHosts(ctx context.Context, reached func(), heard func(silentRounds int)) {
 	var reaches atomic.Bool
 	e.OnHealth(func(health *protocol.HealthReply) { health.ReachesHosts = reaches.Load() })
 	var answered atomic.Pointer[peers.Member] // in this round
+	var first sync.Once
 	for silent := 0; ; {
 		hosts := e.Network.WithRole(cluster.Host)
 		if last := answered.Swap(nil); last != nil {
@@ -26,6 +29,7 @@ func (e *Env) WatchHosts(ctx context.Context, heard func(silentRounds int)) {
 			m.Peer.Ping(func(err error) {
 				if err == nil {
 					answered.Store(m)
+					first.Do(reached)
 				}
 			})
 		}
