@@ -1,6 +1,6 @@
 # Bug 72: resends feed an overload
 
-**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse, or takes more than a minute to get back in.
+**Open in part.** Refusals give true reasons, and a backlog's resends no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse.
 
 ## How it showed
 
@@ -62,12 +62,18 @@ These are single runs on real processes, on four cores that the client shared. T
 | 100 × 1,000 | 20,000 | 3 | 1 s | 160 a second | | 25 s |
 | 200 × 1,000 | 40,000 | 1 | 2 s | | | **4,376 receipts in 114 s** |
 
+### An idle pool, HTTP and batches
+
+Two more causes were removed later. Shed transactions got back in at a fixed 2,000 a second, even if the pool was idle. That rate now grows by as much with each second in which the pool has shed nothing, and refused nothing of that client. It falls back as soon as the pool does.
+And resends over HTTP or in batches were never put off. They now are, once they have been parsed, which costs each such send a hash and two locks.
+
+`TestABacklogThatWasShedGetsBackInWithinAMinute` lost only its mark. It and `TestResendsOverHTTPAndInBatchesArePutOffToo` fail without these changes. `TestWhatIsShedAgainAndAgainGetsInNoFaster` guards the overloaded case.
+
 ### What is left
 
-No gateway can make a call free, and none can slow down a client that ignores what it is told. So for any gateway some backlog is too large. Resends over HTTP or in batches are not put off.
-Lone ones over HTTP are bounded by `connections`, to an eighth of the sends that a client may have in flight.
+No gateway can make a call free, and none can slow down a client that ignores what it is told. So for any gateway some backlog is too large.
 
-The last row above shows both limits. Transactions that were shed unchecked get back in at the allowance's 2,000 a second, and shuffled chains can hardly run until nearly all are back. That took over a minute.
+The last row above is from before that. Transactions that were shed unchecked got back in at 2,000 a second, and shuffled chains can hardly run until nearly all are back. That took over a minute.
 By then the gateway could not keep up with the calls of the 150,000 that it refused in each round.
 
 ## Measurements
@@ -129,8 +135,7 @@ It was set for five cores and five more for the generator, and that run has not 
 
 The three tests in `txpool/shuffled_test.go` are for the chains. Without the first half, 1,514 to 1,961 of 2,000 transactions are left after 30 s, and with it none. The last test fails without the second half.
 
-`TestABacklogThatWasShedGetsBackInWithinAMinute`, in `jsonrpc/shed_test.go`, is expected to fail, and always does: 64,000 of 200,000 are still outside after a minute.
-`TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` keeps its mark too, though it passed in its last runs: whether it does depends on the speed of the machine. A run takes about 100 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
+`TestResendsDoNotKeepAnOverloadGoing` in `lab/cases/pool` keeps its mark, though it passed in its last runs: whether it does depends on the speed of the machine. A run takes about 100 s, 4.9 GB of memory and 1.2 GB of disk on four cores. It gives up after two minutes.
 
 ## Cost
 

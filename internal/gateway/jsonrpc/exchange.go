@@ -282,6 +282,10 @@ func (c *call) conclude(b, reply []byte, err error) []byte {
 func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]byte)) {
 	var over atomic.Bool
 	admitted, params := false, first(c.params, maxParams)
+	key, wasJudged := e.text.key, e.text.key != 0 && e.text.id == c.id && e.batchReads == nil // by putOffResend
+	if !wasJudged {
+		key = e.resends.keyOf(e.name, c)
+	}
 	c = &call{id: strings.Clone(c.id), method: strings.Clone(c.method)} // a long wait must not keep the request's text
 	ctx, handedOver := e.held.lend(ctx, c)
 	done := func(result Result, err error) {
@@ -304,11 +308,13 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 		done(nil, errAbandoned)
 	} else if !e.from.Allow() {
 		done(nil, e.exceeded("rate"))
+	} else if !wasJudged && e.putOffCall(e.name, key, done) {
+		share.HandOver(ctx)
 	} else if admitted = e.sends.Take(e.name, 1); !admitted {
 		done(nil, e.exceeded("sends in flight"))
 	} else {
 		e.calls.WithLabelValues("send").Inc()
-		send(share.WithUnread(ctx, e.unread), params, done)
+		e.resends.watched(send, e.name, key)(share.WithUnread(ctx, e.unread), params, done)
 	}
 }
 

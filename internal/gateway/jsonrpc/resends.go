@@ -34,13 +34,14 @@ const (
 // resends keeps a backlog from feeding an overload.
 //
 // Clients with a fixed time-out call at a rate that goes with their backlog. If the gateway can't read as fast, each answer is
-// later than its time-out, so no receipt counts and the backlog stays for good. So a socket's send that was last answered "unknown"
-// is served again only within its client's allowance. Beyond that it is put off: it is not even parsed, and gets "unknown" at its time-out.
+// later than its time-out, so no receipt counts and the backlog stays for good. So a send that was last answered "unknown"
+// is served again only within its client's allowance. Beyond that it is put off: it gets "unknown" at its time-out, and a socket's lone send is not even parsed.
 // That answer promises nothing, so nothing here can make one wrong. A send whose outcome has come is served, whichever call got that: see Server.Ended.
 //
 // A transaction that the pool has goes on without its resends. One that the pool has shed needs them, and so do its sender's later nonces.
 // So those that were shed may overdraw the allowance by a second burst, and the others are served only while it is in credit.
 // Hence no resend that changes nothing keeps out one that does, and once the pool has room, those that were shed grow fewer with each that is served.
+// That overdraft is repaid faster with each second in which the pool turns none away, so an idle pool does not wait for its backlog.
 type resends struct {
 	room             *share.Pool // for those that are put off, so that they keep out no new send
 	seed             maphash.Seed
@@ -52,6 +53,7 @@ type resends struct {
 	began      time.Time                  // young did
 	due        map[time.Duration][]putOff // by time since epoch, each with a timer
 	epoch      time.Time
+	shedAt     time.Time // when the pool last shed a transaction that nobody waited for
 }
 
 type resendGeneration struct {
@@ -78,14 +80,17 @@ type unknownSend struct {
 type allowance struct {
 	left float64
 	at   time.Time
+	// turnedAwayAt is when the pool last shed or refused one of the client's sends, or else when the allowance was made.
+	turnedAwayAt time.Time
 }
 
-// A putOff counts as one of its socket's calls.
+// A putOff is a resend that waits for its time-out.
 type putOff struct {
-	socket *socket
 	client string
-	id     string
 	hash   common.Hash
+	done   func(Result, error) // nil for a socket's lone send, which has the rest, and counts as one of that socket's calls
+	socket *socket
+	id     string
 }
 
 func newResends(most int) *resends {
@@ -111,6 +116,11 @@ func (r *resends) textOf(client string, request []byte) sendText {
 	return sendText{key | 1, string(rest[:n])}
 }
 
+// keyOf is for a send that has had to be parsed.
+func (r *resends) keyOf(client string, c *call) uint64 {
+	return maphash.Comparable(r.seed, [3]string{client, c.method, c.params.Raw})
+}
+
 // plainID returns the length of the whole number, or the string without escapes, that begins a text, or 0.
 func plainID(text []byte) int {
 	for i, c := range text {
@@ -130,13 +140,17 @@ func plainID(text []byte) int {
 func (r *resends) watched(send Send, client string, key uint64) Send {
 	return func(ctx context.Context, params []gjson.Result, done func(Result, error)) {
 		send(ctx, params, func(result Result, err error) {
+			now, isTurnedAway := time.Now(), err != nil
 			r.mu.Lock()
-			r.age(time.Now())
+			r.age(now)
 			r.forget(key)
 			if failure, ok := errors.AsType[*Error](err); ok && failure.Patience > 0 {
-				r.young.sends[key] = unknownSend{failure.Hash, failure.Patience, failure.Shed}
-			} else if a := r.young.allowances[client]; a != nil && err == nil {
+				r.young.sends[key], isTurnedAway = unknownSend{failure.Hash, failure.Patience, failure.Shed}, failure.Shed
+			}
+			if a := r.young.allowances[client]; a != nil && err == nil {
 				a.left += resendsPerReceipt
+			} else if a != nil && isTurnedAway {
+				a.turnedAwayAt = now
 			}
 			r.mu.Unlock()
 			done(result, err)
@@ -162,7 +176,10 @@ func (r *resends) end(hash common.Hash) { r.note(hash, withOutcome) }
 func (r *resends) note(hash common.Hash, how ending) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.age(time.Now())
+	now := time.Now()
+	if r.age(now); how == shed {
+		r.shedAt = now
+	}
 	if r.endingOf(hash) != withOutcome {
 		r.young.ended[hash] = how
 	}
@@ -214,11 +231,15 @@ func (r *resends) isExcess(client string, key uint64, now time.Time) (unknownSen
 	a := r.young.allowances[client]
 	if a == nil {
 		if a = r.old.allowances[client]; a == nil {
-			a = &allowance{r.burst, now}
+			a = &allowance{r.burst, now, now}
 		}
 		r.young.allowances[client] = a
 	}
-	a.left, a.at = min(a.left+now.Sub(a.at).Seconds()*r.perSecond, r.burst), now
+	earned, calmSeconds := now.Sub(a.at).Seconds()*r.perSecond, min(now.Sub(a.turnedAwayAt), now.Sub(r.shedAt))/time.Second
+	if a.left < 0 && calmSeconds > 0 {
+		a.left = min(a.left+earned*float64(calmSeconds), 0)
+	}
+	a.left, a.at = min(a.left+earned, r.burst), now
 	available := a.left
 	if send.isShed {
 		available += r.burst
@@ -241,18 +262,37 @@ func (s *Server) putOffResend(k *socket, name string, from *client, text sendTex
 		r.room.Return(name, 1)
 		return false
 	}
-	at := (now.Sub(r.epoch) + min(send.patience, longestPutOff)).Truncate(putOffEvery) + putOffEvery
+	s.putOff(now, send.patience, putOff{client: name, hash: send.hash, socket: k, id: text.id})
+	return true
+}
+
+// putOffCall is putOffResend for a send that has been parsed, as over HTTP or in a batch.
+func (s *Server) putOffCall(client string, key uint64, done func(Result, error)) bool {
+	now := time.Now()
+	send, isExcess := s.resends.isExcess(client, key, now)
+	if !isExcess || !s.resends.room.Take(client, 1) {
+		return false
+	}
+	s.putOff(now, send.patience, putOff{client: client, hash: send.hash, done: done})
+	return true
+}
+
+func (s *Server) putOff(now time.Time, patience time.Duration, c putOff) {
+	r := s.resends
+	at := (now.Sub(r.epoch) + min(patience, longestPutOff)).Truncate(putOffEvery) + putOffEvery
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	calls := r.due[at]
 	if calls == nil {
 		time.AfterFunc(at-now.Sub(r.epoch), func() { s.answerPutOff(at) })
 	}
-	r.due[at] = append(calls, putOff{k, name, text.id, send.hash})
-	return true
+	r.due[at] = append(calls, c)
 }
 
-var putOffError = `{"code":` + strconv.Itoa(Unknown) + `,"message":"outcome unknown (too many resends): transaction 0x`
+// The transaction's hash stands between these.
+const putOffStart, putOffEnd = "outcome unknown (too many resends): transaction ", " may or may not execute: send the same bytes again"
+
+var putOffError = `{"code":` + strconv.Itoa(Unknown) + `,"message":"` + putOffStart + "0x"
 
 func (s *Server) answerPutOff(at time.Duration) {
 	s.resends.mu.Lock()
@@ -264,10 +304,14 @@ func (s *Server) answerPutOff(at time.Duration) {
 	var b []byte
 	for i := range calls {
 		c := &calls[i]
+		if s.resends.room.Return(c.client, 1); c.done != nil {
+			hash := c.hash.Hex()
+			c.done(nil, &Error{Code: Unknown, Message: putOffStart + hash + putOffEnd, Data: hash})
+			continue
+		}
 		b = hex.AppendEncode(append(appendReply(b[:0], c.id, "error"), putOffError...), c.hash[:])
-		b = hex.AppendEncode(append(b, ` may or may not execute: send the same bytes again","data":"0x`...), c.hash[:])
+		b = hex.AppendEncode(append(b, putOffEnd+`","data":"0x`...), c.hash[:])
 		b = append(b, `"}}`...)
-		s.resends.room.Return(c.client, 1)
 		c.socket.push(b)
 		c.socket.calls.end()
 	}

@@ -162,3 +162,32 @@ func TestOnlyAPlainIDIsCutOutOfARequest(t *testing.T) {
 		t.Errorf("an inner id is cut out: %+v", got)
 	}
 }
+
+func TestResendsOverHTTPAndInBatchesArePutOffToo(t *testing.T) {
+	for _, way := range []string{"HTTP", "HTTP batch", "WebSocket batch"} {
+		b := newBacklog(t)
+		ask := func(id int) gjson.Result {
+			body := request(id, "send", "1")
+			switch way {
+			case "HTTP":
+				_, reply := post(b.server, "/", body)
+				return gjson.Parse(reply)
+			case "HTTP batch":
+				_, reply := post(b.server, "/", "["+body+"]")
+				return gjson.Get(reply, "0")
+			}
+			return exchangeOn(t, b.conn, "["+body+"]").Get("0")
+		}
+		for id := range 10 {
+			if got, want := ask(id).Get("[id,error.code,error.data]").Raw, fmt.Sprintf(`[%d,%d,"%s"]`, id, Unknown, common.Hash{1}); got != want {
+				t.Fatalf("%s: got %s, want %s", way, got, want)
+			}
+		}
+		if b.end(1); b.served != 3 {
+			t.Errorf("%s: %d were served, with an allowance of two resends", way, b.served)
+		}
+		if reply := ask(10); !reply.Get("result").Bool() || b.server.resends.room.Free() != 2*b.server.limits.Sends {
+			t.Errorf("%s: after its end it got %s, or some are still counted as put off", way, reply.Raw)
+		}
+	}
+}

@@ -3,12 +3,11 @@ package jsonrpc
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/gjson"
-
-	"weft.dev/weft/lab/known"
 )
 
 // A resender is one client with an allowance of two, which does not grow. A transaction's number is its key.
@@ -82,7 +81,6 @@ func TestACopyThatIsDroppedHidesNoOutcome(t *testing.T) {
 // The pool is idle, and has shed long chains of nonces that came out of order. So hardly any can run until nearly all are back,
 // and no receipt adds to the allowance. Their client sends each again every two seconds.
 func TestABacklogThatWasShedGetsBackInWithinAMinute(t *testing.T) {
-	known.Bug(t, 72).FailsWith("have not reached the pool again")
 	const backlog = 200_000
 	r, left := newResends(2*backlog), map[uint64]bool{}
 	now := time.Now()
@@ -102,4 +100,23 @@ func TestABacklogThatWasShedGetsBackInWithinAMinute(t *testing.T) {
 	if len(left) > 0 {
 		t.Errorf("after a minute, %d of %d have not reached the pool again", len(left), backlog)
 	}
+}
+
+func TestWhatIsShedAgainAndAgainGetsInNoFaster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds = 60
+		r, served := newResender(t), 0
+		r.server.resends.burst, r.server.resends.perSecond = 100, 10
+		r.unknown(1, true)
+		for range seconds * 100 {
+			time.Sleep(time.Second / 100)
+			if _, isExcess := r.server.resends.isExcess("a", 1, time.Now()); !isExcess {
+				r.unknown(1, true)
+				served++
+			}
+		}
+		if served > 2*100+seconds*10 {
+			t.Errorf("%d were served", served)
+		}
+	})
 }

@@ -122,9 +122,6 @@ func (e *exchange) start() {
 	k, parsed := e.socket, e.parse()
 	if c, err := parseCall(parsed.Result); parsed.err == nil && err == nil && e.api.Sends[c.method] != nil {
 		send := e.api.Sends[c.method]
-		if e.text.key != 0 && e.text.id == c.id {
-			send = e.resends.watched(send, e.name, e.text.key)
-		}
 		weight := 1 + len(c.id)/waitBytes
 		wait := e.waitingSends.join(k.running, e.name, weight, &k.latestWait)
 		e.send(wait.ctx, &c, send, func(reply []byte) {
