@@ -48,3 +48,10 @@ So if the estimate's run differs at all from that with all the gas, a second sea
 They are judged as words are, so a coin that is tossed with the gas is still left out. `TestAnEstimateCoversAChoiceThatSharesItsWordWithTheGas` lost only its mark. It and `TestAnEstimateCoversABranchThatSharesItsSlotWithTheGas` fail without this.
 
 A contract that records its gas costs two more runs with a tracer, or some dozens if it also chooses by it. What such a contract merely computes from its gas differs with any amount, so no estimate can keep it.
+
+## A regression: a job that stops when its gas runs low
+A tester of estimates had a keeper's loop go through 4,200 entries while it had gas to spare. With its estimate it did only 4,000, where the second release is right.
+The probes went down to half of the gas, which was less than the job needed. So its cursor changed in each, and passed for a record of the gas.
+
+A probe now counts only if it has done at least as much work as the run with all the gas. To probe only above what that run used was not built: such a loop keeps a reserve, and stops early there too.
+`TestAnEstimateCoversAllOfAJobThatStopsWhenItsGasRunsLow` fails without it.

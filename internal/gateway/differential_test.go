@@ -348,3 +348,17 @@ func TestAnEstimateCoversABranchThatSharesItsSlotWithTheGas(t *testing.T) {
 		t.Errorf("with the estimate of %d it stored %x", gas, word)
 	}
 }
+
+// A keeper's job goes through as many entries as its gas allows, and logs how many are left.
+func TestAnEstimateCoversAllOfAJobThatStopsWhenItsGasRunsLow(t *testing.T) {
+	u := newUser(t)
+	loop, again := program.New().Push(400).Jumpdest()
+	loop.Op(vm.DUP1, vm.SLOAD, vm.POP).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(200_000).Op(vm.GAS, vm.GT, vm.MUL).Push(again).Op(vm.JUMPI)
+	job := u.deploy(loop.Op(vm.PUSH0, vm.PUSH0, vm.LOG1))
+	for _, most := range []hexutil.Uint64{1_100_000, 1_500_000} {
+		gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": job, "gas": most}))
+		receipt := u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: job, Gas: gas}))
+		u.nonce++
+		u.equal("the entries that are left", number(receipt.Get("logs.0.topics.0")), 0)
+	}
+}

@@ -21,6 +21,7 @@ type effects struct {
 	parts        []uint32
 	digest       uint64 // of the writes, in any order, and the logs
 	failedFrames int
+	work         uint64 // in gas
 }
 
 var digestSeed = maphash.MakeSeed()
@@ -49,6 +50,7 @@ func effectsOf(result *evm.Result) (e effects) {
 		}
 	}
 	e.shape.succeeded, e.shape.logs, e.shape.parts, e.failedFrames = result.Err == nil, len(result.Logs), len(e.parts), result.FailedFrames
+	e.work = result.PeakGas
 	return e
 }
 
@@ -84,6 +86,7 @@ const gasProbes = 20
 
 // A gasProber finds out which parts of a call's effects merely record the gas that is left. It runs the call with less and less, down to half
 // of the most. A part that changes at once, or more than once, follows the gas. One that changes only once shows that some gas was needed.
+// A run that does less work shows nothing: its results may differ because it has stopped early.
 type gasProber struct {
 	run       func(gas uint64) (effects, error)
 	most      uint64
@@ -120,7 +123,7 @@ func (e *effects) isLike(all *effects) bool {
 func (p *gasProber) probe() error {
 	step := p.most / 2 / gasProbes
 	next, err := p.run(p.most - 1 - p.probes*step - entry.Mix(1, p.probes)%(step/2+1)) // so that its low bits vary too
-	if p.probes++; err != nil || !next.isLike(&p.all) {
+	if p.probes++; err != nil || !next.isLike(&p.all) || next.work < p.all.work {
 		return err
 	}
 	weight := uint8(1)
