@@ -13,7 +13,7 @@ Once a transaction comes to the quota after being held up for longer than that, 
 `TestABacklogWaitsForTheQuotaOfGasThatWentUnused`, in `gateway/txpool`, fails without the fix.
 
 ## Cost
-For that time, a client that really is over its quota waits too, as far as there is room. A gateway that had none of the backlog still refuses the team while another's backlog takes its gas.
+For that time, a client that really is over its quota waits too, as far as there is room.
 
 ## Three delays that the fix missed
 A tester of the fix still got a team at 45% of its quota refused after a pause of 10 s, at one gateway.
@@ -28,5 +28,7 @@ A tester of the fix still got a team at 45% of its quota refused after a pause o
 Remembering a client for all ten times the delay was tried first. The first test caught it: a burst long after the backlog was not refused.
 The cost above now also follows any transaction that took over 2 s to end, and any that came within a second of a gateway's pause.
 
-## Still open
-The fix does not cover a backlog at another gateway. `TestABacklogAtOneGatewayGetsNothingRefusedAtAnother` shows that, and is expected to fail.
+## A backlog at another gateway
+A backlog kept the team's bucket full, so a gateway that had none of it refused the team. Now a client that is catching up waits as soon as it owes a quarter of the burst (`HasSpareGas`).
+The backlog still gets the whole rate that new transactions leave, and ends at most 1.5 s later. `TestABacklogAtOneGatewayGetsNothingRefusedAtAnother` lost only its mark.
+Gateways hear of each other's gas twice a second. So by arithmetic, backlogs at four gateways or more can still fill the bucket for a moment.

@@ -418,7 +418,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
-| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed, but for a backlog at another gateway: [known issue](../docs/known-issues.md) |
+| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed |
 | [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
 | [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
 | [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |

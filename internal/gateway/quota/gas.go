@@ -3,6 +3,7 @@ package quota
 import (
 	"time"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -46,6 +47,31 @@ func (b *bucket) add(ip string, gas int64) {
 	b.level += b.debt.Rest + min(b.debt.ByIP[ip], b.mostOfOne)
 }
 
+// A backlog may owe only the room that others leave, divided by backlogParts.
+const backlogParts = 4
+
+// HasSpareGas reports whether a client with a backlog may have more of it admitted. If that filled the bucket, other gateways would refuse the client's new transactions.
+func (m *Meter) HasSpareGas(client string, tx *evm.Tx) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.payerOf(client, tx.To)
+	if p.Quota.GasPerSecond == cluster.Unlimited || p.Quota.GasPerSecond == 0 {
+		return true
+	}
+	p.gas.drain(p.Quota, m.now())
+	owed, owedByOthers := p.gas.debt.Rest, p.gas.level-p.gas.debt.Rest
+	if p.ip != "" {
+		owed, owedByOthers = p.gas.debts(p.ip)
+	}
+	return owed <= max(burstOf(p.Quota)-owedByOthers, 0)/backlogParts
+}
+
+// debts returns what an IP address owes, and what others owe as it sees that.
+func (b *bucket) debts(ip string) (own, others int64) {
+	own = b.debt.ByIP[ip]
+	return own, b.level - min(own, b.mostOfOne)
+}
+
 // checkGas lets any transaction go while there is some room, so one larger than the burst is not shut out for ever.
 //
 // An IP address must also owe less than the room that is left. The bucket drains equally for all that
@@ -58,8 +84,7 @@ func (p payer) checkGas() (refusal *protocol.Refusal) {
 	if perSecond == 0 {
 		return p.refusal("has a quota of 0 gas a second")
 	}
-	owed := p.gas.debt.ByIP[p.ip]
-	owedByOthers := p.gas.level - min(owed, p.gas.mostOfOne)
+	owed, owedByOthers := p.gas.debts(p.ip)
 	room := burstOf(p.Quota) - owedByOthers - owed
 	switch {
 	case owed < room:

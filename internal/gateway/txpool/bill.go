@@ -79,13 +79,16 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 	if j.exposure == unsent {
 		j.settle(nil)
 	}
+	if p.noteDelay(j); p.isCatchingUp(j.client) && p.config.HasSpareGas != nil && j.charge == nil && !p.config.HasSpareGas(j.client.name, j.tx) {
+		return nil, protocol.Postponed
+	}
 	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
 	if refusal == protocol.Postponed && j.charge != nil { // it must not wait for its own earlier admission to end
 		j.settle(nil)
 		charge, refusal = p.config.Admit(j.client.name, j.tx, result)
 	}
 	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
-	if p.noteDelay(j); isOverRate && p.isCatchingUp(j.client) {
+	if isOverRate && p.isCatchingUp(j.client) {
 		refusal.Counted.Withdraw()
 		return nil, protocol.Postponed
 	}

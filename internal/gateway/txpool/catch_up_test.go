@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
-	"weft.dev/weft/lab/known"
 )
 
 func TestABacklogWaitsForTheQuotaOfGasThatWentUnused(t *testing.T) {
@@ -47,7 +46,6 @@ func TestABacklogWaitsForTheQuotaOfGasThatWentUnused(t *testing.T) {
 
 // The one meter stands for the team's account, which all gateways read.
 func TestABacklogAtOneGatewayGetsNothingRefusedAtAnother(t *testing.T) {
-	known.Bug(t, 463).FailsWith("quota exceeded")
 	synctest.Test(t, func(t *testing.T) {
 		n := startAlone(t, setup{gateways: 2})
 		meter := quota.NewMeter(cluster.Quota{GasPerSecond: 1_000_000, StateBytes: cluster.Unlimited})

@@ -274,8 +274,9 @@ func (d *node) startGateway(waiting int) {
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
-		Payer:   func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
-		Charged: func(string, *evm.Tx) protocol.Payer { return g.payer },
+		HasSpareGas: func(client string, tx *evm.Tx) bool { return g.meter == nil || g.meter.HasSpareGas(client, tx) },
+		Payer:       func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
+		Charged:     func(string, *evm.Tx) protocol.Payer { return g.payer },
 		Dropped: func(hash common.Hash, isShed bool) {
 			if g.onDrop != nil {
 				g.onDrop(hash, isShed)

@@ -81,6 +81,8 @@ type Config struct {
 	Extend func(client string, tx *evm.Tx, more protocol.Addition) (spare protocol.Addition, release func(), refusal *protocol.Refusal)
 	// MayLead, if set, says whether Admit has room to spare for a transaction that is so many nonces ahead of its turn.
 	MayLead func(client string, tx *evm.Tx, nonces uint64) bool
+	// HasSpareGas, if set, says whether a client that is catching up may ask Admit.
+	HasSpareGas func(client string, tx *evm.Tx) bool
 	// Payer, if set, names the stake that a transaction would take. A client has one for each of its sponsors.
 	Payer func(client string, tx *evm.Tx) string
 	// Charged, if set, follows Admit, and says whom that has charged.
