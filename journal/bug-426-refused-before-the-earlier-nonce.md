@@ -14,11 +14,12 @@ The test found the reverse too. The later nonce can come first, and holds its sh
 `TestANonceIsNotRefusedForStateThatAnotherOfItsSenderAdds`, in `gateway/txpool`, fails in both orders without the fix.
 
 ## Cost
-Near a full quota, a sender's nonces go one at a time, and one that was overtaken waits for about 0.4 s. What other senders of the team have under way still counts against the quota as it was predicted.
+Near a full quota, a sender's nonces go one at a time, and one that was overtaken waits for about 0.4 s.
 
 ## A gap in the first fix
 A tester sent eight such nonces in random order, and 1 to 5 of 60 senders were still refused. The pool looked for later nonces before the dry run, and one could be admitted during it.
 It now looks in the very step in which the quota refuses. `TestANonceIsNotRefusedForALaterOneThatIsAdmittedDuringItsDryRun` fails without that.
 
-## Still open
-The fix does not cover other senders' predicted charges. `TestASenderIsNotRefusedForStateThatAnotherOfItsTeamAdds` shows that, and is expected to fail.
+## Other senders' predicted state
+Two senders that filled the same slots each counted as adding them. A refusal now says if there would be room but for what unfinished transactions are expected to add. Its job then rests, and is judged again, up to eight times in about a second.
+`TestASenderIsNotRefusedForStateThatAnotherOfItsTeamAdds` lost only its mark. A transaction that takes longer than that keeps the room that it was given, and the refusal stands.

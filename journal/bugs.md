@@ -385,7 +385,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [423](bug-423-a-drop-outlived-a-recovery.md) | A recovered network gave up its new blocks | fixed |
 | [424](bug-424-a-drop-outran-the-usable-snapshot.md) | A drop just after a round of snapshots left nothing to recover | fixed |
 | [425](bug-425-a-repeated-recovery-lost-an-index.md) | A repeated recovery lost the index of dropped blocks | fixed |
-| [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed, but for other senders' predicted charges: [known issue](../docs/known-issues.md) |
+| [426](bug-426-refused-before-the-earlier-nonce.md) | A nonce was refused for what the one before it ruled out | fixed |
 | [430](bug-430-replace-undoes-an-edit.md) | `weft node replace` undid edits of the cluster file, such as `requireKey` | fixed |
 | [431](bug-431-an-empty-node-believes-another-log.md) | An empty node believed a node of another log, and that stopped the running log | fixed |
 | [432](bug-432-reads-hang-with-one-voter-left.md) | Going from two sequencers to one, under reads, hung the network | fixed |

@@ -29,6 +29,7 @@ func (m *Meter) addCharge(p payer, usage protocol.Usage, now time.Time) *charge 
 	c := &charge{team: p.team, ip: p.sharingIP(), gasPerSecond: p.Quota.GasPerSecond, at: now, index: len(m.charges)}
 	m.charges = append(m.charges, c)
 	c.set(usage)
+	p.predictedBytes += usage.StateBytes
 	return c
 }
 
@@ -43,6 +44,7 @@ func (c *charge) set(usage protocol.Usage) {
 
 // endCharge takes the outcome that Admit's caller has given.
 func (m *Meter) endCharge(c *charge, o *entry.Outcome) {
+	c.team.predictedBytes -= c.usage.StateBytes
 	if o == nil || o.Verdict == entry.Void {
 		c.set(protocol.Usage{})
 		m.removeCharge(c)

@@ -84,6 +84,8 @@ type team struct {
 	total     protocol.Usage
 	stateByIP map[string]int64
 	gas       bucket
+	// predictedBytes is the part of that state whose transactions have not ended.
+	predictedBytes int64
 
 	ceilings map[string]int64 // on the state of IP addresses. See noteExcess
 
@@ -275,6 +277,9 @@ func (m *Meter) checkAddition(p payer, tx *evm.Tx, bytes int64, deploys bool) *p
 	refusal := p.checkState(bytes)
 	if refusal != nil && m.credits.shouldWait(p, tx, m.now()) {
 		return protocol.Postponed
+	}
+	if refusal != nil && p.predictedBytes > 0 {
+		refusal.OfPredictions = p.hasRoomFor(bytes - p.predictedBytes)
 	}
 	return refusal
 }

@@ -73,6 +73,9 @@ func (p *Pool) judgeDryRun(j *job, run DryRun, err error) {
 	case refusal != nil && refusal.OfRun && j.sender.hasSentAhead(j):
 		refusal.Counted.Withdraw()
 		p.restForSender(j)
+	case refusal != nil && refusal.OfPredictions && j.nature.dryRuns < mostDryRuns: // others may be about to fill the same slots, or to fail
+		refusal.Counted.Withdraw()
+		p.restAfterDryRun(j)
 	case refusal != nil:
 		p.refuseAsked(j, refusal, p.confirmRefusal)
 	case j.nature.dryRuns == mostDryRuns:
@@ -85,9 +88,13 @@ func (p *Pool) judgeDryRun(j *job, run DryRun, err error) {
 			p.cache.Learn(p.cache.Tag(&run.Accesses[i].Key), run.Accesses[i].Before, run.After)
 		}
 		j.nature.funded, j.needs = true, protocol.Addition{}
-		p.restFor(j, forDryRun, min(shortestRest<<j.nature.dryRuns, longestRest))
-		j.nature.dryRuns++
+		p.restAfterDryRun(j)
 	}
+}
+
+func (p *Pool) restAfterDryRun(j *job) {
+	p.restFor(j, forDryRun, min(shortestRest<<j.nature.dryRuns, longestRest))
+	j.nature.dryRuns++
 }
 
 // refusalFor returns what a dry run's result calls for, or nil.

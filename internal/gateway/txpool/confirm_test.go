@@ -17,7 +17,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // The faucet is heavy, appends its caller to a list, and always pays 100 wei.
@@ -142,7 +141,6 @@ func TestATrueRefusalComesThoughLaterNoncesAreAdmitted(t *testing.T) {
 
 // Both senders fill the same slots, so only one adds state.
 func TestASenderIsNotRefusedForStateThatAnotherOfItsTeamAdds(t *testing.T) {
-	known.Bug(t, 426).FailsWith("quota exceeded")
 	shared, code := addressIn(0, "shared"), program.New()
 	for slot := range 30 {
 		code.Sstore(1+slot, 1)

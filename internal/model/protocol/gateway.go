@@ -18,6 +18,8 @@ type Refusal struct {
 	Counted interface{ Withdraw() } `msg:"-"`
 	// OfRun means that the quota refuses for what a run did, so that another run might pass.
 	OfRun bool `msg:"-"`
+	// OfPredictions means that there would be room but for the state that unfinished transactions are expected to add.
+	OfPredictions bool `msg:"-"`
 }
 
 func (r *Refusal) Error() string { return r.Message }
