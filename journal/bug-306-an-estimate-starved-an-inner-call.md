@@ -44,7 +44,7 @@ A word that differs is now looked at in up to 20 runs, with uneven amounts down 
 ## The last residue: a choice in the word that holds the gas
 Leaving a word out also left out a flag that was packed into it. To compare bytes or bits was worked through, and fails: the highest bit of the gas looks just like such a flag.
 
-So if the estimate's run differs at all from that with all the gas, a second search compares the choices themselves: how each comparison and each branch came out, by its place in the code (`choices`, in `ethapi/effects.go`).
+So if the estimate's run differs at all from that with all the gas, a second search compares the choices themselves: how each comparison and each branch came out, by its place in the code (`evm.Choices`).
 They are judged as words are, so a coin that is tossed with the gas is still left out. `TestAnEstimateCoversAChoiceThatSharesItsWordWithTheGas` lost only its mark. It and `TestAnEstimateCoversABranchThatSharesItsSlotWithTheGas` fail without this.
 
 A contract that records its gas costs two more runs with a tracer, or some dozens if it also chooses by it. What such a contract merely computes from its gas differs with any amount, so no estimate can keep it.

@@ -337,10 +337,10 @@ func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, erro
 // choicesWith is effectsWith, and counts the run's choices too.
 func (s *simulation) choicesWith(ctx context.Context, gas uint64) (effects, error) {
 	s.message.Gas = gas
-	var made choices
+	var made evm.Choices
 	result, err := s.observe(ctx, func() *tracing.Hooks {
-		made = choices{}
-		return made.hooks()
+		made = evm.Choices{}
+		return made.Hooks()
 	})
 	if err != nil {
 		return effects{}, err

@@ -4,9 +4,6 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/core/tracing"
-	"github.com/ethereum/go-ethereum/core/vm"
-
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -54,28 +51,8 @@ func effectsOf(result *evm.Result) (e effects) {
 	return e
 }
 
-// choices sum up how a run's comparisons and branches came out, by their places in the code.
-type choices [256]uint64
-
-func (c *choices) hooks() *tracing.Hooks {
-	hasCompared := false
-	return &tracing.Hooks{OnOpcode: func(pc uint64, op byte, _, _ uint64, scope tracing.OpContext, _ []byte, _ int, err error) {
-		note := func(fromTop int) {
-			stack, place := scope.StackData(), &c[pc%uint64(len(c))]
-			*place = entry.Mix(*place, 1+uint64(min(stack[len(stack)-fromTop].BitLen(), 1)))
-		}
-		if hasCompared {
-			note(1)
-		}
-		if err == nil && vm.OpCode(op) == vm.JUMPI {
-			note(2)
-		}
-		hasCompared = err == nil && vm.LT <= vm.OpCode(op) && vm.OpCode(op) <= vm.ISZERO
-	}}
-}
-
 // add has a run's choices count among its effects.
-func (e *effects) add(c *choices) {
+func (e *effects) add(c *evm.Choices) {
 	for _, place := range c {
 		e.parts, e.digest = append(e.parts, uint32(place)), entry.Mix(e.digest, place)
 	}
