@@ -39,7 +39,7 @@ A tester of that fix started a whole group as after a power cut, with the wrong 
 
 The mistake was to sort silent replicas into those that may yet answer and those that are down. Now every replica that gives no answer is waited for, within the same 3 s. The test has a third case, which fails without this.
 
-The tester's case now passes, 3 times of 3, if the replicas were stopped gently. **As written it still fails.** There the kill costs the replicas all that they had stored, so they copy the wrong host's snapshot, which is what is left of [bug 361](bug-361-a-replica-copied-unconfirmed-results.md).
+The tester's case now passes, 3 times of 3, if the replicas were stopped gently. As written it still failed. There the kill costs the replicas all that they had stored, so they copied the wrong host's snapshot. It passes since the second fix of [bug 361](bug-361-a-replica-copied-unconfirmed-results.md).
 
 **Cost:** a host whose replicas are all down starts 3 s later.
 **What is left:** after those 3 s the host answers alone, as a group's last host must. If it has computed wrongly, that is [bug 177](bug-177-a-node-that-computes-wrongly.md).

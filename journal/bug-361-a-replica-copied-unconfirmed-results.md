@@ -1,6 +1,6 @@
 # Bug 361: a replica that caught up copied a wrong result, and the two outvoted the right one
 
-**Fixed for results, and open for a snapshot of a lone host.** A developer of another design for the hosts found it there, and a test then showed it in this one.
+**Fixed,** first for results and [then for snapshots](#the-second-fix-a-copy-abstains-until-it-has-run-the-entries). A developer of another design for the hosts found it there, and a test then showed it in this one.
 
 ## How it showed
 One host has a wrong result, the second is away, and the third returns from behind. The third copied the wrong result, and from then on voted for it.
@@ -18,10 +18,27 @@ A host that makes a snapshot with unchecked results first holds a vote at its en
 ## Cost
 One more call as a replica catches up. A host forgets what was checked when it restarts, so while the third replica is down, one that returns behind it runs that stretch from the log. A snapshot waits for a vote, which takes a second or so if a replica is paused.
 
-## What is open
+## What that left open
 A host still copies unchecked results, and then votes for them, where it can't compute them itself:
-- they are in a snapshot, and no other replica is up to vote (`TestASnapshotOfALoneWrongHostIsNoSecondVote` is marked);
+- they are in a snapshot, and no other replica is up to vote;
 - the log no longer has the entries, or the host has not gained on the log for three seconds;
 - the source runs an earlier release.
 
-To refuse those copies would leave a group on one disk. A copy could abstain from votes about the stretch that it copied. That needs a durable note of each such stretch, and a search for the first result that differs. It was not built.
+To refuse those copies would leave a group on one disk.
+
+## The second fix: a copy abstains until it has run the entries
+A tester of [bug 129](bug-129-a-store-that-nobody-had-compared.md) showed the worst case on real processes: both replicas had empty stores, copied the wrong host, and the group was wrong for good.
+
+- **A store says how far it is checked, and whose it is** (`store.Checks`). The record is saved with the head, so it travels with a snapshot or a copy by hand. Earlier releases ignore it.
+- **A host abstains** from votes beyond that position, if it has copied any later result. It answers for the checked position, as a replica that is behind does, so no message has changed.
+- **It runs those entries meanwhile,** on a second engine that stores nothing, or has history run those that the relays have pruned (`host/rerun.go`, `host/recheck.go`). If all agree, they are checked. A vote of two other replicas ends that early.
+- **If one differs, it stops answering.** Where the log or history is whole, it sets the copy aside, and takes nothing more from a replica that is not checked beyond that entry. Otherwise it keeps the store, for a vote or the operator.
+- **A restore** runs a snapshot's unchecked results too, since all the group's hosts may come from that one snapshot.
+
+We did not take the simpler way, to run the whole log in place of an unchecked snapshot. A lone host always has some unchecked results, so each rebuild from one would replay all of history.
+
+**Tests.** `TestASnapshotOfALoneWrongHostIsNoSecondVote`, `TestReplicasWithEmptyDisksOutvoteTheWrongHostThatTheyCopied` and `TestASnapshotThatOnlyOneHostHasComputedIsJudgedByItsResults` fail without the fix. The tester's case passed 3 times of 3.
+
+**Cost.** A host that is rebuilt from a lone replica runs up to a retention's worth of entries again, while it serves. A restart no longer forgets what was checked.
+
+**What is left** is [bug 177](bug-177-a-node-that-computes-wrongly.md): a wrong result that its host has pruned before anybody could compare it. A source that runs an earlier release can't say what is checked, and is believed.

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -34,7 +37,7 @@ func (r *replica) catchUpArchive(ctx context.Context, ahead []peer) error {
 			return err
 		}
 		later := slices.DeleteFunc(slices.Clone(ahead), func(p peer) bool { return !p.Archive })
-		if r.position() == 0 && r.historyDropped.Load() && len(later) > 0 {
+		if r.position() == 0 && r.history.dropped.Load() && len(later) > 0 {
 			slices.SortFunc(later, func(a, b peer) int { return cmp.Compare(a.Oldest, b.Oldest) })
 			if err := r.copyFrom(ctx, later); err != nil {
 				return err
@@ -55,13 +58,13 @@ const (
 func (r *replica) applyHistory(ctx context.Context) error {
 	defer r.life.showProgress(0, 0, 0)
 	for began := time.Now(); r.env.Self.Archive || time.Since(began) < historyStint; {
-		page, err := r.replayNext(ctx)
+		page, err := r.history.next(ctx, r.env, r.position())
 		if r.historyLacks = err; err != nil {
 			r.env.Log.Warn("can't replay history", "position", r.position(), "error", err)
 			return nil
 		}
 		r.reach(r.store, page.Reached)
-		if err := r.store.Apply(page.Results, page.Through); err != nil {
+		if err := r.store.ApplyChecked(page.Results, page.Through); err != nil {
 			return err
 		}
 		r.life.adopted.Add(float64(len(page.Results)))
@@ -79,23 +82,29 @@ func (r *replica) applyHistory(ctx context.Context) error {
 	return nil
 }
 
-// replayNext returns a page of the results that follow the store's. History nodes with stores of their own may end at
+// A replayer has history compute the group's results.
+type replayer struct {
+	source  string      // the history node that has given the last page
+	dropped atomic.Bool // when last asked, every history node said that it no longer has that part
+}
+
+// next returns a page of the results that follow a position. History nodes with stores of their own may end at
 // different positions, or have gaps. So it asks one after another, first the one that has given the last page.
-func (r *replica) replayNext(ctx context.Context) (*protocol.OutcomesReply, error) {
-	nodes, dropped := r.env.Network.History(), true
-	defer func() { r.historyDropped.Store(dropped) }()
+func (r *replayer) next(ctx context.Context, env *node.Env, after entry.Position) (*protocol.OutcomesReply, error) {
+	nodes, dropped := env.Network.History(), true
+	defer func() { r.dropped.Store(dropped) }()
 	if len(nodes) == 0 {
 		return nil, errNoHistory
 	}
-	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
-	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.replayer }), 0)
+	request := &protocol.ReplayRequest{Group: env.Self.Group, After: after}
+	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.source }), 0)
 	var refusals []string
 	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {
 		call, cancel := context.WithTimeout(ctx, replayTimeout)
 		page, err := protocol.Replay.Call(call, m.Peer, request)
 		dropped = dropped && rpc.CodeOf(err) == rpc.Pruned
 		if cancel(); err == nil && page.Through > request.After {
-			r.replayer = m.Name
+			r.source = m.Name
 			return page, nil
 		} else if err == nil {
 			err = fmt.Errorf("it ends at position %d", page.Stored)

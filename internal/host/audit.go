@@ -35,7 +35,8 @@ func (r *replica) audit(ctx context.Context) error {
 		if !wait.For(ctx, auditEvery) {
 			return ctx.Err()
 		}
-		if count != confirmed {
+		r.store.NoteChecked(r.checkedAfter(0))
+		if count != confirmed || r.abstains(entry.Forever) {
 			peers := r.compare(ctx, at)
 			if len(peers) == len(r.others()) && !slices.ContainsFunc(peers, func(p peer) bool { return p.At != at || p.differs }) {
 				confirmed = count
@@ -74,15 +75,22 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 			votes = append(votes, p.Tally)
 		}
 	}
-	switch with, against := countVotes(own, votes); {
+	with, against := countVotes(own, votes)
+	if r.abstains(at) {
+		with--
+	}
+	switch {
 	case against > with:
 		r.store.Condemn(fmt.Errorf("%d replicas agree on another history up to position %d", against, at))
-	case against == with:
+	case against == with && against > 0:
 		if !r.disputed.Swap(true) {
 			r.env.Log.Error("the host stops answering", "why", errDisputed, "position", at)
 		}
 	case with > 1:
-		r.disputed.Store(false)
+		if p := r.refuted.Load(); p == nil || entry.Position(*p) <= at {
+			r.refuted.Store(nil)
+			r.disputed.Store(false)
+		}
 		r.noteAgreement(at)
 	}
 	return peers
@@ -94,7 +102,7 @@ func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 		replicas := r.compare(ctx, at)
 		var behind []*peers.Member
 		for _, p := range replicas {
-			if p.Stored >= at || p.differs {
+			if p.At >= at || p.differs {
 				return replicas
 			}
 			if !p.Stranded {

@@ -25,7 +25,7 @@ const (
 // catchUp brings the store close to the furthest peer's, or returns errCopied.
 // If no peer is of use it does nothing, which leaves the log.
 func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
-	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
+	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() || r.mayHaveTheFault(ctx, p) })
 	if r.env.Self.Archive {
 		return r.catchUpArchive(ctx, replicas)
 	}
@@ -117,12 +117,15 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 		for page := range pages {
 			if page.Through > limit {
 				var err error
-				if limit, err = r.copyLimit(ctx, p); err != nil {
+				if limit, err = r.checkedBy(ctx, p); err != nil {
 					return err
 				}
 			}
 			unchecked := slices.IndexFunc(page.Results, func(result protocol.Result) bool { return result.Record.Position > limit })
-			if unchecked >= 0 {
+			if unchecked >= 0 && r.mustCopy() {
+				r.store.NoteCopied(page.Through)
+				unchecked = -1
+			} else if unchecked >= 0 {
 				page.Results, page.Through = page.Results[:unchecked], page.Results[unchecked].Record.Position-1
 			}
 			r.reach(r.store, page.Reached)

@@ -10,6 +10,7 @@ import (
 
 // A replica that copied a wrong result would vote for it, and the two would outvote the one that is right. So it copies only
 // checked results: those that a second node has computed too, as a settlement or a replica's tally shows. It runs the rest itself.
+// Where it must copy those too, as in a snapshot, it abstains from votes until it has run them.
 
 // checked answers a replica whose tally is the same at the request's position.
 func (h *host) checked(_ context.Context, request *protocol.StockRequest) (*protocol.CheckedReply, error) {
@@ -23,7 +24,7 @@ func (h *host) checked(_ context.Context, request *protocol.StockRequest) (*prot
 // checkedAfter returns where the checked results that follow a position end.
 func (r *replica) checkedAfter(p entry.Position) entry.Position {
 	stored, e := r.position(), r.engine.Load()
-	p = min(max(p, entry.Position(r.agreed.Load())), stored)
+	p = min(max(p, r.store.Checks().Through), stored)
 	if e == nil || e.store != r.store || p < e.settlements.began && !r.hasNoResults(p, e.settlements.began) {
 		return p
 	}
@@ -40,7 +41,7 @@ func (r *replica) hasNoResults(after, through entry.Position) bool {
 
 // noteAgreement takes a position at which another replica has the same tally. The voting lock is held.
 func (r *replica) noteAgreement(at entry.Position) {
-	r.agreed.Store(max(r.agreed.Load(), uint64(at)))
+	r.store.NoteChecked(at)
 	if e := r.engine.Load(); e != nil {
 		e.settlements.mu.Lock()
 		defer e.settlements.mu.Unlock()
@@ -48,11 +49,17 @@ func (r *replica) noteAgreement(at entry.Position) {
 	}
 }
 
-// copyLimit returns the position up to which the peer's results may be copied.
-func (r *replica) copyLimit(ctx context.Context, p peer) (entry.Position, error) {
-	if r.stranded.Load() || r.outrun.Load() { // it can't compute them itself
-		return entry.Forever, nil
-	}
+// abstains reports whether the store's tally at a position may only repeat another host's.
+func (r *replica) abstains(at entry.Position) bool {
+	checks := r.store.Checks()
+	return checks.Through < min(at, checks.Copied)
+}
+
+// mustCopy reports whether the host can't compute its next results itself.
+func (r *replica) mustCopy() bool { return r.stranded.Load() || r.outrun.Load() }
+
+// checkedBy returns where the checked results end that follow this store's in a peer's.
+func (r *replica) checkedBy(ctx context.Context, p peer) (entry.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	reply, err := protocol.Checked.Call(ctx, p.Peer, &protocol.StockRequest{At: r.position()})

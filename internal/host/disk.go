@@ -8,6 +8,7 @@ import (
 	"io/fs"
 
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
@@ -74,6 +75,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	if _, started := s.Position(); !started {
 		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
 	}
+	s.NoteKeeper(entry.NodeIDOf(h.env.Self.Name))
 	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied}
 	if err == nil {
 		err = r.run(ctx)

@@ -87,8 +87,8 @@ func (s signal) raise() {
 	}
 }
 
-func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
-	stored, _ := s.Position()
+// newEngine returns one that runs the entries after a stored position.
+func newEngine(ctx context.Context, h *host, s *store.Store, stored entry.Position) *engine {
 	e := &engine{
 		host: h, store: s,
 		code:      lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
@@ -104,7 +104,7 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	e.lightAhead, e.heavyAhead = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.settlements.Comparer = compare.New(h.env.Self.Group)
 	e.settlements.Self = entry.NodeIDOf(h.env.Self.Name)
-	e.settlements.began, _ = s.Position()
+	e.settlements.began = stored
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
 	return e
@@ -314,15 +314,11 @@ func (e *engine) storeResults() error {
 		tasks, through := e.graph.Prefix()
 		e.mu.Unlock()
 
-		results := make([]protocol.Result, len(tasks))
-		for i, t := range tasks {
-			results[i] = protocol.ResultOf(t.Entry, t.Outcome, e.env.Self.Group)
-		}
 		own, err := e.resultsToCompare(tasks)
 		if err != nil {
 			return err
 		}
-		if err := e.store.Apply(results, through); err != nil {
+		if err := e.store.Apply(e.resultsOf(tasks), through); err != nil {
 			return err
 		}
 		e.compareSettlements(nil, own)
@@ -350,6 +346,14 @@ func (e *engine) storeResults() error {
 		case <-e.ctx.Done():
 		}
 	}
+}
+
+func (e *engine) resultsOf(tasks []*schedule.Task) []protocol.Result {
+	results := make([]protocol.Result, len(tasks))
+	for i, t := range tasks {
+		results[i] = protocol.ResultOf(t.Entry, t.Outcome, e.env.Self.Group)
+	}
+	return results
 }
 
 func (e *engine) forget() error {

@@ -28,7 +28,7 @@ func idleEngine(ctx context.Context, t *testing.T, c *nodetest.Cluster) *engine 
 	t.Cleanup(func() { s.Close() })
 	h := &host{env: env, metrics: newMetrics(env.Metrics)}
 	h.life = newLifeMetrics(h)
-	return newEngine(ctx, h, s)
+	return newEngine(ctx, h, s, 0)
 }
 
 func TestCodeThatManyRunsWantIsFetchedOnce(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -32,6 +33,10 @@ type host struct {
 	objections objections
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
+	// wrongAt is where a second run has refuted a store that was then set aside.
+	wrongAt entry.Position
+	// differing has a position whose settlement has the same inputs as the host's run, and another result.
+	differing chan entry.Position
 	// damage is what broke a store that is to be opened again.
 	damage error
 	// retrying says that the store has just failed to open, and nothing could replace it.
@@ -42,7 +47,7 @@ type host struct {
 
 // Run is the host's role.
 func Run(ctx context.Context, env *node.Env) error {
-	h := &host{env: env, metrics: newMetrics(env.Metrics)}
+	h := &host{env: env, metrics: newMetrics(env.Metrics), differing: make(chan entry.Position, 1)}
 	h.life = newLifeMetrics(h)
 	h.serve()
 	env.OnHealth(h.describe)
@@ -90,7 +95,8 @@ func Run(ctx context.Context, env *node.Env) error {
 // follow executes the log on top of the store until the context ends or it cannot
 // go on. Once it has returned, nothing more is applied to the store.
 func (h *host) follow(ctx context.Context, s *store.Store) error {
-	e := newEngine(ctx, h, s)
+	stored, _ := s.Position()
+	e := newEngine(ctx, h, s, stored)
 	h.engine.Store(e)
 	defer h.engine.Store(nil)
 	if err := e.run(); ctx.Err() == nil {

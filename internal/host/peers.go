@@ -26,7 +26,7 @@ func (h *host) servePeers() {
 	protocol.Outcomes.Handle(h.env.Server, h.outcomes)
 }
 
-func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *protocol.StockReply, err error) {
+func (h *host) stock(ctx context.Context, request *protocol.StockRequest) (_ *protocol.StockReply, err error) {
 	r := h.replica.Load()
 	if r == nil {
 		return nil, h.notReady()
@@ -36,6 +36,9 @@ func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *prot
 		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(), Stranded: r.stranded.Load(), Damaged: r.scrubber.Damage() != nil,
 	}
 	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
+	if r.abstains(reply.At) && rpc.CallerRole(ctx) == cluster.Host {
+		reply.At = max(min(reply.At, r.store.Checks().Through), reply.Oldest)
+	}
 	reply.Tally, err = r.store.Tally(reply.At)
 	return reply, err
 }

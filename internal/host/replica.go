@@ -43,15 +43,14 @@ type replica struct {
 	scrubber *database.Scrubber
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
-	stranded atomic.Bool   // when last asked, the log did not reach back to the store
-	lent     atomic.Bool   // results have gone to someone who needs more
-	outrun   atomic.Bool   // the last engine did not gain on the log
-	agreed   atomic.Uint64 // the last position at which a vote went for this store
+	stranded atomic.Bool                // when last asked, the log did not reach back to the store
+	lent     atomic.Bool                // results have gone to someone who needs more
+	outrun   atomic.Bool                // the last engine did not gain on the log
+	refuted  atomic.Pointer[refutation] // why it is disputed, unless by a tie
 	voting   sync.Mutex
 
-	historyLacks   error       // why the last replay of history failed
-	historyDropped atomic.Bool // every history node said then that it no longer has that part
-	replayer       string      // the history node that has given the last page
+	historyLacks error // why the last replay of history failed
+	history      replayer
 }
 
 // run returns errCopied, errMended, the store's failure or the context's.
@@ -60,7 +59,7 @@ func (r *replica) run(ctx context.Context) error {
 	r.replica.Store(r)
 	defer r.replica.Store(nil)
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend, r.reportCredits} {
+	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend, r.reportCredits, r.recheckCopies, r.recheckDiffering} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	tasks.Go(func() error {
@@ -79,10 +78,12 @@ func (r *replica) position() entry.Position {
 }
 
 func (r *replica) advance(ctx context.Context) error {
+	recheckNewest := sync.OnceFunc(func() { r.recheckNewest(ctx) })
 	for patience := firstVotePatience; ctx.Err() == nil; patience = 0 {
 		peers := r.seekVote(ctx, patience)
 		if r.disputed.Load() {
-			r.env.SetNotReady(errDisputed.Error())
+			r.env.SetNotReady(r.whyDisputed())
+			r.dropRefuted(ctx)
 			wait.For(ctx, watchEvery/4)
 			continue
 		}
@@ -100,6 +101,9 @@ func (r *replica) advance(ctx context.Context) error {
 			}
 		}
 		r.stranded.Store(false)
+		if recheckNewest(); r.disputed.Load() {
+			continue
+		}
 		// The log may not give again what has come from elsewhere, so that is durable before the host is ready.
 		if r.store.Count() > 0 && r.position() > r.store.Durable() {
 			if err := r.store.Sync(); err != nil {
@@ -116,6 +120,13 @@ func (r *replica) advance(ctx context.Context) error {
 		r.env.Log.Warn("the host stops following the log", "position", r.position(), "why", err)
 	}
 	return ctx.Err()
+}
+
+func (r *replica) whyDisputed() string {
+	if p := r.refuted.Load(); p != nil {
+		return p.Error() + ", and no majority says which is right"
+	}
+	return errDisputed.Error()
 }
 
 // findLog fails unless a relay has the group's entries after a position. With fromGenesis, relays spare all of those for some seconds.
@@ -192,10 +203,10 @@ func (r *replica) watch(ctx context.Context) error {
 func (r *replica) canCopy(ctx context.Context, due entry.Position) bool {
 	replicas := r.survey(ctx, r.position())
 	return slices.ContainsFunc(replicas, func(p peer) bool {
-		if p.Stored < due || !p.usable() {
+		if p.Stored < due || !p.usable() || r.mayHaveTheFault(ctx, p) {
 			return false
 		}
-		limit, _ := r.copyLimit(ctx, p) // 0 if it does not answer
-		return r.position() < min(due, limit)
+		checked, _ := r.checkedBy(ctx, p) // 0 if it does not answer
+		return r.position() < due && (r.position() < checked || r.mustCopy())
 	})
 }

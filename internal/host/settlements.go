@@ -76,6 +76,12 @@ func (e *engine) compareSettlements(notes []entry.Settlement, results []compare.
 	e.life.settlementsCompared.Add(float64(compared))
 	e.life.settlementsDiffering.Add(float64(len(differences)))
 	for _, d := range differences {
+		if d.WrongRun {
+			select {
+			case e.differing <- d.Position:
+			default:
+			}
+		}
 		if suspect := e.nameOf(d.Suspect); suspect != "" {
 			e.object(objection{protocol.Objection{Host: e.env.Self.Name, Suspect: suspect, Position: d.Position, WrongRun: d.WrongRun}, d.Time})
 		} else if s.logged < maxLogged {

@@ -41,7 +41,7 @@ func (r *replica) readStranded(ctx context.Context, request *protocol.ReadReques
 
 // isLost reports whether a position beyond the store is of no use to wait for: neither history nor the log leads there, and no archive host that may have it is away.
 func (r *replica) isLost(ctx context.Context, p entry.Position) bool {
-	if !r.historyDropped.Load() || rpc.CodeOf(r.findLog(ctx, p, false)) != rpc.Pruned {
+	if !r.history.dropped.Load() || rpc.CodeOf(r.findLog(ctx, p, false)) != rpc.Pruned {
 		return false
 	}
 	archives := slices.DeleteFunc(r.others(), func(m *peers.Member) bool { return !m.Archive })

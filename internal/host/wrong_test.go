@@ -59,6 +59,7 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 }
 
 // aloneAndWrong leaves the first host running with a wrong result. The second has the right one, and the third is behind.
+// The first does not get that entry again, and so is like a machine that repeats its fault.
 func aloneAndWrong(t *testing.T) *hosttest.Rig {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
@@ -71,12 +72,12 @@ func aloneAndWrong(t *testing.T) *hosttest.Rig {
 	r.Rest()
 	stockAt(t, r, second, r.Last())
 	r.Stop(second)
-	r.StartHost(first)
-	r.Ready(first)
+	r.StartBehind(first, &hosttest.Censor{PrunedThrough: storedEnd(t, r, first)})
 	return r
 }
 
-func expectNoEcho(t *testing.T, r *hosttest.Rig) {
+func TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed(t *testing.T) {
+	r := aloneAndWrong(t)
 	r.StartHost(third)
 	r.Until("the third has a result of its own, or the wrong one", func() bool {
 		tally := func(name string) (own protocol.Tally) {
@@ -99,19 +100,53 @@ func expectNoEcho(t *testing.T, r *hosttest.Rig) {
 	}
 }
 
-func TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed(t *testing.T) {
-	expectNoEcho(t, aloneAndWrong(t))
+func TestASnapshotOfALoneWrongHostIsNoSecondVote(t *testing.T) {
+	r := aloneAndWrong(t)
+	wrong, voter := stockAt(t, r, first, r.Last()), r.Dial(second).Member(third).Peer
+	r.SetFS(third, vfs.NewMem())
+	r.StartHost(third)
+	r.Until("the third votes", func() bool {
+		vote, err := protocol.Stock.Call(t.Context(), voter, &protocol.StockRequest{At: wrong.At})
+		if err == nil && vote.Tally == wrong.Tally {
+			t.Fatal("the replica has copied a result that nothing had confirmed, and votes for it")
+		}
+		return err == nil && vote.At == wrong.At
+	})
+	r.StartHost(second)
+	expectCounted(r, first, "diverged")
+	r.Check()
+	if r.Metric(second, "weft_host_diverged_total") > 0 {
+		t.Error("the right host gave up its state")
+	}
 }
 
-func TestASnapshotOfALoneWrongHostIsNoSecondVote(t *testing.T) {
-	known.Bug(t, 361).MayFailWith("copied a result that nothing had confirmed")
+func TestReplicasWithEmptyDisksOutvoteTheWrongHostThatTheyCopied(t *testing.T) {
 	r := aloneAndWrong(t)
-	r.SetFS(third, vfs.NewMem())
-	expectNoEcho(t, r)
+	for _, name := range replicas[1:] {
+		r.SetFS(name, vfs.NewMem())
+		r.StartHost(name)
+	}
+	expectCounted(r, first, "diverged")
+	r.Check()
+}
+
+func TestALoneHostRunsAnEntryAgainIfItsSettlementDiffers(t *testing.T) {
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	censor := r.Censor(third)
+	r.CutOff(third, 0) // so no vote exposes it
+	r.CutOff(third, 1)
+	r.Until("it gives up what it has computed wrongly", func() bool {
+		censor.Spoil.Store(true)
+		return r.Metric(third, "weft_host_diverged_total") > 0
+	})
 }
 
 func TestALoneHostGivesNoValueThatItHasComputedWrongly(t *testing.T) {
-	known.Bug(t, 177).FailsWith("it gives the wrong value")
+	expectNoWrongValueAlone(t, func(r *hosttest.Rig, _ entry.Position) { r.StartHost(first) })
+}
+
+func expectNoWrongValueAlone(t *testing.T, start func(r *hosttest.Rig, planted entry.Position)) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	// No later entry touches this slot. One that did would bring the right earlier value along.
@@ -121,12 +156,19 @@ func TestALoneHostGivesNoValueThatItHasComputedWrongly(t *testing.T) {
 	r.Rest()
 	r.Stop(second)
 	r.Stop(third)
-	r.StartHost(first)
+	start(r, planted)
 	r.Until("it answers", func() bool {
 		read, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: []entry.Key{stray}})
 		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
 			t.Fatal("it gives the wrong value")
 		}
 		return err == nil
+	})
+}
+
+func TestALoneHostThatRepeatsItsFaultGivesNoWrongValue(t *testing.T) {
+	known.Bug(t, 177).MayFailWith("it gives the wrong value")
+	expectNoWrongValueAlone(t, func(r *hosttest.Rig, planted entry.Position) {
+		r.StartBehind(first, &hosttest.Censor{PrunedThrough: planted})
 	})
 }

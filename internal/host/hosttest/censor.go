@@ -19,17 +19,32 @@ import (
 type Censor struct {
 	Settlements atomic.Bool // withhold them all, but for the late look-ups that serve only to compare
 	Entries     atomic.Bool // refuse the look-ups that recomputation needs
+	// The log seems to begin after this position.
+	PrunedThrough entry.Position
+	// Spoil has one new entry arrive with too little gas. So the host computes it wrongly.
+	Spoil atomic.Bool
 }
 
 // Censor restarts a host behind one, and waits until it follows the log.
-func (r *Rig) Censor(name string) *Censor {
+func (r *Rig) Censor(name string) *Censor { return r.StartBehind(name, new(Censor)) }
+
+// StartBehind is Censor with one that is at work from the start.
+func (r *Rig) StartBehind(name string, c *Censor) *Censor {
 	r.t.Helper()
-	c, server, relay := new(Censor), new(rpc.Server), r.Operator.Relays()[0]
+	server, relay := new(rpc.Server), r.Operator.Relays()[0]
 	protocol.Follow.Handle(server, func(ctx context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
+		if request.After < c.PrunedThrough {
+			return nil, rpc.Errorf(rpc.Pruned, "not today")
+		}
 		if c.Settlements.Load() {
 			request.Unsettled, request.Uncompared = nil, nil
 		}
 		reply, err := protocol.Follow.Call(ctx, relay.Peer, request)
+		for i := 0; err == nil && request.Need == 0 && i < len(reply.Entries); i++ {
+			if en := reply.Entries[i]; en.GasClaim != 0 && en.Previous == 0 && c.Spoil.Swap(false) {
+				en.GasClaim = 1
+			}
+		}
 		if err == nil && c.Settlements.Load() {
 			reply.Settled = nil
 		}

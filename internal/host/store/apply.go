@@ -138,7 +138,7 @@ func (s *Store) add(r *protocol.Result) error {
 		return err
 	}
 	w.results = append(w.results, packed)
-	changes := effects(&packed)
+	changes := Effects(&packed)
 	for i := range changes {
 		c := &changes[i]
 		k := w.writeOf(c)
@@ -173,8 +173,8 @@ func (s *Store) fillBefore(moved []entry.Change) ([]entry.Change, error) {
 	return moved, nil
 }
 
-// effects returns what a result does to the state.
-func effects(r *protocol.Result) []entry.Change {
+// Effects returns what a result does to the state.
+func Effects(r *protocol.Result) []entry.Change {
 	if r.Outcome.Verdict == entry.Void {
 		return r.Moved
 	}

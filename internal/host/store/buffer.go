@@ -153,7 +153,8 @@ func (s *Store) version(key *entry.Key, at entry.Position) (version, error) {
 
 // spill brings the database up to the head, in one batch. The caller holds s.writing.
 func (s *Store) spill() error {
-	if !s.unsaved {
+	checks := s.Checks()
+	if !s.unsaved && (checks == s.savedChecks || !s.head.Load().started) {
 		return nil
 	}
 	h, b := *s.head.Load(), &s.buffer
@@ -169,12 +170,13 @@ func (s *Store) spill() error {
 	}
 	put(batch, headKey, h.encode())
 	put(batch, proofKey, s.encodeProof())
+	put(batch, checksKey, checks.encode())
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	h.spilled, h.packs, h.open = h.position, nil, pack{}
 	s.head.Store(&h)
-	s.unsaved = false
+	s.unsaved, s.savedChecks = false, checks
 	b.empty(h.position)
 	s.owners.spilled()
 	return nil

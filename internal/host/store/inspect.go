@@ -33,10 +33,14 @@ func readerOf(db *pebble.DB) *Store {
 	return s
 }
 
-// loadHead reads the head, unless the store is new, and the proof. They are written together, and are
+// loadHead reads the head, unless the store is new, the proof and the checks. They are written together, and are
 // too small for a blob file, so a table's checksum covers them.
 func (s *Store) loadHead(h *head) error {
 	s.reached.Store(new(protocol.Proof))
+	s.checks.Store(new(Checks))
+	if _, err := s.lookup(checksKey, s.decodeChecks); err != nil {
+		return err
+	}
 	hasProof, err := s.lookup(proofKey, s.decodeProof)
 	if err != nil {
 		return err

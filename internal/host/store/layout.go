@@ -14,6 +14,7 @@ import (
 // The records. An epoch is a stretch of positions, named by the one before it;
 // "last" is the highest position that a record speaks of.
 //
+//	a                         who has computed the results: see Checks
 //	c hash                    code
 //	h epoch l address last    the packs in which the address logged, in one spill
 //	h epoch v key last        the key's changes in one spill: position and value before
@@ -46,6 +47,7 @@ const (
 )
 
 var (
+	checksKey    = []byte{'a'}
 	headKey      = []byte{'s'}
 	proofKey     = []byte{'t'}
 	zero         common.Hash
@@ -221,7 +223,7 @@ func count(t *protocol.Tally, r *protocol.Result) {
 		t.Results++
 		t.Outcomes += r.Outcome.Digest
 	}
-	changes := effects(r)
+	changes := Effects(r)
 	for i := range changes {
 		if c := &changes[i]; c.Before != c.After {
 			t.State += Weight(&c.Key, &c.After) - Weight(&c.Key, &c.Before)

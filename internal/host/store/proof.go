@@ -34,6 +34,7 @@ type Origin struct {
 	LastResult    entry.Position
 	LastBlock     uint64
 	LastBlockHash common.Hash
+	Checks        Checks
 }
 
 // OriginOf reads that of a closed store, without changing it.
@@ -44,7 +45,7 @@ func OriginOf(fs vfs.FS, dir string) (Origin, error) {
 	}
 	s, h := readerOf(db), new(head)
 	err = s.loadHead(h)
-	return Origin{s.Reached(), h.position, h.lastResult, h.lastBlock, h.lastBlockHash}, errors.Join(err, db.Close())
+	return Origin{s.Reached(), h.position, h.lastResult, h.lastBlock, h.lastBlockHash, s.Checks()}, errors.Join(err, db.Close())
 }
 
 func (s *Store) encodeProof() []byte {

@@ -69,6 +69,7 @@ type Store struct {
 	syncingSince   atomic.Pointer[time.Time] // nil unless a sync is under way
 	gets           atomic.Uint64             // since idleness was last watched for
 	reached        atomic.Pointer[protocol.Proof]
+	checks         atomic.Pointer[Checks]
 	idleness       atomic.Pointer[time.Timer]
 	uncompactable  atomic.Bool
 	broken         context.Context
@@ -77,12 +78,13 @@ type Store struct {
 	open   sync.RWMutex // read-held by every use of db
 	closed bool
 
-	writing    sync.Mutex
-	unsaved    bool // head is ahead of its record
-	inEpoch    int  // results since the epoch began, or the store was opened
-	scratch    scratch
-	owners     owners
-	unsurveyed []byte // the first key that the filter has yet to be told of
+	writing     sync.Mutex
+	unsaved     bool // head is ahead of its record
+	savedChecks Checks
+	inEpoch     int // results since the epoch began, or the store was opened
+	scratch     scratch
+	owners      owners
+	unsurveyed  []byte // the first key that the filter has yet to be told of
 }
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.

@@ -236,8 +236,9 @@ func (b *Backup) replay(ctx context.Context, id identity, sealed *catalog.Catalo
 			return 0, err
 		}
 	}
+	s.NoteChecked(from) // by checkResults, as far as anybody still can
 	if position > from {
-		if err := s.Apply(nil, position); err != nil {
+		if err := s.ApplyChecked(nil, position); err != nil {
 			return 0, err
 		}
 	}
@@ -249,7 +250,7 @@ func (b *Backup) replay(ctx context.Context, id identity, sealed *catalog.Catalo
 		}
 		results, err := run(ctx, runners, g, records)
 		if err == nil {
-			err = s.Apply(results, through)
+			err = s.ApplyChecked(results, through)
 		}
 		if err != nil {
 			return 0, err

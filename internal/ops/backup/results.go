@@ -16,15 +16,19 @@ import (
 // comparedPositions bounds how far back checkResults runs entries again. A host that leaves the true log is stopped within seconds.
 const comparedPositions = 1 << 18
 
-// checkResults is for a store whose last batch history's hashes neither confirm nor contradict, as when that lies beyond history's end.
-// It runs the store's last entries again, and refuses the store if a result differs. It opens a copy, which it may change.
+// checkResults runs a store's last entries again, and refuses the store if a result differs. It opens a copy, which it may change.
+// If history's hashes confirm the store's last batch, it runs only those that no second node had confirmed.
 func (p past) checkResults(ctx context.Context, id identity, g entry.Group, original, copied folder) (err error) {
 	origin, err := store.OriginOf(copied.fs, copied.path)
 	if err != nil || origin.LastResult == 0 {
 		return err
 	}
+	var confirmed entry.Position
 	if side, _ := p.sealed.SideOfHash(ctx, origin.Reached.Block, origin.Reached.Hash); side == segment.SameSide {
-		return nil
+		isEarlierRelease := origin.Checks.Keeper == 0
+		if confirmed = origin.Checks.Through; isEarlierRelease || confirmed >= origin.LastResult {
+			return nil
+		}
 	}
 	s, err := store.Open(copied.fs, copied.path, store.Options{Log: p.Log, Group: g})
 	if err != nil {
@@ -33,7 +37,7 @@ func (p past) checkResults(ctx context.Context, id identity, g entry.Group, orig
 	defer func() { err = errors.Join(err, s.Close()) }()
 
 	last := min(origin.LastResult, p.end.Last)
-	after := max(s.Oldest(), last-min(last, comparedPositions))
+	after := max(confirmed, s.Oldest(), last-min(last, comparedPositions))
 	for {
 		gap, isGap := errors.AsType[*gapError](checkWhole(p.sealed, after))
 		if !isGap {

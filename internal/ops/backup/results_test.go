@@ -13,12 +13,32 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 // The snapshot's last batch lies beyond history's end, where no hash tells a fork's sides apart.
 func TestASnapshotBeyondHistoryIsJudgedByItsResults(t *testing.T) {
+	expectJudgedByResults(t, func(s *store.Store, proof protocol.Proof) {
+		proof.Seq, proof.Block, proof.Hash = proof.Seq+1e6, proof.Block+1e6, 7
+		s.Reach(proof)
+	})
+}
+
+// All the group's hosts would be restored from it, and agree.
+func TestASnapshotThatOnlyOneHostHasComputedIsJudgedByItsResults(t *testing.T) {
+	expectJudgedByResults(t, func(s *store.Store, proof protocol.Proof) {
+		s.Reach(proof)
+		s.NoteKeeper(1)
+	})
+}
+
+// expectJudgedByResults restores a true snapshot, and one with another result. It gives mark a proof that history has.
+func expectJudgedByResults(t *testing.T, mark func(*store.Store, protocol.Proof)) {
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	original := newBackup(t, r)
+	r.Run(1)
+	early, err := peers.Ask(t.Context(), r.Operator.Relays(), protocol.Follow, &protocol.FollowRequest{Need: 1}, peers.Patience)
+	mustSucceed(t, err)
 	r.Run(100)
 	r.Check()
 	backUp(t, r, original)
@@ -30,16 +50,14 @@ func TestASnapshotBeyondHistoryIsJudgedByItsResults(t *testing.T) {
 		s, err := store.Open(b.FS, path, store.Options{})
 		mustSucceed(t, err)
 		results, through, err := s.Results(0, 0, math.MaxInt)
-		proof := s.Reached()
 		mustSucceed(t, errors.Join(err, s.Close(), b.FS.RemoveAll(path)))
 		if isForked {
 			results[len(results)/2].Outcome.Digest++
 		}
-		proof.Seq, proof.Block, proof.Hash = proof.Seq+1e6, proof.Block+1e6, 7
 		s, err = store.Open(b.FS, path, store.Options{})
 		mustSucceed(t, err)
 		mustSucceed(t, s.Apply([]protocol.Result{{Outcome: r.File.GenesisOutcome(0)}}, 0))
-		s.Reach(proof)
+		mark(s, early.Reached)
 		mustSucceed(t, errors.Join(s.Apply(results, through), s.Close()))
 
 		if _, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); isForked {
