@@ -414,7 +414,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
 | [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed; others still wait for such a run |
 | [457](bug-457-no-trace-over-the-code-limit.md) | A transaction that failed for its codes has no trace | fixed |
-| [458](bug-458-large-genesis-code-never-moves.md) | A move of the genesis's large contracts never ends | open: [known issue](../docs/known-issues.md) |
+| [458](bug-458-large-genesis-code-never-moves.md) | A move of the genesis's large contracts never ended | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |

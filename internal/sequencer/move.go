@@ -25,6 +25,12 @@ func (s *sequencer) serveMoves() {
 			reply(nil, rpc.Errorf(rpc.Invalid, "there is no group %d", request.To))
 			return
 		}
+		if request.Page == nil && !request.Cancel {
+			if err := mover.CheckGenesis(s.env.Cluster.Genesis, request.Range); err != nil {
+				reply(nil, err)
+				return
+			}
+		}
 		if why := s.full(); why != "" && request.Page != nil { // a follower that drives the move may not know
 			reply(&protocol.MoveReply{Refusal: "the log is full: " + why}, nil)
 			return

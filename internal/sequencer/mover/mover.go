@@ -15,9 +15,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -30,6 +33,8 @@ const (
 	// switch, the range's transactions would wait about as long.
 	maxLag       = 300 * time.Millisecond
 	maxPageCodes = 32
+	// maxCodeBytes leaves room in a request for the page's keys.
+	maxCodeBytes = limits.SubmitBytes - limits.PieceBytes
 )
 
 // Run drives all moves whenever it is on duty, until the context ends. Every sequencer runs it: see turn.
@@ -180,7 +185,32 @@ func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at en
 		page.Next = nil
 	}
 	page.Code, err = fetchCode(ctx, n, group, hashes)
+	cutAtCodeBytes(page)
 	return page, err
+}
+
+// cutAtCodeBytes ends a page before the code that takes it past a piece's size, unless that is its first. Only the genesis has such large codes.
+func cutAtCodeBytes(page *protocol.MovePage) {
+	for i, codes, size := 0, 0, 0; codes < len(page.Code); i++ {
+		if page.Claims[i].Kind != entry.Code {
+			continue
+		}
+		if size += len(page.Code[codes]); codes > 0 && size > limits.PieceBytes {
+			page.Next = new(page.Claims[i].Key)
+			page.Claims, page.Owners, page.Code = page.Claims[:i], page.Owners[:i], page.Code[:codes]
+		}
+		codes++
+	}
+}
+
+// CheckGenesis refuses a range with a code that fits in no page.
+func CheckGenesis(genesis map[common.Address]cluster.Account, r entry.Range) error {
+	for address, account := range genesis {
+		if r.Contains(address) && len(account.Code) > maxCodeBytes {
+			return rpc.Errorf(rpc.Invalid, "%s can't be moved: its code has %d bytes, and a move carries at most %d", address, len(account.Code), maxCodeBytes)
+		}
+	}
+	return nil
 }
 
 // fetchCode asks for all at once, because the page's witnesses are good for only two seconds.
