@@ -48,7 +48,11 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 			}
 			n.seekSequencers()
 		}
-		n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
+		if ctx.Err() == nil {
+			n.leader.CompareAndSwap(guess, sequencers[(i+1)%len(sequencers)])
+		} else { // it may only be slow, and a new guess would have every other open call sent again
+			n.seekLeader(sequencers[i])
+		}
 		if !wait.For(ctx, leaderPause) {
 			return nil, ambiguous, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
 		}

@@ -135,3 +135,14 @@ func TestAZoneAgreesOnWhichHostToAsk(t *testing.T) {
 		}
 	}
 }
+
+// If the guess moved, every other call that waits for that leader would be sent again.
+func TestACallerThatGivesUpOnASlowLeaderLeavesTheGuess(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	n := start(t, cluster.Sequencer, func(call context.Context) error { giveUp(); return hangs(call) }, fails(rpc.NotLeader))
+	slow := n.Leader()
+	if _, _, err := AskLeader(ctx, n, protocol.Latest, &protocol.None{}); !errors.Is(err, context.Canceled) || n.Leader() != slow {
+		t.Errorf("the call ended with %v, and the guess is %s", err, n.Leader().Name)
+	}
+}

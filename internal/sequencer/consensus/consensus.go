@@ -190,7 +190,7 @@ func (n *Node) Step(m Message) {
 			return
 		}
 		n.hearUnchanged(m.Raft)
-		_ = n.raft.Step(m.Raft) // it refuses only replies from former members
+		n.stepRaft(m.Raft)
 		n.noteContact(m.Raft)
 	}
 }

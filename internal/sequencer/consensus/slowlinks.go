@@ -3,6 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // slowMemoryTicks is how long after the last slow message a node still expects more.
@@ -90,5 +91,31 @@ func (slow *slowLinks) hear(leader uint64, tick int) {
 func takeSignOfLife(m *pb.Message) {
 	if m.GetReject() {
 		m.Type = pb.MsgAppResp.Enum()
+	}
+}
+
+// stepRaft gives the library a peer's message. While a leader probes a follower, the library repeats the probe's records at each answer
+// to a heartbeat. Those answers wait for no disk, so a narrow link would fill with copies. An empty probe does as well if the first was lost.
+func (n *Node) stepRaft(m *pb.Message) {
+	if m.GetType() == pb.MsgHeartbeatResp && n.probes(m.GetFrom()) {
+		n.collect()
+		defer n.emptyAppendsFrom(len(n.out.Messages))
+	}
+	_ = n.raft.Step(m) // it refuses only replies from former members
+}
+
+func (n *Node) probes(follower uint64) (probes bool) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		probes = probes || id == follower && p.State == tracker.StateProbe
+	})
+	return probes
+}
+
+func (n *Node) emptyAppendsFrom(first int) {
+	n.collect()
+	for _, m := range n.out.Messages[first:] {
+		if m.Raft.GetType() == pb.MsgApp {
+			m.Raft.Entries = nil
+		}
 	}
 }

@@ -159,7 +159,7 @@ func TestRecordsThatNearlyDeposeALeaderExcuseNoLaterOne(t *testing.T) {
 	lag := func() *machine {
 		leader, _ := w.roles()
 		if !w.trickle(leader, loyalTicks+1) {
-			t.Skip("the record has deposed the leader")
+			t.Fatal("setting up: the record has deposed the leader")
 		}
 		w.heal()
 		w.run(quorumTicks)
@@ -199,4 +199,35 @@ func TestASlowLeaderIsBorneByABareMajority(t *testing.T) {
 			w.heal()
 		}
 	}
+}
+
+// A follower answers heartbeats at once, but a record only once its disk has that.
+func TestARecordIsSentOnceToAFollowerWhoseDiskIsSlow(t *testing.T) {
+	w := newWorld(t, 0, 3)
+	leader, followers := w.roles()
+	slow := followers[0]
+	w.run(heartbeatTicks)
+	leader.Unreachable(slow.id) // so that it probes, as after an election
+	if _, err := leader.Propose([]byte("large")); err != nil {
+		t.Fatal(err)
+	}
+	copies := 0
+	for range 10 * heartbeatTicks {
+		leader.Tick()
+		for _, m := range w.machines {
+			m.collect()
+			messages := m.out.Messages
+			m.out.Messages = nil
+			for _, message := range messages {
+				if message.To == slow.id {
+					copies += len(message.Raft.GetEntries())
+				}
+				w.deliver(message)
+			}
+		}
+	}
+	if copies != 1 {
+		t.Errorf("it was sent %d times", copies)
+	}
+	w.progress(w.machines...)
 }
