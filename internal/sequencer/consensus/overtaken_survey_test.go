@@ -72,7 +72,7 @@ func TestASurveyMissesNoRecordCommittedMeanwhile(t *testing.T) {
 	cutFrom(w, false, leader, holder)
 	tickAllBut(w, leader, 10)
 	if leader.applied.LogEnd != record {
-		t.Skip("the record was not committed, so it may be lost")
+		t.Fatal("setting up: the record was not committed")
 	}
 
 	// The leader loses power before its own sync has ended. The holder is paused, with the record on its disk.

@@ -67,7 +67,7 @@ func spreadDamage(t *testing.T, flip bool) {
 			t.Logf("after %v the code is only in %s", time.Since(began).Round(time.Second), filepath.Base(paths[0]))
 			break
 		} else if time.Since(began) > 5*time.Minute {
-			t.Skipf("the code is still in %d places", len(paths))
+			t.Fatalf("setting up: the code is still in %d places", len(paths))
 		}
 	}
 	if flip {

@@ -213,6 +213,7 @@ func TestAMajorityThatForgetsWaitsForThePausedOther(t *testing.T) {
 			leader, followers := n.roles()
 			old := n.CopyDisks(launch.Pause, followers...)
 			saved.bump(n, 6)
+			n.Do(launch.Pause, followers...) // or they might elect one of them, and save records that the leader lacks
 			n.Do(launch.Pause, leader)
 			if how == "wiped" {
 				n.Do(launch.Wipe, followers...)

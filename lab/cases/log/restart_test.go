@@ -3,6 +3,7 @@
 package log_test
 
 import (
+	"cmp"
 	"os"
 	"strings"
 	"testing"
@@ -31,13 +32,18 @@ func (n *network) powerOff(names ...string) {
 	}
 }
 
+// waitsFor demands that a sequencer comes to wait for another, and stays so. Each says that for a moment as it starts, which shows nothing.
 func (n *network) waitsFor(name, other string) {
 	n.T.Helper()
+	const lasting = time.Second // three times as long as a survey holds out for all voters
+	var first time.Time
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
-		why := n.NotReady(name)
+		asked, why := time.Now(), n.NotReady(name)
 		if strings.HasPrefix(why, "waiting to hear from") && strings.Contains(why, other) {
-			return
-		} else if why == "" || time.Now().After(deadline) {
+			if first = cmp.Or(first, asked); asked.Sub(first) > lasting {
+				return
+			}
+		} else if why == "" || asked.After(deadline) {
 			n.T.Fatalf("%s does not wait for %s: %q", name, other, why)
 		}
 	}
@@ -188,10 +194,11 @@ func (n *network) startOnWrongDisk(name, gone string, old map[string]string, mea
 	n.Operate("node", "give-up", gone)
 }
 
-// The command that added it was killed before it had saved the cluster file.
+// The commands that added them were killed before they had saved the cluster file. For only one, three voters would not wait.
 func TestGivingUpASequencerThatTheClusterFileLacks(t *testing.T) {
 	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	n.addAbsent("sequencer-3")
+	n.addAbsent("sequencer-4")
 	n.Must(n.File.Save(n.ClusterFile))
 	saved.bump(n, 1)
 	n.powerOff("role:sequencer")
@@ -199,7 +206,7 @@ func TestGivingUpASequencerThatTheClusterFileLacks(t *testing.T) {
 	for _, name := range n.Role(cluster.Sequencer) {
 		n.waitsFor(name, "sequencer-3")
 	}
-	n.refuses("no sequencer", "node", "give-up", "sequencer-4")
-	n.Operate("node", "give-up", "sequencer-3")
+	n.refuses("no sequencer", "node", "give-up", "sequencer-5")
+	n.Operate("node", "give-up", "sequencer-3", "sequencer-4")
 	saved.goOn(n)
 }

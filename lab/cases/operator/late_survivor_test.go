@@ -16,14 +16,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -58,13 +59,23 @@ func TestALateSurvivorBringsItsTeams(t *testing.T) {
 // The recovery is repeated with the other side, and must not go by which is longer.
 func TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog(t *testing.T) {
 	t.Parallel()
-	// The other side grows with the time that it runs. Every run must keep the receipt, and one must have had the longer stale log.
-	for range 3 {
-		if recoverAfterADeposedLeader(t) {
-			return
-		}
+	d := depose(t, func(*network, []string) {})
+	n, backup, deposed, others, counter, receipt := d.network, d.backup, d.deposed, d.others, d.counter, d.receipt
+	out, stale := t.TempDir(), launch.NodeFolder(n.Dir, deposed)
+	if own, theirs := n.lastBatch(deposed), max(n.lastBatch(others[0]), n.lastBatch(others[1])); own <= theirs {
+		t.Fatalf("setting up: the deposed leader has %d batches, and the others %d", own, theirs)
 	}
-	t.Error("setting up: the deposed leader's log was never the longer one")
+	d.checkNamed(stale)
+	again := []string{"recover", "--from", backup, "--out", out, "--log", launch.NodeFolder(n.Dir, others[0]), "--log", launch.NodeFolder(n.Dir, others[1])}
+	if said, err := n.TryWeft(again...); err != nil { // it may not know that this side is committed
+		if !strings.Contains(said, "give all of them together") {
+			t.Fatal(err)
+		}
+		n.Weft(append(again, "--log", stale)...)
+	}
+	n.restoreAndStart(backup, out)
+	n.count(counter)
+	n.expectReceipts(receipt)
 }
 
 // A deposal is a stopped network whose former leader has records that were never saved. The others then gave a receipt.
@@ -78,21 +89,34 @@ type deposal struct {
 
 // depose calls whileDown once all sequencers are down, before the others go on.
 func depose(t *testing.T, whileDown func(n *network, others []string)) deposal {
-	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: time.Hour})
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 1, Replicas: 1}, Retention: time.Hour}, testnet.WithLinks)
 	counter, backup := n.deployCounter(), n.newBackup()
 	deposed := n.Leading()
 	others := slices.DeleteFunc([]string{"sequencer-0", "sequencer-1", "sequencer-2"}, func(name string) bool { return name == deposed })
-	var unsaved []hexutil.Bytes
-	for range 500 {
-		unsaved = append(unsaved, testnet.NewAccount().Sign(&common.Address{1}, nil))
-	}
 	n.Do(launch.Kill, "history-0")
-	n.Do(launch.Kill, strings.Join(others, ","))
+	// Followers that still answer keep it in the lead for as long as it needs. Without any, it would resign within a second.
+	n.SetCondition(fault.Condition{WritesHang: true}, others...)
+	for _, name := range others {
+		n.Until(name+"'s disk hangs", func() bool { return strings.Contains(n.NotReady(name), "disk") })
+	}
 	var senders sync.WaitGroup
-	for _, raw := range unsaved {
+	for range 500 {
+		raw := testnet.NewAccount().Sign(&common.Address{1}, nil)
 		senders.Go(func() { _, _ = n.client.Try("eth_sendRawTransactionSync", raw) })
 		time.Sleep(time.Millisecond)
 	}
+	leader := n.DialAs("gateway-0").Member(deposed).Peer
+	proposed := func() float64 { return n.Metric(deposed, "weft_sequencer_proposals_total") }
+	enough := proposed() + float64(blocksIn(testnet.Patience)) // the other side will grow by a batch in each block
+	n.Until("the leader has appended many records", func() bool {
+		for range 100 {
+			protocol.Submit.Go(leader, &protocol.SubmitRequest{Gateway: "gateway-0"}, func(*protocol.SubmitReply, error) {})
+			time.Sleep(time.Millisecond)
+		}
+		return proposed() > enough
+	})
+	n.Do(launch.Kill, others...)
+	n.SetCondition(fault.Condition{}, others...)
 	n.Do(launch.Kill, deposed+",role:gateway")
 	senders.Wait()
 	whileDown(n, others)
@@ -128,26 +152,6 @@ func TestAnOldDiskDoesNotHelpARecoveryToVouch(t *testing.T) {
 		n.Must(os.CopyFS(old, os.DirFS(launch.NodeFolder(n.Dir, others[0]))))
 	})
 	d.checkNamed(launch.NodeFolder(d.Dir, d.deposed), old)
-}
-
-func recoverAfterADeposedLeader(t *testing.T) (staleWasLonger bool) {
-	d := depose(t, func(*network, []string) {})
-	n, backup, deposed, others, counter, receipt := d.network, d.backup, d.deposed, d.others, d.counter, d.receipt
-	out, stale := t.TempDir(), launch.NodeFolder(n.Dir, deposed)
-	staleWasLonger = n.lastBatch(deposed) > max(n.lastBatch(others[0]), n.lastBatch(others[1]))
-	d.checkNamed(stale)
-	again := []string{"recover", "--from", backup, "--out", out, "--log", launch.NodeFolder(n.Dir, others[0]), "--log", launch.NodeFolder(n.Dir, others[1])}
-	if said, err := n.TryWeft(again...); err != nil { // it may not know that this side is committed
-		if !strings.Contains(said, "give all of them together") {
-			t.Fatal(err)
-		}
-		n.Weft(append(again, "--log", stale)...)
-	}
-	n.restoreAndStart(backup, out)
-	n.count(counter)
-	n.expectReceipts(receipt)
-	n.Do(launch.Kill, launch.All)
-	return staleWasLonger
 }
 
 // lastBatch returns where a stopped sequencer's Raft log ends, committed or not.

@@ -252,7 +252,9 @@ func TestALateSegmentOfTheOldLogIsNotTakenForTheNew(t *testing.T) {
 // The operator presses Ctrl-C while "weft recover" waits, because the sequencers' disks have turned up, and starts the old network again.
 func TestAnInterruptedRecoverLeavesTheOldLogAsItIs(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 10 * time.Second})
+	n.EditFile(func(file *cluster.File) { file.RetentionSeconds = 120 }) // only for the backup, so that its recovery waits for a minute
 	backup, counter := n.backUpACall()
+	n.Must(n.File.Save(n.ClusterFile))
 	n.Do(launch.Kill, launch.All)
 
 	recovering := exec.Command(n.Binary(), "recover", "--from", backup, "--out", t.TempDir())
@@ -260,7 +262,7 @@ func TestAnInterruptedRecoverLeavesTheOldLogAsItIs(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	n.Must(recovering.Process.Signal(os.Interrupt))
 	if recovering.Wait() == nil {
-		t.Skip("it had finished")
+		t.Fatal("it went on to its end")
 	}
 
 	n.Do(launch.Start, launch.All)

@@ -39,9 +39,9 @@ type network struct {
 	client *testnet.Client
 }
 
-func start(t *testing.T, config devnet.Config) *network {
+func start(t *testing.T, config devnet.Config, options ...testnet.Option) *network {
 	t.Helper()
-	n := &network{Net: testnet.Start(t, config, testnet.NodesMayExit)}
+	n := &network{Net: testnet.Start(t, config, append(options, testnet.NodesMayExit)...)}
 	n.connect()
 	return n
 }
