@@ -43,7 +43,7 @@ So each block fitted, which is what Ponder needs. It was not kept, for two reaso
   even one that is saved and must run. To share the room fairly, the sequencers would need a queue by client, and the lane a way to wait for it. That trades indexers that stop, which an operator can mend by a setting, for transactions that do.
 
 ## Tests
-In `lab/cases/reads`, `TestOneBlocksLogsAreNotBoundAsARangesAre` shows the fix, and `TestEveryBlockFitsInAReply` is expected to fail.
+In `lab/cases/reads`, `TestOneBlocksLogsAreNotBoundAsARangesAre` shows the fix.
 
 ## Cost
 One `eth_getLogs` may take all of `replyBytes`, which is charged as before. No format or message changed.
@@ -56,3 +56,18 @@ At that rate Ponder's 10 s, and Node's longest string of 512 MiB, are both reach
 No block that large came about in that trial, on four cores with one gateway.
 
 A block's full transactions have the same limit, at 32 MiB of calldata: see [bug 237](bug-237-a-block-with-much-calldata.md). Reverts' reasons no longer bring it about: see [bug 280](bug-280-long-revert-reasons.md).
+
+## A bound on each block's bytes
+The sequencers have since learnt who pays, and bound the number of a block's logs ([bug 322](bug-322-log-indices.md)). Under rules 3 they bound its bytes in the same way, to 59 MiB of JSON.
+An attempt counts for its receipt, its signed bytes, and its logs or a short revert reason. One payer gets four fifths of what the others leave, and the last 8 MiB are for ordinary transactions.
+
+So that no contract can hide its logs, an attempt claims their bytes too, with an eighth to spare, and is void beyond that. The claim lies in the unused upper half of `LogClaim`, so no message has changed, and it is sent only once the log is under rules 3.
+An attempt with large logs that is under way at that very switch is void once. Long revert reasons are now also left out of a block's receipts if its logs need the room.
+
+`TestNoBlocksLogsPassAReply` (`gateway/txpool`), `TestAPayerThatFillsABlockWithBytesLeavesRoomForOthers`, `TestAnEntryIsVoidBeyondTheBytesOfLogsThatItClaims` and `TestLongRevertReasonsMakeWayForABlocksLogs` fail without these changes.
+`TestEveryBlockFitsInAReply` waited for a block that was too large, and could now only skip. It sends the same burst and a heavier one, and reads every block that they land in.
+
+By arithmetic this caps the network at about 150,000 tx/s, or 100,000 with five logs each, and one client at 150 MB of calldata a second.
+
+**Still open.** Each new block can be read, which is what Ponder needs, and Subsquid if it is told to ask for one at a time. But several full blocks in one batch still pass `replyBytes`: `TestTheReceiptsOfSeveralBlocksFitInAReply` is expected to fail.
+No bound on blocks can end that, as said above, and ten full blocks are more than Node.js can hold in a string. Blocks of earlier rules never change, and may need a higher `replyBytes`.

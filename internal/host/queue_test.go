@@ -40,7 +40,7 @@ func TestABacklogOfLargeOutcomesTakesBoundedMemory(t *testing.T) {
 			e.code.Add(hash, c.code.Bytes())
 			key, _ := crypto.GenerateKey()
 			signer := types.LatestSignerForChainID(new(big.Int).SetUint64(e.env.Cluster.ChainID))
-			attempt := entry.Attempt{Sender: crypto.PubkeyToAddress(key.PublicKey), Nonce: 1, LogClaim: 1, Claims: entry.Claims{
+			attempt := entry.Attempt{Sender: crypto.PubkeyToAddress(key.PublicKey), Nonce: 1, LogClaim: entry.ClaimLogs([]entry.Log{{Data: make([]byte, outcomeBytes)}}), Claims: entry.Claims{
 				{Key: entry.Key{Address: app, Kind: entry.Code}, Witness: entry.Witness{Value: hash}},
 				{Key: entry.Key{Address: app, Kind: entry.Logs}},
 			}}

@@ -39,7 +39,7 @@ var planted = []struct {
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
 	{"an entry may emit more logs than it claimed", "log indices", edits{{"evm/execute/execute.go", "len(r.Logs) > int(s.entry.LogRoom())", "false"}}},
-	{"any attempt may claim very many logs", "log indices", edits{{"sequencer/order/order.go", "a.LogClaim > limits.OrdinaryLogs", "false"}}},
+	{"any attempt may claim very many logs", "log indices", edits{{"sequencer/order/order.go", "logs > limits.OrdinaryLogs", "false"}}},
 	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "a.Entry.NoDeploy = pending[i].Entry.NoDeploy", ""}}},
 	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.staying.admits(", "case true || r.staying.admits("}}},
 	{"credit that returns wakes nobody", "holds credit", edits{{pool + "credit.go", "p.grant(next, f)\n\t\tp.wake(next)", "p.grant(next, f)"}}},

@@ -39,7 +39,7 @@ func (w *world) checkLogIndices() {
 		if beyond > 0 && claimed > allowance {
 			w.mark("block claims very many logs", e.Position)
 		}
-		if last := w.log.attempt(e.Hash, e.Position-1); last != nil && e.LogClaim > last.LogClaim && len(e.Claims) == len(last.Claims) {
+		if last := w.log.attempt(e.Hash, e.Position-1); last != nil && entry.ClaimedLogs(e.LogClaim) > entry.ClaimedLogs(last.LogClaim) && len(e.Claims) == len(last.Claims) {
 			w.mark("retry claims more logs", e.Position)
 		}
 	}

@@ -44,7 +44,7 @@ type Run struct {
 	Gas      uint64           // as much as it used, even if it did not end
 	// NotBefore is Env's block if the run has read it, but may stand for any later block. See protocol.Submission.
 	NotBefore uint64
-	// LogClaim is how many logs it emitted. Its attempt claims no more, since each spare index would be a gap in its block.
+	// LogClaim is that of entry.Attempt.
 	LogClaim uint32
 
 	firstSend *evm.Access // see isFirstSend
@@ -125,7 +125,7 @@ func (r *Runner) Run(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy b
 	run.Verified = r.machine.Verified()
 	run.claimFirstSend(tx)
 	run.claimLogs()
-	run.LogClaim = uint32(len(result.Logs))
+	run.LogClaim = entry.ClaimLogs(result.Logs)
 	result.Output, result.Logs = nil, nil
 	for _, code := range result.Code {
 		r.cache.Codes.Add(crypto.Keccak256Hash(code), code)

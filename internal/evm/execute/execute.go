@@ -183,6 +183,9 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 	if s.entry.Rules >= compat.Version2 && len(r.Logs) > int(s.entry.LogRoom()) {
 		return nil, false
 	}
+	if s.entry.Rules >= compat.Version3 && entry.SizeOfLogs(r.Logs) > entry.ClaimedSize(s.entry.LogClaim) {
+		return nil, false
+	}
 	s.after = append(s.after, s.inputs...)
 	for i := range r.Accesses {
 		if a := &r.Accesses[i]; a.After != a.Before {

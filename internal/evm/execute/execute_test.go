@@ -76,3 +76,22 @@ func TestOnlyRules1KeepTheCodeThatADeploymentCouldNotStore(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntryIsVoidBeyondTheBytesOfLogsThatItClaims(t *testing.T) {
+	contract, code := common.Address{0xc0}, program.New().Push(1000).Op(vm.PUSH0, vm.LOG0).Bytes()
+	claims := entry.Claims{{Key: entry.Key{Address: contract, Kind: entry.Code}}, {Key: entry.Key{Address: contract, Kind: entry.Logs}}}
+	for _, c := range []struct {
+		rules     compat.Version
+		predicted int
+		want      entry.Verdict
+	}{
+		{compat.Version3, 0, entry.Void}, {compat.Version3, 800, entry.Void}, {compat.Version3, 900, entry.Committed}, {compat.Version2, 0, entry.Committed},
+	} {
+		e := &entry.Entry{Place: entry.Place{Rules: c.rules}, Attempt: entry.Attempt{Claims: claims, LogClaim: entry.ClaimLogs([]entry.Log{{Data: make([]byte, c.predicted)}})}}
+		work := &entry.Work{Entry: e, Inputs: []common.Hash{crypto.Keccak256Hash(code), {}}}
+		msg := &evm.Message{From: common.Address{0xa0}, To: &contract, Nonce: 1, Gas: 100_000}
+		if o := execute.New(1).Run(work, msg, func(common.Hash) ([]byte, bool) { return code, true }); o.Verdict != c.want {
+			t.Errorf("1,000 bytes, under rules %d with %d predicted, have verdict %d", c.rules, c.predicted, o.Verdict)
+		}
+	}
+}

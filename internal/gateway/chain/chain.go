@@ -220,11 +220,7 @@ func ReserveReceipt(ctx context.Context, output []byte, logs []entry.Log) error 
 
 // ReceiptBytes bounds that part's JSON.
 func ReceiptBytes(output []byte, logs []entry.Log) int {
-	size := len(output)
-	for i := range logs {
-		size += logs[i].Size()
-	}
-	return 2 * size
+	return 2 * (len(output) + entry.SizeOfLogs(logs))
 }
 
 // fillVerdicts fills in the verdicts that the log has not noted yet, and returns the voids among those.

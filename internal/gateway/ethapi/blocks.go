@@ -202,7 +202,25 @@ func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.
 	return e.GetTransactionByBlockNumberAndIndex(ctx, hashRef(hash), index)
 }
 
+// leastReceiptBytes is about the JSON of a receipt without logs.
+const leastReceiptBytes = 1200
+
+// GetBlockReceipts leaves out long reasons if the block has no room for them beside its logs.
 func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
+	all, err := e.blockReceipts(ctx, r)
+	reasons := share.Optional(ctx)
+	if err == nil && reasons.Load() > 0 {
+		err = share.Reserve(ctx, len(all)*leastReceiptBytes)
+	}
+	if limit, _ := errors.AsType[share.LimitError](err); limit.Bytes == 0 || reasons.Load() == 0 {
+		return all, err
+	}
+	share.Unreserve(ctx)
+	reasons.Add(int64(e.limits.ReplyBytes))
+	return e.blockReceipts(ctx, r)
+}
+
+func (e eth) blockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
 	all := []receipt{}
 	found, err := e.fullBlock(ctx, r, e.incidentalBytes(), func(part []protocol.Summary, _ bool) error {
 		receipts, err := e.receipts(ctx, part)
@@ -229,7 +247,7 @@ func (b *backend) receipts(ctx context.Context, transactions []protocol.Summary)
 	receipts := make([]receipt, len(transactions))
 	outcomes, err := b.chain.Outcomes(ctx, transactions, func(i int, whole *entry.Outcome) *entry.Outcome {
 		r, size := &receipts[i], len(whole.Output)
-		if r.outcome = whole; size > shortReasonBytes && share.Optional(ctx).Add(int64(size)) > int64(b.limits.ReplyBytes/3) {
+		if r.outcome = whole; size > limits.ShortReasonBytes && share.Optional(ctx).Add(int64(size)) > int64(b.limits.ReplyBytes/3) {
 			b.work.Charge(identity.Of(ctx), time.Duration(size)*share.ReplyByteCost) // it has been fetched
 			r.omitLongReason()
 		}

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -25,11 +26,8 @@ type receipt struct {
 	omittedBytes int
 }
 
-// A revert's reason of up to shortReasonBytes is never left out.
-const shortReasonBytes = 1 << 10
-
 func (r *receipt) omitLongReason() {
-	if o := r.outcome; len(o.Output) > shortReasonBytes { // a revert has no logs
+	if o := r.outcome; len(o.Output) > limits.ShortReasonBytes { // a revert has no logs
 		r.omittedBytes, r.outcome = len(o.Output), &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed}
 	}
 }

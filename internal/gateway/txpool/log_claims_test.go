@@ -160,3 +160,31 @@ func TestNoLogsIndexPasses16Bits(t *testing.T) {
 		})
 	}
 }
+
+// Together they have 80 MB of logs as JSON.
+func TestNoBlocksLogsPassAReply(t *testing.T) {
+	for name, isHot := range map[string]bool{"direct": false, "lane": true} {
+		t.Run(name, func(t *testing.T) {
+			loud, p := addressIn(0, "loud"), program.New()
+			if isHot {
+				p.Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE)
+			}
+			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{loud: {Code: p.Push(1_000_000).Op(vm.PUSH0, vm.LOG0).Bytes()}}})
+			if n.perGas = 0; isHot {
+				n.heat(entry.Key{Address: loud})
+			}
+			var all []*submission
+			for i := range 40 {
+				all = append(all, n.gateways[i%2].take(n.newAccount().withGas(limits.TxGas, &loud, nil)))
+			}
+			byBlock := map[uint64]int{}
+			for _, s := range all {
+				s.runs(5 * time.Second)
+				if byBlock[s.result.Place.Block] += 2 * len(s.result.Outcome.Logs[0].Data); byBlock[s.result.Place.Block] > limits.BlockBytes {
+					t.Fatalf("the blocks have %v bytes", byBlock)
+				}
+			}
+			n.isLeftEmpty()
+		})
+	}
+}

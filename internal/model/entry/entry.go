@@ -88,7 +88,7 @@ type Attempt struct {
 	// GasClaim bounds the gas that it may use, before refunds, or is 0 if only the transaction's own limit does.
 	// Contracts can't see it. It keeps a call that is cheap as predicted from being dear for its hosts.
 	GasClaim uint64
-	// LogClaim is how many logs its prediction emitted. See Entry.LogRoom.
+	// LogClaim bounds the number of its logs, and their bytes. See ClaimLogs.
 	LogClaim uint32
 }
 
@@ -132,7 +132,7 @@ func (e *Entry) LogRoom() uint32 {
 			return 0
 		}
 	}
-	return e.LogClaim
+	return ClaimedLogs(e.LogClaim)
 }
 
 // Size estimates the entry's bytes in memory, which is more than on the wire. Pages and queues are cut by it, so it must count every list.

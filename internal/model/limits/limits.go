@@ -29,6 +29,8 @@ const (
 	InexactLogs  = 16384
 	// BlockLogs bounds what all the attempts of a block claim, from rules 3 on. Some indexers keep only 16 bits of a log's index.
 	BlockLogs = 1<<16 - 1
+	// BlockBytes likewise bounds the JSON of a block's receipts, of its logs and of its transactions, so that each fits in a reply.
+	BlockBytes = 59 << 20
 )
 
 // What those limits imply. No transaction can reach any of these.
@@ -72,6 +74,8 @@ const (
 	EventBytes = 24 << 20
 	// SearchTime is about how long a host searches for one page of events. The page then ends, however empty.
 	SearchTime = 5 * time.Millisecond
+	// A revert's reason of up to ShortReasonBytes is never left out of a block's receipts. BlockBytes counts on that.
+	ShortReasonBytes = 1 << 10
 	// TraceBytes bounds a trace, as JSON.
 	TraceBytes = 16 << 20
 )

@@ -156,7 +156,7 @@ const (
 	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
 	Full                          // the log takes no new transactions until it has room again
 	Revoked                       // the transaction is not saved, and its Payer's key has been revoked
-	BlockFull                     // the open block has no room for its logs, or none for its Payer's
+	BlockFull                     // the open block has no room for its logs or its bytes, or none for its Payer's
 )
 
 // ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).

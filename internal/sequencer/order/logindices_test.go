@@ -71,3 +71,38 @@ func TestAPayerThatFillsABlockWithLogsLeavesRoomForOthers(t *testing.T) {
 		t.Errorf("%d ordinary attempts have fitted, and the block has %d logs", ordinary, m.logs.taken)
 	}
 }
+
+func TestAPayerThatFillsABlockWithBytesLeavesRoomForOthers(t *testing.T) {
+	for name, large := range map[string]entry.Attempt{
+		"calldata": {Raw: make([]byte, limits.TxBytes)},
+		"logs":     {LogClaim: entry.ClaimLogs([]entry.Log{{Data: make([]byte, limits.TxBytes)}})},
+	} {
+		file, senders := &cluster.File{Groups: 1}, int64(0)
+		m, wallMs := New(file), int64(1_000_000)
+		placed := func(ip string, a entry.Attempt, count int) int {
+			request := new(protocol.SubmitRequest)
+			for range count {
+				senders++
+				a.Sender = common.BigToAddress(big.NewInt(senders))
+				request.Submissions = append(request.Submissions, protocol.Submission{Attempt: a, Payer: protocol.Payer{IP: ip}})
+			}
+			batch, _ := m.Apply(&protocol.Proposal{Rules: compat.Version3, WallMs: wallMs, Requests: []*protocol.SubmitRequest{request}})
+			return len(batch.Entries)
+		}
+		for isFirst := true; isFirst || m.Snapshot() == nil; isFirst = false {
+			wallMs += 1000
+			if count := placed("first", large, 300); count < 100 || 2*count*limits.TxBytes > limits.BlockBytes {
+				t.Fatalf("%s: a block took %d", name, count)
+			}
+			if name == "calldata" { // a snapshot of all those bytes would be slow
+				break
+			}
+		}
+		if encode := m.Snapshot(); encode != nil {
+			m, _ = Restore(file, encode())
+		}
+		if placed("first", large, 1) != 0 || placed("second", large, 1) != 1 || placed("first", entry.Attempt{LogClaim: 5}, 1000) != 1000 {
+			t.Errorf("%s: the block is not shared", name)
+		}
+	}
+}

@@ -191,7 +191,7 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 		answer.Status = protocol.Dependent
 	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry || s.NotBefore > m.head.Block:
 		answer.Status = protocol.OtherBlock
-	case m.head.Rules >= compat.Version3 && !m.logs.hasRoom(&s.Payer, a.LogClaim):
+	case m.head.Rules >= compat.Version3 && !m.logs.hasRoom(&s.Payer, a):
 		answer.Status = protocol.BlockFull
 	default:
 		answer = m.checkWitnesses(a.Claims)
@@ -203,8 +203,8 @@ func (m *Machine) admit(node string, s *protocol.Submission, batch *entry.Batch)
 	case m.crowded && voids == 0: // a void one might stay for as long as a group is down, and an exact one needs no group to end
 		answer = m.checkExact(a.Claims, previous == nil && !s.Speculative)
 	}
-	if answer.Status == 0 && a.LogClaim > limits.OrdinaryLogs {
-		if inexact := m.checkExact(a.Claims, previous == nil && !s.Speculative); inexact.Status != 0 && !m.logs.risk(&s.Payer, a.LogClaim) {
+	if logs := entry.ClaimedLogs(a.LogClaim); answer.Status == 0 && logs > limits.OrdinaryLogs {
+		if inexact := m.checkExact(a.Claims, previous == nil && !s.Speculative); inexact.Status != 0 && !m.logs.risk(&s.Payer, logs) {
 			answer = inexact
 		}
 	}

@@ -30,6 +30,8 @@ type image struct {
 	Floor           entry.Position
 	TakenLogs       uint64
 	TakenLogsBy     map[string]int `msg:",omitempty"`
+	TakenBytes      int            `msg:",omitempty"`
+	TakenBytesBy    map[string]int `msg:",omitempty"`
 	RiskedLogs      map[string]int
 	Writers         []writerImage
 	Table           []valueImage // empty once the table has been moved

@@ -4,6 +4,7 @@ package order
 
 import (
 	"github.com/tinylib/msgp/msgp"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -177,12 +178,20 @@ func (z *gatewayImage) Msgsize() (s int) {
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.TakenLogsBy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.TakenBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.TakenBytesBy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -220,39 +229,53 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, za0003)
 			}
 		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "TakenBytes"
+			o = append(o, 0xaa, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt(o, z.TakenBytes)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "TakenBytesBy"
+			o = append(o, 0xac, 0x54, 0x61, 0x6b, 0x65, 0x6e, 0x42, 0x79, 0x74, 0x65, 0x73, 0x42, 0x79)
+			o = msgp.AppendMapHeader(o, uint32(len(z.TakenBytesBy)))
+			for za0004, za0005 := range z.TakenBytesBy {
+				o = msgp.AppendString(o, za0004)
+				o = msgp.AppendInt(o, za0005)
+			}
+		}
 		// string "RiskedLogs"
 		o = append(o, 0xaa, 0x52, 0x69, 0x73, 0x6b, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.RiskedLogs)))
-		for za0004, za0005 := range z.RiskedLogs {
-			o = msgp.AppendString(o, za0004)
-			o = msgp.AppendInt(o, za0005)
+		for za0006, za0007 := range z.RiskedLogs {
+			o = msgp.AppendString(o, za0006)
+			o = msgp.AppendInt(o, za0007)
 		}
 		// string "Writers"
 		o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-		for za0006 := range z.Writers {
-			o, err = z.Writers[za0006].MarshalMsg(o)
+		for za0008 := range z.Writers {
+			o, err = z.Writers[za0008].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Writers", za0006)
+				err = msgp.WrapError(err, "Writers", za0008)
 				return
 			}
 		}
 		// string "Table"
 		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-		for za0007 := range z.Table {
+		for za0009 := range z.Table {
 			// array header, size 2
 			o = append(o, 0x92)
-			o = msgp.AppendBytes(o, (z.Table[za0007].Key)[:])
-			o = msgp.AppendUint64(o, z.Table[za0007].Value)
+			o = msgp.AppendBytes(o, (z.Table[za0009].Key)[:])
+			o = msgp.AppendUint64(o, z.Table[za0009].Value)
 		}
 		// string "Pending"
 		o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-		for za0009 := range z.Pending {
-			o, err = z.Pending[za0009].MarshalMsg(o)
+		for za0011 := range z.Pending {
+			o, err = z.Pending[za0011].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Pending", za0009)
+				err = msgp.WrapError(err, "Pending", za0011)
 				return
 			}
 		}
@@ -266,31 +289,31 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Gateways"
 		o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-		for za0010, za0011 := range z.Gateways {
-			o = msgp.AppendString(o, za0010)
-			o, err = za0011.MarshalMsg(o)
+		for za0012, za0013 := range z.Gateways {
+			o = msgp.AppendString(o, za0012)
+			o, err = za0013.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Gateways", za0010)
+				err = msgp.WrapError(err, "Gateways", za0012)
 				return
 			}
 		}
 		// string "Placements"
 		o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-		for za0012 := range z.Placements {
-			o, err = z.Placements[za0012].MarshalMsg(o)
+		for za0014 := range z.Placements {
+			o, err = z.Placements[za0014].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Placements", za0012)
+				err = msgp.WrapError(err, "Placements", za0014)
 				return
 			}
 		}
 		// string "Moves"
 		o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-		for za0013 := range z.Moves {
-			o, err = z.Moves[za0013].MarshalMsg(o)
+		for za0015 := range z.Moves {
+			o, err = z.Moves[za0015].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Moves", za0013)
+				err = msgp.WrapError(err, "Moves", za0015)
 				return
 			}
 		}
@@ -304,11 +327,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Filters"
 		o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
-		for za0014, za0015 := range z.Filters {
-			o = msgp.AppendString(o, za0014)
-			o, err = za0015.MarshalMsg(o)
+		for za0016, za0017 := range z.Filters {
+			o = msgp.AppendString(o, za0016)
+			o, err = za0017.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Filters", za0014)
+				err = msgp.WrapError(err, "Filters", za0016)
 				return
 			}
 		}
@@ -405,17 +428,23 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.TakenLogsBy[za0002] = za0003
 			}
-		case "RiskedLogs":
+		case "TakenBytes":
+			z.TakenBytes, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TakenBytes")
+				return
+			}
+		case "TakenBytesBy":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RiskedLogs")
+				err = msgp.WrapError(err, "TakenBytesBy")
 				return
 			}
-			if z.RiskedLogs == nil {
-				z.RiskedLogs = make(map[string]int, zb0004)
-			} else if len(z.RiskedLogs) > 0 {
-				clear(z.RiskedLogs)
+			if z.TakenBytesBy == nil {
+				z.TakenBytesBy = make(map[string]int, zb0004)
+			} else if len(z.TakenBytesBy) > 0 {
+				clear(z.TakenBytesBy)
 			}
 			for zb0004 > 0 {
 				var za0005 int
@@ -423,85 +452,113 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var za0004 string
 				za0004, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RiskedLogs")
+					err = msgp.WrapError(err, "TakenBytesBy")
 					return
 				}
 				za0005, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RiskedLogs", za0004)
+					err = msgp.WrapError(err, "TakenBytesBy", za0004)
 					return
 				}
-				z.RiskedLogs[za0004] = za0005
+				z.TakenBytesBy[za0004] = za0005
+			}
+		case "RiskedLogs":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RiskedLogs")
+				return
+			}
+			if z.RiskedLogs == nil {
+				z.RiskedLogs = make(map[string]int, zb0005)
+			} else if len(z.RiskedLogs) > 0 {
+				clear(z.RiskedLogs)
+			}
+			for zb0005 > 0 {
+				var za0007 int
+				zb0005--
+				var za0006 string
+				za0006, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RiskedLogs")
+					return
+				}
+				za0007, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RiskedLogs", za0006)
+					return
+				}
+				z.RiskedLogs[za0006] = za0007
 			}
 		case "Writers":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Writers")
 				return
 			}
-			if cap(z.Writers) >= int(zb0005) {
-				z.Writers = (z.Writers)[:zb0005]
+			if cap(z.Writers) >= int(zb0006) {
+				z.Writers = (z.Writers)[:zb0006]
 			} else {
-				z.Writers = make([]writerImage, zb0005)
+				z.Writers = make([]writerImage, zb0006)
 			}
-			for za0006 := range z.Writers {
-				bts, err = z.Writers[za0006].UnmarshalMsg(bts)
+			for za0008 := range z.Writers {
+				bts, err = z.Writers[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0006)
+					err = msgp.WrapError(err, "Writers", za0008)
 					return
 				}
 			}
 		case "Table":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
-			if cap(z.Table) >= int(zb0006) {
-				z.Table = (z.Table)[:zb0006]
+			if cap(z.Table) >= int(zb0007) {
+				z.Table = (z.Table)[:zb0007]
 			} else {
-				z.Table = make([]valueImage, zb0006)
+				z.Table = make([]valueImage, zb0007)
 			}
-			for za0007 := range z.Table {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0009 := range z.Table {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0007)
+					err = msgp.WrapError(err, "Table", za0009)
 					return
 				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 					return
 				}
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0007].Key)[:])
+				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0009].Key)[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0007, "Key")
+					err = msgp.WrapError(err, "Table", za0009, "Key")
 					return
 				}
-				z.Table[za0007].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Table[za0009].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0007, "Value")
+					err = msgp.WrapError(err, "Table", za0009, "Value")
 					return
 				}
 			}
 		case "Pending":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0008) {
-				z.Pending = (z.Pending)[:zb0008]
+			if cap(z.Pending) >= int(zb0009) {
+				z.Pending = (z.Pending)[:zb0009]
 			} else {
-				z.Pending = make([]attemptImage, zb0008)
+				z.Pending = make([]attemptImage, zb0009)
 			}
-			for za0009 := range z.Pending {
-				bts, err = z.Pending[za0009].UnmarshalMsg(bts)
+			for za0011 := range z.Pending {
+				bts, err = z.Pending[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0009)
+					err = msgp.WrapError(err, "Pending", za0011)
 					return
 				}
 			}
@@ -512,68 +569,68 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Gateways":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]gatewayImage, zb0009)
+				z.Gateways = make(map[string]gatewayImage, zb0010)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0009 > 0 {
-				var za0011 gatewayImage
-				zb0009--
-				var za0010 string
-				za0010, bts, err = msgp.ReadStringBytes(bts)
+			for zb0010 > 0 {
+				var za0013 gatewayImage
+				zb0010--
+				var za0012 string
+				za0012, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				bts, err = za0011.UnmarshalMsg(bts)
+				bts, err = za0013.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0010)
+					err = msgp.WrapError(err, "Gateways", za0012)
 					return
 				}
-				z.Gateways[za0010] = za0011
+				z.Gateways[za0012] = za0013
 			}
 		case "Placements":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0010) {
-				z.Placements = (z.Placements)[:zb0010]
+			if cap(z.Placements) >= int(zb0011) {
+				z.Placements = (z.Placements)[:zb0011]
 			} else {
-				z.Placements = make([]entry.Placement, zb0010)
+				z.Placements = make([]entry.Placement, zb0011)
 			}
-			for za0012 := range z.Placements {
-				bts, err = z.Placements[za0012].UnmarshalMsg(bts)
+			for za0014 := range z.Placements {
+				bts, err = z.Placements[za0014].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Placements", za0012)
+					err = msgp.WrapError(err, "Placements", za0014)
 					return
 				}
 			}
 		case "Moves":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0011) {
-				z.Moves = (z.Moves)[:zb0011]
+			if cap(z.Moves) >= int(zb0012) {
+				z.Moves = (z.Moves)[:zb0012]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0011)
+				z.Moves = make([]protocol.MoveState, zb0012)
 			}
-			for za0013 := range z.Moves {
-				bts, err = z.Moves[za0013].UnmarshalMsg(bts)
+			for za0015 := range z.Moves {
+				bts, err = z.Moves[za0015].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0013)
+					err = msgp.WrapError(err, "Moves", za0015)
 					return
 				}
 			}
@@ -584,32 +641,32 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Filters":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Filters")
 				return
 			}
 			if z.Filters == nil {
-				z.Filters = make(map[string]protocol.InstalledFilter, zb0012)
+				z.Filters = make(map[string]protocol.InstalledFilter, zb0013)
 			} else if len(z.Filters) > 0 {
 				clear(z.Filters)
 			}
-			for zb0012 > 0 {
-				var za0015 protocol.InstalledFilter
-				zb0012--
-				var za0014 string
-				za0014, bts, err = msgp.ReadStringBytes(bts)
+			for zb0013 > 0 {
+				var za0017 protocol.InstalledFilter
+				zb0013--
+				var za0016 string
+				za0016, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Filters")
 					return
 				}
-				bts, err = za0015.UnmarshalMsg(bts)
+				bts, err = za0017.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Filters", za0014)
+					err = msgp.WrapError(err, "Filters", za0016)
 					return
 				}
-				z.Filters[za0014] = za0015
+				z.Filters[za0016] = za0017
 			}
 		case "FiltersSweptAt":
 			z.FiltersSweptAt, bts, err = msgp.ReadUint64Bytes(bts)
@@ -638,41 +695,48 @@ func (z *image) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0002) + msgp.IntSize
 		}
 	}
-	s += 11 + msgp.MapHeaderSize
-	if z.RiskedLogs != nil {
-		for za0004, za0005 := range z.RiskedLogs {
+	s += 11 + msgp.IntSize + 13 + msgp.MapHeaderSize
+	if z.TakenBytesBy != nil {
+		for za0004, za0005 := range z.TakenBytesBy {
 			_ = za0005
 			s += msgp.StringPrefixSize + len(za0004) + msgp.IntSize
 		}
 	}
+	s += 11 + msgp.MapHeaderSize
+	if z.RiskedLogs != nil {
+		for za0006, za0007 := range z.RiskedLogs {
+			_ = za0007
+			s += msgp.StringPrefixSize + len(za0006) + msgp.IntSize
+		}
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0006 := range z.Writers {
-		s += z.Writers[za0006].Msgsize()
+	for za0008 := range z.Writers {
+		s += z.Writers[za0008].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0009 := range z.Pending {
-		s += z.Pending[za0009].Msgsize()
+	for za0011 := range z.Pending {
+		s += z.Pending[za0011].Msgsize()
 	}
 	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-		for za0010, za0011 := range z.Gateways {
-			_ = za0011
-			s += msgp.StringPrefixSize + len(za0010) + za0011.Msgsize()
+		for za0012, za0013 := range z.Gateways {
+			_ = za0013
+			s += msgp.StringPrefixSize + len(za0012) + za0013.Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0012 := range z.Placements {
-		s += z.Placements[za0012].Msgsize()
+	for za0014 := range z.Placements {
+		s += z.Placements[za0014].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0013 := range z.Moves {
-		s += z.Moves[za0013].Msgsize()
+	for za0015 := range z.Moves {
+		s += z.Moves[za0015].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
 	if z.Filters != nil {
-		for za0014, za0015 := range z.Filters {
-			_ = za0015
-			s += msgp.StringPrefixSize + len(za0014) + za0015.Msgsize()
+		for za0016, za0017 := range z.Filters {
+			_ = za0017
+			s += msgp.StringPrefixSize + len(za0016) + za0017.Msgsize()
 		}
 	}
 	s += 15 + msgp.Uint64Size
