@@ -84,3 +84,14 @@ The replies to the first sends could not be written, so the gateway closed the c
 
 It now says yes. That costs nothing, since no answer can reach the client. `TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed` fails without it.
 In three runs of the tester's case no abandoned send ran, and all did whose clients waited. What the section above leaves open stays so.
+
+## Narrowed again: gateways ask each other
+"To ask all gateways before refusing" was turned down above because a paused one does not answer. But the likeliest case needs no pause: a transaction waits at one gateway, its client times out, and the load balancer gives the resend to another, which has no room or quota for it.
+
+Before a gateway says "try again later", it now asks the others, and answers "unknown" if one may still run the transaction (`submit/copies.go`). A gateway that wakes from a pause asks the other way round: a send that lay unread is not submitted if another gateway has lately refused it.
+That covers a WebSocket or a proxy that stays open. Both only turn an answer into "unknown". A gateway that is silent for 0.5 s is left out until it has answered, and one of the release before knows no such question.
+
+`TestNoClientIsToldToTryAgainWhileAnotherGatewayHasItsTransaction` and `TestASendThatLayThroughAPauseDoesNotRunAfterItsCopyWasRefused`, in `lab/cases/pool`, fail without it.
+Such a refusal takes a round trip longer, and refusals that come together share one request. A gateway keeps 10 MiB more.
+
+Still open: a copy that a proxy or the network holds back, one in the pool of a gateway that does not answer, and refusals that waiting will not change, as for funds. The first is the argument above. For the second, no other node can learn what that pool has.

@@ -112,7 +112,7 @@ func (p *Pipeline) give() {
 			if calls[i] = nil; c.err == nil {
 				p.stats.answered(time.Since(c.arrived))
 			}
-			c.done(c.result, c.err)
+			p.giveAnswer(c)
 		}
 	}
 	for client, calls := range byClient {

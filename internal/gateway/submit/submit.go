@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/attempt/cache"
@@ -43,6 +44,7 @@ type Pipeline struct {
 	pool   *txpool.Pool // only the world's loop may use it
 	stats  *stats
 	intake intake
+	copies copies
 
 	callers map[<-chan struct{}]*caller // only the loop may use it
 	late    func(common.Hash)           // likewise
@@ -55,6 +57,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	c := cache.New(rand.Uint64(), runner.Codes())
 	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}, dropped: func(common.Hash, bool) {}}
 	p.stats, p.intake.loop = newStats(p), p.world.Loop
+	p.copies.network, p.copies.refused = env.Network, lru.NewCache[common.Hash, struct{}](rememberedRefusals)
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
@@ -74,6 +77,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 		p.report(report)
 		reply(new(protocol.None), nil)
 	})
+	protocol.Copies.HandleInline(env.Server, p.describeCopies)
 	protocol.Timeline.Handle(env.Server, p.stats.describeSteps)
 	env.OnHealth(p.stats.describe)
 	go p.adoptOrphans(ctx)
@@ -139,7 +143,7 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 	tx.Hash = crypto.Keccak256Hash(raw)
 	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Unread: share.Unread(ctx), Missed: share.Missed(ctx)}, arrived: time.Now(), done: done}
 	c.Done = func(result txpool.Result, err error) { p.answer(c, result, err) }
-	p.intake.add(c.Client, func() {
+	p.unlessRefusedElsewhere(c, func() {
 		p.join(ctx, c)
 		p.pool.Receive(&c.Request)
 		share.HandOver(ctx) // the pool counts its transactions itself

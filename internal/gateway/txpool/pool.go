@@ -253,6 +253,11 @@ func (p *Pool) Pending(hash common.Hash) *evm.Tx {
 	return nil
 }
 
+// MayRun reports whether a transaction may yet reach the log through this gateway.
+func (p *Pool) MayRun(hash common.Hash) bool {
+	return p.find(hash) != nil || p.unanswered.Contains(hash)
+}
+
 // Counts returns the totals so far.
 func (p *Pool) Counts() Counts {
 	counts := p.counts

@@ -5,6 +5,7 @@ package protocol
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -1964,6 +1965,167 @@ func (z *ContractSize) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ContractSize) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopiesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Held"
+	o = append(o, 0x82, 0xa4, 0x48, 0x65, 0x6c, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		o = msgp.AppendBytes(o, (z.Held[za0001])[:])
+	}
+	// string "Refused"
+	o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refused)))
+	for za0003 := range z.Refused {
+		o = msgp.AppendBytes(o, (z.Refused[za0003])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopiesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Held":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+			if cap(z.Held) >= int(zb0002) {
+				z.Held = (z.Held)[:zb0002]
+			} else {
+				z.Held = make([]common.Hash, zb0002)
+			}
+			for za0001 := range z.Held {
+				bts, err = msgp.ReadExactBytes(bts, (z.Held[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0001)
+					return
+				}
+			}
+		case "Refused":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refused")
+				return
+			}
+			if cap(z.Refused) >= int(zb0003) {
+				z.Refused = (z.Refused)[:zb0003]
+			} else {
+				z.Refused = make([]common.Hash, zb0003)
+			}
+			for za0003 := range z.Refused {
+				bts, err = msgp.ReadExactBytes(bts, (z.Refused[za0003])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Refused", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopiesReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize + (len(z.Held) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Refused) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopiesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Hashes"
+	o = append(o, 0x81, 0xa6, 0x48, 0x61, 0x73, 0x68, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0001 := range z.Hashes {
+		o = msgp.AppendBytes(o, (z.Hashes[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopiesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Hashes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes")
+				return
+			}
+			if cap(z.Hashes) >= int(zb0002) {
+				z.Hashes = (z.Hashes)[:zb0002]
+			} else {
+				z.Hashes = make([]common.Hash, zb0002)
+			}
+			for za0001 := range z.Hashes {
+				bts, err = msgp.ReadExactBytes(bts, (z.Hashes[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Hashes", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopiesRequest) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize)))
 	return
 }
 

@@ -1,0 +1,161 @@
+package submit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/workers"
+)
+
+const (
+	// copiesWait is how long a refusal waits for another gateway's word.
+	copiesWait = 500 * time.Millisecond
+	// rememberedRefusals take about 10 MiB.
+	rememberedRefusals = 1 << 16
+)
+
+var errRefusedElsewhere = errors.New("it lay unread at this gateway, and another has refused a copy of it")
+
+// copies keeps a client that has sent the same bytes to two gateways from seeing them refused at one, and run by the other.
+// It only ever answers "unknown" in place of something else, so it can make no answer wrong. It knows nothing of a silent gateway.
+type copies struct {
+	network *peers.Network
+	refused *lru.Cache[common.Hash, struct{}]
+	// owing has the names of the gateways that have yet to answer a request. They are sent no other, so a silent one holds up only one round.
+	owing sync.Map
+
+	mu        sync.Mutex
+	questions []copyQuestion // the limit on sends in flight bounds them
+	isAsking  bool
+}
+
+type copyQuestion struct {
+	hash common.Hash
+	done func(elsewhere)
+}
+
+// elsewhere is what the other gateways know of a transaction.
+type elsewhere struct{ isHeld, wasRefused bool }
+
+// giveAnswer tells no client to try again while another gateway may yet run its transaction.
+func (p *Pipeline) giveAnswer(c *call) {
+	refusal, ok := errors.AsType[*protocol.Refusal](c.err)
+	if !ok || !refusal.Retry {
+		c.done(c.result, c.err)
+		return
+	}
+	p.copies.ask(c.result.Tx.Hash, func(other elsewhere) {
+		if other.isHeld {
+			c.err = fmt.Errorf("another gateway has a copy of it, and here: %s", refusal.Message)
+		} else {
+			p.copies.refused.Add(c.result.Tx.Hash, struct{}{})
+		}
+		c.done(c.result, c.err)
+	})
+}
+
+// unlessRefusedElsewhere takes a call in, unless it has lain unread during a pause, and its client may have been refused meanwhile.
+func (p *Pipeline) unlessRefusedElsewhere(c *call, take func()) {
+	if c.Unread == 0 {
+		p.intake.add(c.Client, take)
+		return
+	}
+	p.copies.ask(c.Tx.Hash, func(other elsewhere) {
+		if other.wasRefused {
+			c.done(txpool.Result{Tx: c.Tx}, errRefusedElsewhere)
+		} else {
+			p.intake.add(c.Client, take)
+		}
+	})
+}
+
+func (p *Pipeline) describeCopies(_ context.Context, request *protocol.CopiesRequest, reply func(*protocol.CopiesReply, error)) {
+	p.world.Post(func() {
+		known := new(protocol.CopiesReply)
+		for _, hash := range request.Hashes {
+			if p.pool.MayRun(hash) {
+				known.Held = append(known.Held, hash)
+			} else if p.copies.refused.Contains(hash) {
+				known.Refused = append(known.Refused, hash)
+			}
+		}
+		p.world.Later(func() { reply(known, nil) })
+	})
+}
+
+// ask calls done, which must not block, in the order of the questions. All that come during one round share the next.
+func (c *copies) ask(hash common.Hash, done func(elsewhere)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.questions = append(c.questions, copyQuestion{hash, done}); c.isAsking {
+		return
+	}
+	c.isAsking = true
+	workers.Go(func() {
+		for round := c.nextRound(); len(round) > 0; round = c.nextRound() {
+			known := c.askOthers(round)
+			for _, q := range round {
+				q.done(known[q.hash])
+			}
+		}
+	})
+}
+
+func (c *copies) nextRound() (round []copyQuestion) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if most := limits.PieceBytes / common.HashLength; len(c.questions) > most {
+		round, c.questions = c.questions[:most], c.questions[most:]
+	} else {
+		round, c.questions = c.questions, nil
+	}
+	c.isAsking = len(round) > 0
+	return round
+}
+
+func (c *copies) askOthers(round []copyQuestion) map[common.Hash]elsewhere {
+	request := new(protocol.CopiesRequest)
+	for _, q := range round {
+		request.Hashes = append(request.Hashes, q.hash)
+	}
+	others := c.network.Others(c.network.WithRole(cluster.Gateway))
+	replies, asked := make(chan protocol.CopiesReply, len(others)), 0
+	for _, other := range others {
+		if _, owes := c.owing.LoadOrStore(other.Name, true); owes {
+			continue
+		}
+		asked++
+		protocol.Copies.Go(other.Peer, request, func(reply *protocol.CopiesReply, err error) {
+			if c.owing.Delete(other.Name); err != nil {
+				reply = new(protocol.CopiesReply)
+			}
+			replies <- *reply
+		})
+	}
+	known, timeout := map[common.Hash]elsewhere{}, time.After(copiesWait)
+	for range asked {
+		select {
+		case reply := <-replies:
+			for _, hash := range reply.Held {
+				known[hash] = elsewhere{true, known[hash].wasRefused}
+			}
+			for _, hash := range reply.Refused {
+				known[hash] = elsewhere{known[hash].isHeld, true}
+			}
+		case <-timeout:
+			return known
+		}
+	}
+	return known
+}

@@ -1,0 +1,20 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// Copies asks a gateway what it knows of transactions that their clients may have sent there too.
+var Copies = rpc.Define[CopiesRequest, CopiesReply](103, "Copies", gateway)
+
+// A CopiesRequest names transactions.
+type CopiesRequest struct {
+	Hashes []common.Hash
+}
+
+// A CopiesReply lists those that the gateway may yet have run, and those that it has lately told to try again.
+type CopiesReply struct {
+	Held, Refused []common.Hash
+}
