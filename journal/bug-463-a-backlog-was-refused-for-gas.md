@@ -32,3 +32,8 @@ The cost above now also follows any transaction that took over 2 s to end, and a
 A backlog kept the team's bucket full, so a gateway that had none of it refused the team. Now a client that is catching up waits as soon as it owes a quarter of the burst (`HasSpareGas`).
 The backlog still gets the whole rate that new transactions leave, and ends at most 1.5 s later. `TestABacklogAtOneGatewayGetsNothingRefusedAtAnother` lost only its mark.
 Gateways hear of each other's gas twice a second. So by arithmetic, backlogs at four gateways or more can still fill the bucket for a moment.
+
+## A backlog of many wallets
+A tester had 500 wallets call a sponsored contract at 46% of its quota, and paused the group for 10 s. About 55 were refused, and so was the team's own back end. Each wallet is a client of its own, but all draw on one bucket.
+Backlogs together now get only half of it. While one waits at a gateway, the payer's other clients there wait for gas too, in place of being refused. `TestTheBacklogOfAPayersOtherClientsGetsNoWalletRefused` fails without that.
+If other clients keep the bucket over half full, a backlog now waits for them.

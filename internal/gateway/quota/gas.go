@@ -47,7 +47,7 @@ func (b *bucket) add(ip string, gas int64) {
 	b.level += b.debt.Rest + min(b.debt.ByIP[ip], b.mostOfOne)
 }
 
-// A backlog may owe only the room that others leave, divided by backlogParts.
+// A backlog may owe only the room that others leave, divided by backlogParts. Those of many addresses together get half of the bucket.
 const backlogParts = 4
 
 // HasSpareGas reports whether a client with a backlog may have more of it admitted. If that filled the bucket, other gateways would refuse the client's new transactions.
@@ -63,7 +63,7 @@ func (m *Meter) HasSpareGas(client string, tx *evm.Tx) bool {
 	if p.ip != "" {
 		owed, owedByOthers = p.gas.debts(p.ip)
 	}
-	return owed <= max(burstOf(p.Quota)-owedByOthers, 0)/backlogParts
+	return owed <= (burstOf(p.Quota)-owedByOthers)/backlogParts && p.gas.level <= burstOf(p.Quota)/2
 }
 
 // debts returns what an IP address owes, and what others owe as it sees that.

@@ -80,6 +80,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 		j.settle(nil)
 	}
 	if p.noteDelay(j); p.isCatchingUp(j.client) && p.config.HasSpareGas != nil && j.charge == nil && !p.config.HasSpareGas(j.client.name, j.tx) {
+		p.backlogSeenAt.Add(p.payerOf(j), p.clock.Now())
 		return nil, protocol.Postponed
 	}
 	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
@@ -88,7 +89,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 		charge, refusal = p.config.Admit(j.client.name, j.tx, result)
 	}
 	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
-	if isOverRate && p.isCatchingUp(j.client) {
+	if isOverRate && (p.isCatchingUp(j.client) || p.sharesGasWithBacklog(j)) {
 		refusal.Counted.Withdraw()
 		return nil, protocol.Postponed
 	}
@@ -99,7 +100,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 // for gas, in place of being refused, for catchUpTimes the delay. That is enough for one that sends at nine tenths of its quota.
 const catchUpTimes = 10
 
-// mostCatchingUp bounds Pool.catchesUpUntil.
+// mostCatchingUp bounds Pool.catchesUpUntil and Pool.backlogSeenAt.
 const mostCatchingUp = 1 << 14
 
 // noteDelay is called when a job comes to the quota, passes its nonce on, and ends: one that is held up after its admission holds up others too.
@@ -127,6 +128,12 @@ func (p *Pool) noteCaughtUp(c *client) {
 func (p *Pool) isCatchingUp(c *client) bool {
 	until, _ := p.catchesUpUntil.Peek(c.name)
 	return p.clock.Now() < until
+}
+
+// sharesGasWithBacklog reports whether another client's backlog may have taken the room that the job's payer would have had.
+func (p *Pool) sharesGasWithBacklog(j *job) bool {
+	at, seen := p.backlogSeenAt.Peek(p.payerOf(j))
+	return seen && p.clock.Now()-at < protocol.BurstSeconds*time.Second
 }
 
 func (p *Pool) mayLead(j *job) bool {

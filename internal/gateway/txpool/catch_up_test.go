@@ -1,6 +1,7 @@
 package txpool_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -120,5 +121,34 @@ func TestAClientStillWaitsForGasWhenItsBacklogHasEnded(t *testing.T) {
 		n.pass(time.Second)
 		time.Sleep(5 * time.Second) // for the meter
 		second.runs(5 * time.Second)
+	})
+}
+
+// Each call comes from another address, and all draw on one quota. Only the first gateway's calls need the group.
+func TestTheBacklogOfAPayersOtherClientsGetsNoWalletRefused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := startAlone(t, setup{gateways: 2})
+		meter := quota.NewMeter(cluster.Quota{GasPerSecond: 1_000_000, StateBytes: cluster.Unlimited})
+		var all []*submission
+		for n.now < 35*time.Second { // at 40% of the quota
+			n.down[1] = n.now > time.Second && n.now < 21*time.Second
+			for i, g := range n.gateways {
+				g.meter = meter
+				sender := n.newAccount()
+				for placement.ByHash(sender.address(), groups) != 0 {
+					sender = n.newAccount()
+				}
+				wallet := fmt.Sprintf("10.0.%d.%d", len(all)/256, len(all)%256)
+				all = append(all, g.takeFrom(wallet, sender.withGas(21_000, new(addressIn(entry.Group(1-i), n.newName())), nil)))
+			}
+			for range 21 {
+				n.pass(5 * ms)
+				time.Sleep(5 * ms) // for the meter
+			}
+		}
+		for _, s := range all {
+			s.runs(promptly)
+		}
 	})
 }

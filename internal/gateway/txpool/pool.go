@@ -139,6 +139,8 @@ type Pool struct {
 	signers lru.BasicLRU[common.Hash, common.Address]
 	// catchesUpUntil goes by a client's name, since its debt of gas outlasts its last job. See catchUpTimes.
 	catchesUpUntil lru.BasicLRU[string, time.Duration]
+	// backlogSeenAt says, by payer, when a client that is catching up last waited for gas.
+	backlogSeenAt lru.BasicLRU[string, time.Duration]
 
 	// resubmittedBytes is the sum over the jobs that are submitted.
 	resubmittedBytes int
@@ -170,6 +172,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
 	p.catchesUpUntil = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
+	p.backlogSeenAt = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
 	p.deadlines.due = map[time.Duration][]*Request{}
 	p.orphans = map[entry.Position]common.Hash{}
 	p.room.init(config.Waiting)
