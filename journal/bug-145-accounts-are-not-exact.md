@@ -248,7 +248,7 @@ A second developer ran one network of real processes, with three teams that fill
 - Old copies were laid over the hosts' folders, and then both groups were rebuilt from history alone.
 - A team that had paid for none of the older slots cleared all of them.
 
-**Bug 346: one dead replica made a team's refusals final.** A team with room for 400 slots filled and cleared 300 in turn. With the group's first replica down, a standby's credit took up to 4.5 s, and the gateway waited for 3.
+**Bug 346: one dead replica made a team's refusals final.** A team with room for 400 slots filled and cleared 300 in turn. With the group's first replica down, a standby's credit took up to 4.5 s, and the gateway waited for 3. While the whole group is down there is still no credit, since only its hosts know whose state was cleared: `TestATeamGetsTheRoomThatItClearsInAGroupThatThenFails` is expected to fail.
 
 | Of 10 fills | Refused | Longest wait |
 |---|---|---|

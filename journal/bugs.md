@@ -350,7 +350,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [343](bug-324-future-blocks-were-known.md) | A void attempt's claims showed guesses that were learnt from a future block's mix | fixed |
 | [344](bug-344-the-block-after-the-latest.md) | A range from the block after the latest is refused on a busy network | fixed |
 | [345](freezing-version-1.md) | A node beside the first release was told that adjacent releases work together | fixed |
-| [346](bug-145-accounts-are-not-exact.md) | A team that had made room was refused while one replica was down | fixed |
+| [346](bug-145-accounts-are-not-exact.md) | A team that had made room was refused while one replica was down | fixed, but for a whole group that is down: [known issue](../docs/known-issues.md) |
 | [347](bug-347-spoiled-claims-of-logs.md) | Spoiled attempts push a block's logIndex past 65,535 | fixed |
 | [348](bug-348-a-tentative-sponsors-bar.md) | A tentative sponsor bars a wallet's deployment | fixed |
 | [349](bug-349-a-backup-lacked-what-follows-an-unsettled-entry.md) | A backup lacked what follows an unsettled entry | fixed |
@@ -439,6 +439,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [493](bug-493-copies-fill-a-slow-link.md) | Copies of one large record filled a slow link, and the log stopped | fixed |
 | [481](bug-481-one-transaction-stopped-a-filter.md) | One transaction's logs stopped a filter for good | fixed |
 | [482](bug-482-events-got-sends-refused.md) | A stranger's events got a subscriber's sends refused | fixed |
+| [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |
+| [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still makes room | open: [known issue](../docs/known-issues.md) |
 
 ## Earlier bugs
 

@@ -18,14 +18,16 @@ import (
 const (
 	// After ownersPatience the state counts as the team's own. A host's store may be waiting for a group that this transaction does not need.
 	ownersPatience = time.Second
-	mostInquiries  = 1 << 16 // of one team
+	// An answer holds for ownersLife from its first use. That is well within creditWait, which a transaction waits out if its payer has just cleared the slots.
+	ownersLife    = 2 * time.Second
+	mostInquiries = 1 << 16 // of one team
 )
 
-// An inquiry finds out how much of what one transaction clears is other teams'. A later prediction of that transaction gets the same answer.
+// An inquiry finds out how much of what one transaction clears is other teams'.
 type inquiry struct {
-	askedAt     time.Time
-	answered    bool
-	othersBytes int64
+	askedAt, usedAt time.Time
+	answered        bool
+	othersBytes     int64
 }
 
 // othersBytes returns the part of a transaction's predicted clearing that makes no room for it. The caller holds the lock.
@@ -35,7 +37,12 @@ func (m *Meter) othersBytes(p payer, expected *use) (bytes int64, known bool) {
 		return 0, true
 	}
 	if asked := p.inquiries[expected.tx.Hash]; asked != nil {
-		return asked.othersBytes, asked.answered
+		if asked.answered && asked.usedAt.IsZero() {
+			asked.usedAt = m.now()
+		}
+		if !asked.answered || m.now().Sub(asked.usedAt) < ownersLife {
+			return asked.othersBytes, asked.answered
+		}
 	}
 	if p.inquiries == nil {
 		p.inquiries = map[common.Hash]*inquiry{}
