@@ -11,7 +11,7 @@ A poll searches from its cursor to the end of the log, and only the size of its 
 A gateway keeps the events that a poll has rebuilt from the log, by filter, group and page of up to 64 entries (`chain/rebuilt.go`). The next poll of that filter there rebuilds only the rest, also if the client of the first has left.
 Saved events are final and a filter's criteria never change, so nothing that is kept goes stale. It has no part in moving the cursor, and to lose it only costs time.
 
-A gateway keeps 32 MiB, and drops what was used longest ago. That is not shared out between clients. A poll needs up to about 7 MiB for each group that is down, so many filters that are each megabytes behind can still push each other out, until the group is back.
+A gateway keeps 32 MiB, which is not shared out between clients. A poll needs up to about 7 MiB for each group that is down.
 Each gateway does the work for itself. A search of a group that is up, or of history, is not kept.
 
 To give what has been found when time runs short was turned down: a poll of any size might then not cover a receipt that was given before it (E2).
@@ -31,3 +31,8 @@ That a kept page can't be stale beside a relay that lags was only read: a relay 
 
 A developer tried that later, in `TestFiltersThatPushEachOtherOutMissNothing`. There 24 filters need over four times what is kept, and every other poll is given up half-way. Each got exactly its events.
 A page is kept only whole, and under the position at which it begins, so one that is gone is rebuilt and never passed over.
+
+## The residue: filters pushed each other out
+At first a gateway dropped what was used longest ago. So many filters that were each megabytes behind lost their stretches in turn, and hardly any got on until the group was back.
+Filters now queue for the room. The one that has been stuck for longest keeps its stretches, and goes to the back once its cursor moves. One that is not polled for a minute loses its claim.
+`TestFiltersThatNeedMoreThanIsKeptAllGetOn`, in `gateway/chain`, fails without that: nine of ten had not moved after 40 polls each.

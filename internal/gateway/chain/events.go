@@ -59,6 +59,7 @@ func (c *Chain) gather(ctx context.Context, filter protocol.Filter, first entry.
 	if len(filter.Addresses) > 0 && !slices.ContainsFunc(filter.Addresses, isGrouped) {
 		return nil, nil
 	}
+	c.stretches.notePoll(ctx, first)
 	g.searched = map[entry.Group]searched{}
 	defer c.keepProgress(ctx, g, time.Now())
 	next, err := c.resume(ctx, g, inHistory, first)

@@ -1,9 +1,11 @@
 package chain
 
 import (
+	"container/list"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 
@@ -16,6 +18,8 @@ const (
 	keptBytes = 32 << 20
 	// stretchBytes is about what one takes beside its events.
 	stretchBytes = 256
+	// A filter that has not been polled for abandonedAfter has no claim to its stretches.
+	abandonedAfter = time.Minute
 )
 
 // A stretch has a group's matching events after some position, up to another. It is never changed.
@@ -49,22 +53,52 @@ func ForFilter(ctx context.Context, id string) context.Context {
 	return context.WithValue(ctx, filterKey{}, id)
 }
 
-// stretches are those that polls have used last. Saved events are final, so none goes stale, and to lose one only costs time.
+// stretches are what polls have kept. Saved events are final, so none goes stale, and to lose one only costs time.
+//
+// When they have no room, the filter that has been stuck for longest keeps its own. If all lost some in turn, none would ever have enough for a reply.
 type stretches struct {
-	mu    sync.Mutex
-	kept  lru.BasicLRU[stretchKey, stretch]
-	bytes int
+	mu       sync.Mutex
+	byFilter map[string]*keeper
+	queue    list.List // of those keepers, by when they began to keep or their cursors last moved
+	bytes    int
 }
 
-func newStretches() *stretches {
-	// It never has that many, so only keep removes any.
-	return &stretches{kept: lru.NewBasicLRU[stretchKey, stretch](keptBytes/stretchBytes + 1)}
+// A keeper has one filter's stretches, of which there is one at least.
+type keeper struct {
+	filter   string
+	kept     lru.BasicLRU[stretchKey, stretch]
+	place    *list.Element
+	first    entry.Position // of its last poll, or 0 if that is not known
+	polledAt time.Time
+}
+
+func newStretches() *stretches { return &stretches{byFilter: map[string]*keeper{}} }
+
+// notePoll is called as a search begins at a position. What lies before that is of no more use.
+func (ss *stretches) notePoll(ctx context.Context, first entry.Position) {
+	id, _ := ctx.Value(filterKey{}).(string)
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if k := ss.byFilter[id]; k != nil {
+		if k.first != 0 && first > k.first {
+			ss.queue.MoveToBack(k.place)
+		}
+		k.first, k.polledAt = first, time.Now()
+		for _, key := range k.kept.Keys() {
+			if s, _ := k.kept.Peek(key); s.through < first {
+				ss.drop(k, key)
+			}
+		}
+	}
 }
 
 func (ss *stretches) get(key stretchKey) (stretch, bool) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	return ss.kept.Get(key)
+	if k := ss.byFilter[key.filter]; k != nil {
+		return k.kept.Get(key)
+	}
+	return stretch{}, false
 }
 
 func (ss *stretches) keep(key stretchKey, s stretch) {
@@ -83,14 +117,36 @@ func (ss *stretches) keep(key stretchKey, s stretch) {
 	}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if old, isKept := ss.kept.Peek(key); isKept && old.through >= s.through {
+	k := ss.byFilter[key.filter]
+	if k == nil { // it never has so many that its LRU removes any
+		k = &keeper{filter: key.filter, kept: lru.NewBasicLRU[stretchKey, stretch](keptBytes/stretchBytes + 1), polledAt: time.Now()}
+		ss.byFilter[key.filter], k.place = k, ss.queue.PushBack(k)
+	}
+	if old, isKept := k.kept.Peek(key); isKept && old.through >= s.through {
 		return
 	} else if isKept {
 		ss.bytes -= old.size()
 	}
-	ss.kept.Add(key, own)
+	k.kept.Add(key, own)
 	for ss.bytes += size; ss.bytes > keptBytes; {
-		_, oldest, _ := ss.kept.RemoveOldest()
-		ss.bytes -= oldest.size()
+		ss.dropOne()
+	}
+}
+
+func (ss *stretches) dropOne() {
+	k := ss.queue.Front().Value.(*keeper)
+	if time.Since(k.polledAt) < abandonedAfter {
+		k = ss.queue.Back().Value.(*keeper)
+	}
+	oldest, _, _ := k.kept.GetOldest()
+	ss.drop(k, oldest)
+}
+
+func (ss *stretches) drop(k *keeper, key stretchKey) {
+	s, _ := k.kept.Peek(key)
+	k.kept.Remove(key)
+	if ss.bytes -= s.size(); k.kept.Len() == 0 {
+		ss.queue.Remove(k.place)
+		delete(ss.byFilter, k.filter)
 	}
 }

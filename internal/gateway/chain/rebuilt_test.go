@@ -120,3 +120,29 @@ func TestFiltersThatPushEachOtherOutMissNothing(t *testing.T) {
 	}
 	polling.Wait()
 }
+
+// Each poll is given up in its second new page. A filter needs six, of 2 MiB each, so together they need four times what is kept.
+func TestFiltersThatNeedMoreThanIsKeptAllGetOn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it moves a gigabyte")
+	}
+	const filters, last = 10, 12
+	g := newStalledGroup(t, 2<<20)
+	var cursors [filters]entry.Position
+	for round := 0; slices.Min(cursors[:]) == 0; round++ {
+		if round == 40 {
+			t.Fatalf("the filters are at %v", cursors)
+		}
+		for f, after := range cursors {
+			ctx, cancel := context.WithCancel(chain.ForFilter(t.Context(), strconv.Itoa(f)))
+			var rebuilt atomic.Int32
+			ctx = chain.WithProgress(ctx, func() {
+				if rebuilt.Add(1) > 2 {
+					cancel()
+				}
+			})
+			_, cursors[f], _ = g.reader.EventsAfter(ctx, protocol.Filter{Addresses: []common.Address{{1}}}, after, last, 16<<20)
+			cancel()
+		}
+	}
+}
