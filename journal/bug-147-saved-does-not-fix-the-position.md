@@ -33,3 +33,6 @@ That only exact attempts are no way out has since been measured: a [crowded](bug
 ## A limit, and no bug
 Only `weft_attempts` shows the void position as this transaction's; a block lists a system transaction there. So no client is told a position that later changes.
 What it does cost is order: a transaction that was saved later may run before it. No promise says otherwise. The test now asserts that all attempts but the last are void, that the receipt names the last, and that a resend adds none.
+
+## Listed as open
+The order is not that of saving, so this is among the known issues. `TestATransactionRunsAtThePositionThatWasSavedFirst` shows it, and is expected to fail.

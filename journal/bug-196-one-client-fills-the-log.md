@@ -57,3 +57,7 @@ A second tester ran the other two parts on real processes, three times, with a g
   At first over a third were refused, and so were a few heavy calls. With the fix of [bug 256](bug-256-others-waiting-transactions-leave-no-room.md) none was, but the rate was the same.
 
 The tests fail without the rule for a crowded log, and without the bound. None of the sequencer's tests for the bound fails without the last resort at twice its size.
+
+## Still open
+A crowded log slows everybody's busy contracts. `TestABusyContractKeepsItsRateWhileTheLogIsCrowded` shows that, and is expected to fail.
+To demand exact attempts only of payers that have voids waiting was worked through, and not built. Each new address could then add voids, until the log is at twice its bound and takes nothing at all.

@@ -26,3 +26,6 @@ Many addresses can still fill the spare room too, but only by an overload of the
 ## Review
 Another tester ran the first case twice on real processes. All of the newcomer's heavy calls committed, as did those of the first and the last address that had filled the room. The test fails without the fix.
 The counting of what waits for a group was only read. Nobody tried to fill the spare room.
+
+## Still open
+`TestAFewAddressesLeaveANewcomerSomeSpareRoom` fills the spare room too, and is expected to fail. No fix was tried: it is [bug 157](bug-157-many-addresses.md) in another limit.

@@ -40,3 +40,6 @@ A reviewer ran that scenario three more times on four cores, to see whether the 
 No pacing could meet the check's bounds there: with a fifth of four cores to spare, either the parked transactions wait for too long or the new ones do. The bounds stay as they are. That scenario seems to need more than four cores, but it was not run on more.
 The system's share is that a gateway releases at least 64 parked transactions in each round, however busy the nodes are, so new ones slow down with them.
 In one of the runs a poll of a filter was also told to try again, since another poll of it took 2.3 s.
+
+## Unrelated calls after a group's return
+On the scripted network, where no node shares a core with another, they waited 18 ms at most while 8,000 parked transactions were released. So the seconds that were seen on four shared cores are probably [bug 302](bug-302-waits-on-too-few-cores.md). They were not traced.

@@ -63,3 +63,6 @@ So the loop of "A wrong guess" is still there, once clients that really listen h
 
 **On the main path** a send takes the list's lock twice, and all clients share that lock. In a benchmark of the list alone, a send on a socket that has others under way took 0.18 µs (0.37 µs with four cores) and allocated nothing.
 A send that is alone on its socket took 1.5 µs, with six allocations of 400 bytes in all. A send over HTTP has two such waits. At 100,000 sends a second, the first case is 2 to 4% of a core.
+
+## Still open
+`TestWaitingHTTPClientsLeaveTheirAddressAConnection` shows the last row above, and is expected to fail. No fix was built: a connection is turned away before its request is read, so nothing tells a first call from a resend.

@@ -152,7 +152,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [144](bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
 | [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed, but for a team that a recovery loses |
 | [146](bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
-| [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | open; no fix is possible in this design: [known issue](../docs/known-issues.md) |
 | [148](bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../docs/known-issues.md) |
 | [149](bug-149-others-wait-until-a-stop-is-noticed.md) | Others wait until a group's stop has been noticed | [known issue](../docs/known-issues.md) |
 | [150](bug-150-a-missing-nonce.md) | A missing nonce holds up later ones, for up to a minute | [known issue](../docs/known-issues.md) |
@@ -200,7 +200,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [193](bug-193-a-heavy-call-at-the-end-of-a-quiet-log.md) | A heavy call at the end of a quiet log still needed history | fixed |
 | [194](bug-194-every-outcome-waits-for-groups-that-are-down.md) | Every outcome waited again for neighbouring groups that were down | fixed |
 | [195](bug-195-a-resend-hides-a-void-orphan.md) | Resends kept a void orphan from running while history was down | fixed |
-| [196](bug-196-one-client-fills-the-log.md) | While a group is down, one client can have all new transactions refused | fixed |
+| [196](bug-196-one-client-fills-the-log.md) | While a group is down, one client can have all new transactions refused | fixed, but a crowded log is slow: [known issue](../docs/known-issues.md) |
 | [197](bug-197-a-kill-amid-replacing-records.md) | A kill amid a write that replaced Raft records marked a whole disk as old | fixed |
 | [198](bug-198-an-edited-list-arrives-second.md) | A list that was edited by hand replaced the log's if it arrived second | fixed |
 | [199](bug-199-a-cut-off-gateways-subscriptions.md) | Subscriptions at a gateway that was cut off stayed open and silent | fixed |
@@ -260,7 +260,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [253](bug-253-a-bare-majority-on-slow-links.md) | With a bare majority on slow links, one large transaction stopped the log | fixed |
 | [254](bug-254-a-backlog-that-no-poll-gets-through.md) | A filter with a long backlog did not get on while its group was down | fixed |
 | [255](bug-255-history-behind-a-link.md) | A repeated recovery kept a dev network's history in an abandoned folder, and did not say so | fixed |
-| [256](bug-256-others-waiting-transactions-leave-no-room.md) | Others' transactions that wait for a group left a client no room | fixed |
+| [256](bug-256-others-waiting-transactions-leave-no-room.md) | Others' transactions that wait for a group left a client no room | fixed, but for addresses that fill the spare room too: [known issue](../docs/known-issues.md) |
 | [257](bug-257-a-host-ready-after-a-pause.md) | A host that went on after a pause, beside a cut-off relay, said that it was ready | fixed |
 | [258](bug-258-pebble-on-a-full-disk.md) | Pebble crashed on a full disk, at each start too, and left a compaction running | fixed |
 | [259](bug-259-no-exit-on-a-full-disk.md) | A node on a full disk did not exit on SIGTERM | fixed |
@@ -334,7 +334,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [327](bug-327-away-is-not-damaged.md) | A store that is away is taken for damaged | fixed |
 | [328](bug-327-away-is-not-damaged.md) | Buckets failed with scoped keys, at Google's endpoint and with a role, and kept abandoned uploads | fixed |
 | [329](bug-329-a-restart-loses-filters.md) | A filter is lost when the only gateway restarts | fixed |
-| [330](bug-330-resends-use-up-a-clients-sends.md) | Resends to a group that is down use up the client's sends | fixed |
+| [330](bug-330-resends-use-up-a-clients-sends.md) | Resends to a group that is down use up the client's sends | fixed, but for clients beyond their address's connections: [known issue](../docs/known-issues.md) |
 | [331](bug-331-operators-files.md) | What follows the cluster file's first value is ignored | fixed |
 | [332](bug-331-operators-files.md) | Operators' files, as people save them, were refused or misread | fixed |
 | [333](bug-333-zones-and-shared-machines.md) | Replace copies the zone; replicas on one machine pass as healthy | fixed |

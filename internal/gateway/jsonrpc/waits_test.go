@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/lab/known"
 )
 
 // A pipeListener takes connections that need no file descriptors.
@@ -190,4 +191,25 @@ func TestOnlyTheOldestWaitsOfAClientWithoutRoomMakeWay(t *testing.T) {
 			t.Errorf("%d clients are still listed", len(l.byClient))
 		}
 	})
+}
+
+// The clients send again as soon as their waits are ended, so none of those is ever old.
+func TestWaitingHTTPClientsLeaveTheirAddressAConnection(t *testing.T) {
+	known.Bug(t, 330).MayFailWith("a call for a healthy group got")
+	const connections = 200
+	stall := make(stalled)
+	defer close(stall)
+	s := newServer(t, cluster.Limits{Connections: connections}, simpleSends)
+	if err := s.api.Reads.RegisterName("stalled", stall); err != nil {
+		t.Fatal(err)
+	}
+	pipes, replies := servePipes(t, s), make(chan string, 1)
+	waitFor := pipes.poster(t, make(chan string, connections))
+	for range connections * 5 / 9 {
+		waitFor(request(1, "stalled_wait", ""))
+	}
+	pipes.poster(t, replies)(request(`"healthy"`, "send", "1"))
+	if reply := <-replies; !gjson.Get(reply, "result").Exists() {
+		t.Errorf("a call for a healthy group got %s", reply)
+	}
 }

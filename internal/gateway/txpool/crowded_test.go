@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 // crowd has the log take only attempts that can't be void, and demands at the test's end that none was.
@@ -72,4 +73,17 @@ func TestACrowdedLogKeepsOutWhatComesToNeedAGroupThatIsDown(t *testing.T) {
 	n.down[1] = false
 	longestOf(all)
 	n.isLeftEmpty()
+}
+
+func TestABusyContractKeepsItsRateWhileTheLogIsCrowded(t *testing.T) {
+	known.Bug(t, 196).FailsWith("while it is crowded")
+	n := startHot(t, setup{})
+	for _, when := range []string{"before", "while it is crowded"} {
+		stop := n.stream(ms, hot, nil)
+		n.pass(time.Second)
+		if _, longest := stop(); longest > 250*ms {
+			t.Fatalf("%s, a call waited for %v", when, longest)
+		}
+		n.crowd()
+	}
 }

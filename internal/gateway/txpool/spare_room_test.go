@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 // startStranded returns two gateways, with group 1 down. The client's transactions for that have all its room at the first.
@@ -108,4 +109,24 @@ func TestNorIsAnotherClientsTransactionShedForWhatWaitsForAGroup(t *testing.T) {
 	slow.runs(time.Second)
 	n.down[1] = false
 	n.isLeftEmpty()
+}
+
+func TestAFewAddressesLeaveANewcomerSomeSpareRoom(t *testing.T) {
+	known.Bug(t, 256).FailsWith("the gateway is (full|overloaded)")
+	n, full, _ := startStranded(t)
+	for _, group := range []entry.Group{1, 0} { // the first round takes the ordinary room, and the second the spare room
+		if group == 0 {
+			full.occupyCores()
+		}
+		for client := range 10 {
+			for range 60 {
+				full.takeFrom(fmt.Sprint("client ", client), n.newAccount().into(group, 0))
+			}
+			n.pass(shedWithin)
+		}
+	}
+	slow := full.takeFrom("newcomer", n.newAccount().into(0, 0))
+	n.pass(2500 * ms)
+	full.holdAnswers[coreWork] = false
+	slow.runs(time.Second)
 }
