@@ -235,7 +235,7 @@ func (r *resends) isExcess(client string, key uint64, now time.Time) (unknownSen
 		}
 		r.young.allowances[client] = a
 	}
-	earned, calmSeconds := now.Sub(a.at).Seconds()*r.perSecond, min(now.Sub(a.turnedAwayAt), now.Sub(r.shedAt))/time.Second
+	earned, calmSeconds := now.Sub(a.at).Seconds()*r.perSecond, int(min(now.Sub(a.turnedAwayAt), now.Sub(r.shedAt))/time.Second)
 	if a.left < 0 && calmSeconds > 0 {
 		a.left = min(a.left+earned*float64(calmSeconds), 0)
 	}
