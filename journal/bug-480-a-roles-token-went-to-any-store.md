@@ -7,7 +7,7 @@ A reviewer found it by reading. If a bucket's keys were missing, as when a comma
 [Bug 327](bug-327-away-is-not-damaged.md) made the role the last source of keys at every endpoint, for the sake of Amazon's regional and private ones.
 
 ## Fix
-The role is used only for hosts under `amazonaws.com` and `amazonaws.com.cn`, and for the host in `WEFT_ROLE_HOST`. Elsewhere, a listing or a write that is denied for want of keys says so. A store that is reached by the name of an Amazon customer's machine or load balancer still counts as Amazon's.
+The role is used only for hosts under `amazonaws.com` and `amazonaws.com.cn`, and for the host in `WEFT_ROLE_HOST`. Elsewhere, a listing or a write that is denied for want of keys says so.
 
 An option in the store's address was not taken: the second release refuses options that it does not know, and must read the same cluster file during an upgrade.
 
@@ -16,3 +16,7 @@ An option in the store's address was not taken: the second release refuses optio
 
 ## Cost
 The second release promised the role at any endpoint. Whoever reaches Amazon through a proxy must now name it, which is an upgrade step.
+
+## Amazon's customers
+Their machines, load balancers and private services have names in the same domain, and still got the role. Now only the names of S3 itself do. The same test has five such hosts, and fails without that.
+The forms of S3's names were not compared with Amazon's list. One that is missing gets the error that names `WEFT_ROLE_HOST`.

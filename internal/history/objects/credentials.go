@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -14,11 +15,18 @@ import (
 // roleHostVariable names one host outside Amazon that may see the machine's role, such as a proxy.
 const roleHostVariable = "WEFT_ROLE_HOST"
 
+// amazonS3 matches the hosts of that service alone. Amazon's customers name machines, load balancers and more in the same domain,
+// but there another service's name stands beside the region.
+var amazonS3 = func() *regexp.Regexp {
+	const region = `[a-z]{2,4}(-[a-z]+)+-\d+`
+	const service = `s3(-fips|-accelerate|-external-1|-accesspoint(-fips)?|(-fips)?-` + region + `|express-[a-z0-9-]+)?`
+	return regexp.MustCompile(`(^|\.)` + service + `(\.dualstack)?(\.` + region + `(\.vpce)?)?\.amazonaws\.com(\.cn)?$`)
+}()
+
 // mayUseRole reports whether an endpoint is trusted with the key ID and token of the machine's role, which every request carries.
 func mayUseRole(endpoint *url.URL) bool {
 	host := strings.ToLower(endpoint.Hostname())
-	isAmazon := strings.HasSuffix(host, ".amazonaws.com") || strings.HasSuffix(host, ".amazonaws.com.cn")
-	return isAmazon || strings.EqualFold(host, os.Getenv(roleHostVariable))
+	return amazonS3.MatchString(host) || strings.EqualFold(host, os.Getenv(roleHostVariable))
 }
 
 func credentialsFor(endpoint *url.URL) *credentials.Credentials {

@@ -35,13 +35,20 @@ func TestTheMachinesRoleGoesOnlyToAmazonOrANamedEndpoint(t *testing.T) {
 	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", "http://127.0.0.1/role")
 	t.Setenv("WEFT_ROLE_HOST", "proxy.example")
 	for address, want := range map[string]bool{
-		"https://s3.amazonaws.com":                              true,
-		"https://s3.eu-west-1.amazonaws.com:443":                true,
-		"https://bucket.vpce-1.s3.eu-west-1.vpce.amazonaws.com": true,
-		"https://s3.cn-north-1.amazonaws.com.cn":                true,
-		"http://proxy.example:9000":                             true,
-		"http://store.example:9000":                             false,
-		"https://s3.amazonaws.com.store.example":                false,
+		"https://s3.amazonaws.com":                               true,
+		"https://s3.eu-west-1.amazonaws.com:443":                 true,
+		"https://bucket.vpce-1.s3.eu-west-1.vpce.amazonaws.com":  true,
+		"https://s3.cn-north-1.amazonaws.com.cn":                 true,
+		"https://s3-fips.dualstack.us-gov-west-1.amazonaws.com":  true,
+		"https://s3-eu-west-1.amazonaws.com":                     true,
+		"https://ec2-192-0-2-1.compute-1.amazonaws.com":          false,
+		"https://s3-1234.eu-west-1.elb.amazonaws.com":            false,
+		"https://s3-eu-west-1.elb.eu-west-1.amazonaws.com":       false,
+		"https://s3.execute-api.eu-west-1.amazonaws.com":         false,
+		"https://vpce-1.vpce-svc-2.eu-west-1.vpce.amazonaws.com": false,
+		"http://proxy.example:9000":                              true,
+		"http://store.example:9000":                              false,
+		"https://s3.amazonaws.com.store.example":                 false,
 	} {
 		t.Run(address, func(t *testing.T) {
 			endpoint, err := url.Parse(address)
