@@ -28,6 +28,8 @@ type Ledger struct {
 	// Unfinished has the last attempts of transactions that are saved, but have only been void so far.
 	// A sender's have consecutive nonces, from its entry in Nonces on.
 	Unfinished map[common.Address][]*entry.Entry
+	// Voids counts the attempts of those transactions, by hash. It lacks those that began before a Skip, or in an earlier release's ledger.
+	Voids map[common.Hash]int
 	// Code has all that blocks have brought or created, by its hash.
 	Code map[common.Hash][]byte
 	// LastEntries has the last position in which each group took part.
@@ -82,6 +84,7 @@ func (l *Ledger) Skip(export *protocol.LedgerExport, groups int) {
 	for _, a := range export.Pending {
 		l.addAttempt(a.Entry, a.Verdict)
 	}
+	clear(l.Voids)
 	for g := range entry.Group(groups) {
 		if l.LastEntries[g] == 0 {
 			l.FirstEntries[g] = l.Head.Position + 1
@@ -117,9 +120,16 @@ func (l *Ledger) addAttempt(e *entry.Entry, verdict entry.Verdict) {
 	case verdict != entry.Void:
 		l.Nonces[e.Sender] = e.Nonce + 1
 		unfinished = slices.DeleteFunc(unfinished, func(other *entry.Entry) bool { return other.Nonce <= e.Nonce })
+		delete(l.Voids, e.Hash)
 	case earlier >= 0:
-		unfinished[earlier] = e
+		if unfinished[earlier] = e; l.Voids[e.Hash] > 0 {
+			l.Voids[e.Hash]++
+		}
 	default:
+		if l.Voids == nil {
+			l.Voids = map[common.Hash]int{}
+		}
+		l.Voids[e.Hash] = 1
 		unfinished = append(unfinished, e)
 	}
 	if len(unfinished) == 0 {

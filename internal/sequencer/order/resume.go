@@ -1,6 +1,8 @@
 package order
 
 import (
+	"cmp"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -29,7 +31,11 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	for _, unfinished := range l.Unfinished { // gateways will adopt these
 		for _, e := range unfinished {
 			payer := protocol.Payer{Team: m.teams.NameOf(e.Payer)}
-			m.senders.add(&attempt{Entry: e, Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer})
+			a := &attempt{Entry: e, Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer}
+			if l.Head.Rules >= compat.Version3 { // before that, an earlier release may restore the other sequencers
+				a.Retries = cmp.Or(l.Voids[e.Hash], maxVoids) - 1
+			}
+			m.senders.add(a)
 		}
 	}
 	for hash := range l.Code {

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
@@ -132,5 +133,24 @@ func TestTheFirstBatchAfterRules1HasEveryTeam(t *testing.T) {
 	}
 	if team := resume(compat.Written, updated).Teams(&protocol.TeamsRequest{}).Teams[1]; len(team.Keys) > 0 {
 		t.Errorf("the recovered team is %+v", team)
+	}
+}
+
+func TestAResumedMachineGoesOnCountingVoidAttempts(t *testing.T) {
+	file := &cluster.File{Groups: 1}
+	l := ledger.New(file)
+	for p := range entry.Position(3) {
+		l.Add(&entry.Entry{Place: entry.Place{Position: p + 1, Rules: compat.Version3, Groups: []entry.Group{0}}}, entry.Void)
+	}
+	l.EndBlock(protocol.Head{Position: 3, Rules: compat.Version3})
+	for _, want := range []int{3, limits.Voids} {
+		m, err := order.Resume(file, l, order.New(file).ExportTeams()())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := m.Backlog().MostVoid.Voids; got != want {
+			t.Errorf("it counts %d void attempts, not %d", got, want)
+		}
+		l.Voids = nil // as in an earlier release's ledger
 	}
 }
