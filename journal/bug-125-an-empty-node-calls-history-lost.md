@@ -25,4 +25,4 @@ Such a read takes 5 s to fail. If the other node is lost for good, the answer st
 ## Review
 
 By reading only: the fix changes nothing but an error's code and text, and no claim on which others prune. No loss or wrong answer was found.
-While a node awaits a copy, blocks that were dropped on purpose are also called "unavailable for now", until the copy arrives or the other node is removed.
+While a node awaited a copy, blocks that were dropped on purpose were also called "unavailable for now". They no longer are, once it has the first kept segment: `TestDroppedBlocksAreGoneForGoodAlsoWhileACopyIsAwaited`.

@@ -35,4 +35,7 @@ A list of errors that pass (503, time-outs and so on) was the other option. It f
 Refusing web pages was a list of bad answers, which fails in the dangerous direction. Each answer must now show that it is the store's (`objects/proxy.go`): a read has the range that was asked for, a listing is a `ListBucketResult`, and a write has an ETag.
 The same runs then ended with "the answer is not the store's". `TestABucketThatIsAwaySaysNothingAboutItsObjects` has the new cases.
 
-These were only read. A store that needs no credentials, which the manual never offered, is now asked only after the machine's role has been, at every request. An object that the store withholds for good shows in history's log as "can't scrub the store", and is no longer mended from another copy.
+These were only read. A store that needs no credentials, which the manual never offered, is now asked only after the machine's role has been, at every request.
+
+## A segment that the store withholds
+Such a segment, as one with wrong permissions, was no longer mended. It is still not called damaged, but a node or a backup now copies it again from another node that has the same object. `TestASegmentThatTheStoreWithholdsIsCopiedAgain` fails without that.

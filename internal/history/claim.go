@@ -185,7 +185,7 @@ func (h *historian) mayGiveIndex(block uint64) string {
 
 // unlessCopying keeps "pruned", which clients take to be for good, from being said of what another node may yet give.
 func (h *historian) unlessCopying(err error) error {
-	if rpc.CodeOf(err) != rpc.Pruned {
+	if rpc.CodeOf(err) != rpc.Pruned || protocol.IsGoneForGood(err) {
 		return err
 	}
 	source := h.mayGiveIndex(h.catalog.End().LastBlock)

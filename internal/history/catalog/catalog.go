@@ -60,11 +60,12 @@ type state struct {
 
 	adding chan struct{} // a lock, so that a writer and a copy can't each add a side at once
 
-	update  sync.Mutex
-	current atomic.Pointer[contents]
-	damaged sync.Map                           // from segment.Ref to whether the store has a note of it
-	unknown atomic.Pointer[error]              // see Unknown
-	wholeAt *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
+	update   sync.Mutex
+	current  atomic.Pointer[contents]
+	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
+	withheld sync.Map                           // of the segments that the store did not give to the last scrub, though it answered
+	unknown  atomic.Pointer[error]              // see Unknown
+	wholeAt  *lru.Cache[segment.Ref, time.Time] // when confirm last found an object whole
 
 	anchors  sync.Map // of the hashes of batches that the running log is known to go on from: see Anchor
 	disputes atomic.Pointer[[]dispute]

@@ -62,7 +62,7 @@ func (c *Catalog) ServeCopies(s *rpc.Server) {
 }
 
 // Copy fetches from a history node what this store lacks: the segments after its end, those in its gaps,
-// the indexes of blocks whose segments are gone, and good copies of damaged segments. It calls progress before each.
+// the indexes of blocks whose segments are gone, and good copies of damaged or withheld segments. It calls progress before each.
 // It takes nothing from a node that has another side of the log. That error is both ErrSource and entry.ErrFork.
 func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segment.Ref)) error {
 	// What the source can't give must not keep the rest from being copied.
@@ -84,6 +84,14 @@ func (c *Catalog) Copy(ctx context.Context, from *rpc.Peer, progress func(segmen
 	for _, bad := range c.Damaged() {
 		if bad.Level == 0 && stops(c.mend(ctx, from, bad)) {
 			return failure
+		}
+	}
+	for key := range c.withheld.Range { // it may be whole, but to write it again does no harm
+		ref := key.(segment.Ref)
+		if ref.LastBlock < c.DroppedBefore() || !slices.Contains(c.Segments(ref.LastBlock-1), ref) || c.copySegment(ctx, from, ref) == nil {
+			c.withheld.Delete(ref)
+		} else {
+			break // the source or the store may hang
 		}
 	}
 	for _, gap := range c.Unindexed() {

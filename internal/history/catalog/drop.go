@@ -108,13 +108,16 @@ func (c *Catalog) Drop(ctx context.Context, before, log uint64) error {
 	if err := c.deleteIndexed(ctx, before, whole); err != nil { // another may have made the last merge
 		return err
 	}
-	if left := c.Before(before); left.LastBlock > 0 {
+	if left := c.Before(before); left.LastBlock > 0 && c.isDamaged(left) {
+		return fmt.Errorf("%s is damaged and has no index yet, so it is kept: let another history node mend it, or put a good copy from a backup in its place. "+
+			"If there is none, delete it, and unknown hashes will be errors", left.Name())
+	} else if left.LastBlock > 0 {
 		return fmt.Errorf("no whole index covers %s yet, so that is kept", left.Name())
 	}
 	return nil
 }
 
-// deleteIndexed deletes the segments before a block for which indexes stand in, and damaged ones, of which no index can be made.
+// deleteIndexed deletes the segments before a block for which indexes stand in.
 // It first reads those indexes through, unless they are among the whole ones.
 func (c *Catalog) deleteIndexed(ctx context.Context, before uint64, whole map[segment.Ref]bool) error {
 	_, err := persist(ctx, c, func(s *contents) (bool, error) {
@@ -126,7 +129,7 @@ func (c *Catalog) deleteIndexed(ctx context.Context, before uint64, whole map[se
 					whole[heirs[i]] = err == nil
 				}
 			}
-			if err == nil && (heirs != nil || c.isDamaged(r)) {
+			if err == nil && heirs != nil {
 				err = c.explain(c.store.Delete(ctx, r.Name()))
 			}
 			if err != nil {

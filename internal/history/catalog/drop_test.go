@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -158,5 +159,23 @@ func TestADropDeletesNoSegmentOnTheWordOfADamagedIndex(t *testing.T) {
 	}
 	must(t, c.Drop(t.Context(), 21, 0))
 	expectLookups(t, "after the second try", c, true)
+	expectHeaders(t, c, 1, 50)
+}
+
+func TestADropKeepsADamagedSegmentThatHasNoIndex(t *testing.T) {
+	store := newStore(t)
+	c := fifty(t, store)
+	bad := c.Segments(0)[1]
+	good, err := store.Read(t.Context(), bad.Name(), 0, int(bad.Bytes))
+	must(t, err)
+	flip(t, store, bad, 100)
+	must(t, c.Scrub(t.Context(), func() bool { return true }))
+	if err := c.Drop(t.Context(), 31, 0); err == nil || !strings.Contains(err.Error(), bad.Name()+" is damaged") {
+		t.Fatalf("the drop gives %v, and leaves no index of %v", err, c.Unindexed())
+	}
+	must(t, store.Put(t.Context(), bad.Name(), bytes.NewReader(good), bad.Bytes))
+	c.Recheck(t.Context())
+	must(t, c.Drop(t.Context(), 31, 0))
+	expectLookups(t, "with a good copy", c, true)
 	expectHeaders(t, c, 1, 50)
 }

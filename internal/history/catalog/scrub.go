@@ -32,6 +32,7 @@ func (c *Catalog) Scrub(ctx context.Context, rest func() bool) error {
 	start, lost := rand.IntN(len(refs)+1), false
 	var unread error
 	for _, ref := range slices.Concat(refs[start:], refs[:start]) {
+		c.withheld.Delete(ref)
 		switch err := c.verify(ctx, ref, rest); {
 		case errors.Is(err, errStopped):
 			return nil
@@ -41,7 +42,9 @@ func (c *Catalog) Scrub(ctx context.Context, rest func() bool) error {
 			if _, away := c.listNotes(ctx); away != nil || !rest() {
 				return err
 			}
-			unread = err
+			if unread = err; ref.Level == 0 {
+				c.withheld.Store(ref, true)
+			}
 		}
 	}
 	if lost {

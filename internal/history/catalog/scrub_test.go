@@ -111,3 +111,15 @@ func TestDamageIsKnownToAllWhoUseTheStoreUntilItIsPutRight(t *testing.T) {
 		t.Fatalf("with a good copy in place, there are still %v and %v", finder.Damaged(), other.Damaged())
 	}
 }
+
+func TestASegmentThatTheStoreWithholdsIsCopiedAgain(t *testing.T) {
+	store := &worn{Store: newStore(t), err: syscall.EACCES}
+	c, other := open(t, store), open(t, newStore(t))
+	small.seal(t, other, 1, 10)
+	store.name = small.seal(t, c, 1, 10).Name()
+	if err := c.Scrub(t.Context(), always); !errors.Is(err, store.err) {
+		t.Fatalf("the scrub ends with %v", err)
+	}
+	must(t, copyFrom(t, c, other))
+	must(t, c.Scrub(t.Context(), always))
+}
