@@ -38,7 +38,7 @@ It now refuses in all three cases. A late beginning passes only once every histo
 The note of a drop does not count for that, because a restore can bring dropped segments back (bug 454).
 `TestTheCommandKeepsWhatAnArchiveHostMayBeBuiltFrom` fails without the fix.
 
-The cost is that such a host must be built again or removed before a drop, even if its group has a whole one. Damage that a host's scrub has yet to find does not stop a drop.
+The cost is that such a host must be built again or removed before a drop, even if its group has a whole one. Damage that a host's scrub had yet to find is [bug 485](bug-485-an-archive-hosts-unread-damage.md).
 
 ## Backups by group got a wrong reason
 The same tester backed two groups up into two folders. The command dropped nothing "until its next round", which no round could change.

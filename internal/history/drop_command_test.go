@@ -84,6 +84,9 @@ func (n *network) claimStock(name string, stock protocol.StockReply) {
 	n.Stop(name)
 	n.Start(name, func(ctx context.Context, env *node.Env) error {
 		protocol.Stock.Handle(env.Server, func(context.Context, *protocol.StockRequest) (*protocol.StockReply, error) { return &stock, nil })
+		protocol.Scrub.Handle(env.Server, func(context.Context, *protocol.ScrubState) (*protocol.ScrubState, error) {
+			return &protocol.ScrubState{Whole: true}, nil
+		})
 		<-ctx.Done()
 		return nil
 	})

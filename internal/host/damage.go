@@ -51,6 +51,19 @@ func (h *host) doubtStore() {
 	}
 }
 
+// prove answers protocol.Scrub.
+func (h *host) prove(_ context.Context, last *protocol.ScrubState) (*protocol.ScrubState, error) {
+	r := h.replica.Load()
+	if r == nil {
+		return nil, h.notReady()
+	}
+	if damage := r.scrubber.Damage(); damage != nil {
+		return &protocol.ScrubState{Damage: damage.Error()}, nil
+	}
+	pass, isWhole := r.scrubber.Prove(last.Pass)
+	return &protocol.ScrubState{Pass: pass, Whole: isWhole}, nil
+}
+
 func (r *replica) scrub(ctx context.Context) error {
 	r.store.RunScrubber(ctx, r.scrubber)
 	return ctx.Err()

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 // plantColdDamage gives a stopped host a blob file with code that nothing will read, and damages that.
@@ -139,4 +140,23 @@ func TestAHostIsReadyOnlyOnceItsPeersResultsAreDurable(t *testing.T) {
 	if p, _ := s.Position(); p < reached {
 		t.Errorf("after a loss of power it would be at position %d, and it was ready beyond %d", p, reached)
 	}
+}
+
+func TestAHostReadsItsStoreThroughWhenItIsAsked(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0) // so that it can't start over
+	r.Until("it finds its store whole", func() bool { return peers.ScrubHost(t.Context(), r.Operator.Member(first)) == nil })
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	plantColdDamage(t, r, first)
+	r.StartHost(first)
+	r.Until("it names the damage", func() bool {
+		err := peers.ScrubHost(t.Context(), r.Operator.Member(first))
+		if err == nil {
+			t.Fatal("it says that its store is whole")
+		}
+		return strings.Contains(err.Error(), "has a damaged store")
+	})
 }

@@ -23,6 +23,7 @@ const surveyTimeout = 500 * time.Millisecond
 func (h *host) servePeers() {
 	protocol.Checked.Handle(h.env.Server, h.checked)
 	protocol.Stock.Handle(h.env.Server, h.stock)
+	protocol.Scrub.Handle(h.env.Server, h.prove)
 	protocol.Outcomes.Handle(h.env.Server, h.outcomes)
 }
 

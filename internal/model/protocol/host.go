@@ -41,6 +41,8 @@ var (
 	Stall = rpc.Define[None, StallReply](75, "Stall", host, gateway, lane, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
+	// Scrub has a host read its whole store anew. It answers at once, and the caller repeats it with the last reply until that is Whole.
+	Scrub = rpc.Define[ScrubState, ScrubState](185, "Scrub", operator)
 	// Checked says how far a second node has confirmed the stored results after a position.
 	Checked = rpc.Define[StockRequest, CheckedReply](79, "Checked", host)
 )
@@ -299,6 +301,13 @@ type StockReply struct {
 
 	At    entry.Position // as asked, but within Oldest and Stored
 	Tally Tally
+}
+
+// A ScrubState says how a reading of a host's store stands. The zero value asks for a new one.
+type ScrubState struct {
+	Pass   uint64
+	Whole  bool
+	Damage string // what has been found, if anything
 }
 
 // A Tally sums up a group's history to a position. Replicas that ever differed have different tallies.

@@ -3,7 +3,12 @@ package historyadmin
 import (
 	"context"
 	"fmt"
+	"io"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -25,6 +30,25 @@ func checkArchive(ctx context.Context, net *peers.Network, name string, stock *p
 		return fmt.Errorf("the archive host %s is still reading history: wait until it is ready", name)
 	}
 	return nil
+}
+
+// scrubArchives has all archive hosts read their stores, since their own scrubs may be days behind.
+// Once history's start is dropped, it could mend none of them anyway.
+func scrubArchives(ctx context.Context, net *peers.Network, out io.Writer) error {
+	archives := slices.DeleteFunc(slices.Clone(net.WithRole(cluster.Host)), func(m *peers.Member) bool { return !m.Archive })
+	if len(archives) == 0 || isStartDropped(ctx, net) {
+		return nil
+	}
+	fmt.Fprintln(out, "The archive hosts are reading their stores through.")
+	scrubs, scrubbing := errgroup.WithContext(ctx)
+	for _, m := range archives {
+		scrubs.Go(func() error { return peers.ScrubHost(scrubbing, m) })
+	}
+	if err := scrubs.Wait(); err != nil {
+		return fmt.Errorf("the archive host %w. Wait until it is ready, or remove it", err)
+	}
+	_, err := hostsNeeds(ctx, net) // that may have taken hours
+	return err
 }
 
 // isStartDropped reports whether every history node is known to have dropped the first entry.

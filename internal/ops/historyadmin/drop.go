@@ -22,6 +22,9 @@ const patience = 10 * time.Second
 // If it can't tell what is needed, it deletes nothing. It may be interrupted and repeated.
 func Drop(ctx context.Context, net *peers.Network, before uint64, backups []*backup.Backup, out io.Writer) (uint64, error) {
 	first, by, err := firstNeeded(ctx, net, before, backups)
+	if err == nil && min(first, before) > 1 {
+		err = scrubArchives(ctx, net, out)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("refused, and nothing was dropped: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -37,7 +38,10 @@ func (e *Editor) checkArchive(ctx context.Context, request *protocol.ChangeReque
 		states := health.AskAll(slices.Concat(archives, e.network.History()), protocol.Health, &protocol.None{})
 		isReady := func(name string) bool { return states[name] != nil && states[name].NotReady == "" }
 		for name, stock := range stocks {
-			if name != leaving.Name && isReady(name) && stock.Oldest <= oldest {
+			if name == leaving.Name || !isReady(name) || stock.Oldest > oldest {
+				continue
+			}
+			if unread = peers.ScrubHost(ctx, e.network.Member(name)); unread == nil || rpc.IsUnserved(unread) { // the second release can't be asked
 				request.Keeper = name
 				return nil
 			}

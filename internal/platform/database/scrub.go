@@ -44,6 +44,8 @@ type Scrubber struct {
 	mu      sync.Mutex
 	damage  error
 	reports int
+	// Passes count from 1. These are the last that has begun, that has read all files whole, and that Prove has hurried.
+	begun, whole, awaited uint64
 }
 
 // NewScrubber returns one for the database in a folder, which need not be open yet.
@@ -96,6 +98,18 @@ func (s *Scrubber) Hurry() {
 	signal(s.wake)
 }
 
+// Prove has all files read anew, at full speed. It does not block. Call it with 0, and then with the pass that it has
+// returned, until it says that this or a later one has found them whole, or there is Damage.
+func (s *Scrubber) Prove(pass uint64) (_ uint64, isWhole bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if pass == 0 || pass > s.awaited { // the latter is from before a restart
+		pass, s.awaited = s.begun+1, s.begun+1
+		s.Hurry()
+	}
+	return pass, s.whole >= pass && s.damage == nil
+}
+
 func signal(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:
@@ -109,6 +123,7 @@ func (s *Scrubber) Run(ctx context.Context, db *pebble.DB) {
 		s.keepNote()
 		s.mu.Lock()
 		began, reports := time.Now(), s.reports
+		s.begun++
 		s.mu.Unlock()
 		switch err := s.pass(ctx, db); {
 		case ctx.Err() != nil:
@@ -119,7 +134,7 @@ func (s *Scrubber) Run(ctx context.Context, db *pebble.DB) {
 		default:
 			s.mu.Lock()
 			if s.reports == reports {
-				s.damage = nil
+				s.damage, s.whole = nil, s.begun
 			}
 			s.mu.Unlock()
 		}
