@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -203,8 +204,11 @@ func (t *tailer) fetch(ctx context.Context, after uint64) (*protocol.TailReply, 
 		var oldest *protocol.TailReply
 		mayHave := false
 		for _, source := range t.sources() {
-			call, cancel := context.WithTimeout(ctx, tailTimeout)
+			call, cancel := source.Peer.WhileArriving(ctx, tailTimeout)
 			reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
+			if err != nil {
+				err = cmp.Or(context.Cause(call), err)
+			}
 			switch cancel(); {
 			case err != nil:
 				failure, mayHave = err, mayHave || rpc.CodeOf(err) != rpc.Pruned && time.Since(began) < longestSilence/3

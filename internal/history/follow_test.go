@@ -2,10 +2,15 @@ package history
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"weft.dev/weft/internal/platform/rpc"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -147,5 +152,34 @@ func TestASegmentKnowsEveryBatchOfItsBlocks(t *testing.T) {
 		if side, err := sealed.SideOfHash(t.Context(), 1, hash<<32); side != want || err != nil {
 			t.Errorf("hash %d gives side %d: %v", hash, side, err)
 		}
+	}
+}
+
+// A narrowConn reads 100 KB a second.
+type narrowConn struct{ net.Conn }
+
+func (c narrowConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b[:min(len(b), 4<<10)])
+	time.Sleep(time.Duration(n) * 10 * time.Microsecond)
+	return n, err
+}
+
+// It changes every connection that the process makes, so it must not be parallel.
+func TestAPageOfTheLogMayTakeAsLongAsItsLineNeeds(t *testing.T) {
+	dial := rpc.Dial
+	t.Cleanup(func() { rpc.Dial = dial })
+	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		return narrowConn{conn}, err
+	}
+	c := nodetest.New(t, cluster.Shape{})
+	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	code := make([]byte, 400_000)
+	rand.Read(code)
+	protocol.Tail.Handle(env.Server, func(context.Context, *protocol.TailRequest) (*protocol.TailReply, error) {
+		return &protocol.TailReply{Batches: []*entry.Batch{{Seq: 1, Code: [][]byte{code}}}}, nil
+	})
+	if _, err := (&tailer{network: c.Dial(certs.Operator)}).fetch(t.Context(), 0); err != nil {
+		t.Error(err)
 	}
 }

@@ -62,7 +62,7 @@ func (r *Rest) scrub(ctx context.Context, store objects.Store) (whole bool, _ er
 	var read int64
 	for left := len(r.saved); left > 0 && read < segmentBytes; left-- {
 		object := r.saved[0]
-		if _, err := readChecked(ctx, store, object); isLost(err) {
+		if _, err := readChecked(ctx, store, object.Object); isLost(err) {
 			return false, store.Delete(ctx, object.Name)
 		} else if err != nil {
 			return false, err

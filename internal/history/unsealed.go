@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -37,8 +38,14 @@ const unsealedEvery = 200 * time.Millisecond
 // unsealed are the batches that have come from the log, and that the store does not have yet.
 type unsealed struct {
 	mu      sync.Mutex
-	batches []*entry.Batch   // each follows the one before
-	saved   []objects.Object // by save, and not yet sealed
+	batches []*entry.Batch // each follows the one before
+	saved   []savedRun     // by save, and not yet sealed; the first has gone unread for longest
+}
+
+// A savedRun is an object with the batches from one Seq to another.
+type savedRun struct {
+	objects.Object
+	first, last uint64
 }
 
 func (u *unsealed) add(b *entry.Batch) {
@@ -61,7 +68,7 @@ func (u *unsealed) dropSealed(ctx context.Context, store objects.Store, log, seq
 	u.dropThrough(seq)
 	isSealed := func(o objects.Object) bool { return o.Name < fmt.Sprintf(unsealedFormat, log, seq+1, 0) }
 	u.mu.Lock()
-	u.saved = slices.DeleteFunc(u.saved, isSealed)
+	u.saved = slices.DeleteFunc(u.saved, func(run savedRun) bool { return run.last <= seq })
 	u.mu.Unlock()
 	listed, err := listUnsealed(ctx, store, log)
 	for i := 0; i < len(listed) && isSealed(listed[i]) && err == nil; i++ {
@@ -85,6 +92,14 @@ func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) er
 	if len(batches) == 0 {
 		return nil
 	}
+	if err := u.put(ctx, store, log, batches); err != nil {
+		return err
+	}
+	u.dropThrough(batches[len(batches)-1].Seq)
+	return nil
+}
+
+func (u *unsealed) put(ctx context.Context, store objects.Store, log uint64, batches []*entry.Batch) error {
 	last := batches[len(batches)-1].Seq
 	data, err := (&protocol.TailReply{Batches: batches, End: last}).MarshalMsg([]byte{byte(compat.Written)})
 	if err != nil {
@@ -94,11 +109,56 @@ func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) er
 	if err := store.Put(ctx, name, bytes.NewReader(data), int64(len(data))); err != nil {
 		return err
 	}
-	u.dropThrough(last)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.saved = append(u.saved, objects.Object{Name: name, Bytes: int64(len(data))})
+	u.saved = append(u.saved, savedRun{objects.Object{Name: name, Bytes: int64(len(data))}, batches[0].Seq, last})
 	return nil
+}
+
+// mendNext reads the saved object whose turn it is. If that is damaged or gone, it saves its batches again from the relays.
+func (u *unsealed) mendNext(ctx context.Context, network *peers.Network, store objects.Store, log uint64) error {
+	u.mu.Lock()
+	if len(u.saved) == 0 {
+		u.mu.Unlock()
+		return nil
+	}
+	run := u.saved[0]
+	u.saved = append(u.saved[1:], run)
+	u.mu.Unlock()
+	if _, err := readChecked(ctx, store, run.Object); !isLost(err) {
+		return err
+	}
+	if !u.isSaved(run) { // it has just been sealed
+		return nil
+	}
+	var batches []*entry.Batch
+	for t, next := (tailer{network: network}), run.first; next <= run.last; next = run.first + uint64(len(batches)) {
+		reply, err := t.fetch(ctx, next-1)
+		if err != nil {
+			return err
+		} else if reply.Batches[0].Seq != next {
+			return fmt.Errorf("%w batch %d", ErrRestPruned, next-1)
+		}
+		batches = append(batches, reply.Batches...)
+	}
+	if err := store.Delete(ctx, run.Name); err != nil { // first, since the new object may have the same name
+		return err
+	}
+	if err := u.put(ctx, store, log, batches[:run.last+1-run.first]); err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if i := slices.Index(u.saved, run); i >= 0 {
+		u.saved = slices.Delete(u.saved, i, i+1)
+	}
+	return nil
+}
+
+func (u *unsealed) isSaved(run savedRun) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Contains(u.saved, run)
 }
 
 // tendUnsealed saves a writer's transactions as they come, and deletes them once they are sealed, until the context ends.
@@ -122,6 +182,11 @@ func (h *historian) tendUnsealed(ctx context.Context, r *running) {
 				return nil
 			}
 			return r.unsealed.save(ctx, h.store, roster.Log)
+		})
+	})
+	saving.Go(func() {
+		repeat("can't check or mend the saved batches that are not sealed yet", func(ctx context.Context) error {
+			return r.unsealed.mendNext(ctx, h.env.Network, h.store, roster.Log)
 		})
 	})
 	var dropped segment.Ref

@@ -20,7 +20,6 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -33,7 +32,6 @@ const (
 	takeTimeout = 20 * time.Second
 	// A source that sends no part of a chunk for so long is left, even if it answers pings: its disk may hang.
 	chunkTimeout = 10 * time.Second
-	pingBytes    = 4 << 10 // more than those answers come to
 	retryPause   = 100 * time.Millisecond
 	// A lost source is awaited for as long as copying its part again would take, at this rate.
 	assumedBytesPerSecond = 50 << 20
@@ -273,7 +271,7 @@ func (r *receiver) readChunk(ctx context.Context, peer *rpc.Peer, request *proto
 	r.mu.Unlock()
 	patience = min(patience, lease/4)
 	for deadline := time.Now().Add(patience); ; {
-		call, cancel := whileArriving(ctx, peer, max(chunkTimeout, patience))
+		call, cancel := peer.WhileArriving(ctx, max(chunkTimeout, patience))
 		chunk, err := protocol.ReadSnapshot.Call(call, peer, request)
 		if cancel(); err != nil && errors.Is(context.Cause(call), context.DeadlineExceeded) {
 			return nil, rpc.Errorf(rpc.NotReady, "%s gives no chunk of %s: %v", peer.Name, request.Name, context.Cause(call))
@@ -289,19 +287,6 @@ func (r *receiver) readChunk(ctx context.Context, peer *rpc.Peer, request *proto
 		}
 		time.Sleep(retryPause)
 	}
-}
-
-// whileArriving returns a context that times out once no more than the answers to pings have come from the peer in one interval.
-func whileArriving(ctx context.Context, peer *rpc.Peer, interval time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for before := peer.ReceivedBytes(); wait.For(ctx, interval); before = peer.ReceivedBytes() {
-			if peer.ReceivedBytes()-before < pingBytes {
-				cancel(context.DeadlineExceeded)
-			}
-		}
-	}()
-	return ctx, func() { cancel(nil) }
 }
 
 func (r *receiver) advance(bytes int) {
