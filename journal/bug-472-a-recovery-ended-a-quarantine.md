@@ -17,3 +17,7 @@ A cleared node's position is cut back to the recovery's end, or objections to th
 
 ## Cost
 A node must be cleared even if the recovery puts it on another machine, since the cause may be the release.
+
+## On other machines
+A tester of recoveries replaced a gateway, had the new one put in quarantine, and recovered with `--machines`. That named all nodes afresh, so the quarantine ended without a word.
+Nodes now keep their names. `TestNodesThatArePlacedAgainKeepTheirNames` fails without that.

@@ -141,3 +141,20 @@ func TestLanesGoToTheirOwnMachines(t *testing.T) {
 		t.Errorf("with no machine for lanes, got %v", err)
 	}
 }
+
+// Quarantines go by names, so a recovery on other machines would otherwise end one, or pass it to another node.
+func TestNodesThatArePlacedAgainKeepTheirNames(t *testing.T) {
+	const list = "a\nb\nc\n"
+	file, err := place(list, cluster.Shape{Sequencers: 3, Gateways: 2, Groups: 2, Replicas: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range file.Nodes {
+		file.Nodes[i].Name += "-new"
+	}
+	machines, _ := ParseMachines(list)
+	nodes, err := PlaceAgain(machines, file, Ports{Base: 7100, RPC: 8545})
+	if err != nil || !slices.Equal(nodes, file.Nodes) {
+		t.Errorf("got %v, %v; want %v", nodes, err, file.Nodes)
+	}
+}

@@ -63,6 +63,7 @@ func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node
 }
 
 // PlaceAgain lays out as many nodes of each role as a network has, and as many hosts in each group, but no archive hosts.
+// They keep their names, which quarantines go by.
 func PlaceAgain(machines []Machine, file *cluster.File, ports Ports) ([]cluster.Node, error) {
 	shape, replicas := file.Shape(), map[entry.Group]int{}
 	for _, n := range file.WithRole(cluster.Host) { // groups may have been added
@@ -75,12 +76,22 @@ func PlaceAgain(machines []Machine, file *cluster.File, ports Ports) ([]cluster.
 		return nil, err
 	}
 	var nodes []cluster.Node
-	placed := map[entry.Group]int{}
+	placed, names := map[entry.Group]int{}, map[team][]string{}
+	for _, isArchive := range []bool{false, true} { // an archive host's name serves only if its group has no other host
+		for _, n := range file.Nodes {
+			if t := (team{n.Role, n.Group}); n.Archive == isArchive {
+				names[t] = append(names[t], n.Name)
+			}
+		}
+	}
 	for _, n := range shape.Nodes() {
 		if n.Role == cluster.Host {
 			if placed[n.Group]++; placed[n.Group] > max(replicas[n.Group], 1) {
 				continue
 			}
+		}
+		if t := (team{n.Role, n.Group}); len(names[t]) > 0 {
+			n.Name, names[t] = names[t][0], names[t][1:]
 		}
 		nodes = append(nodes, n)
 	}
