@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 
 	"weft.dev/weft/internal/history/segment"
@@ -29,12 +30,15 @@ func compareRecord(r *segment.Record, given *entry.Settlement) error {
 	return nil
 }
 
+// ErrOtherReceipt is what CheckRecord fails with.
+var ErrOtherReceipt = errors.New("a receipt in history differs")
+
 // CheckRecord fails unless another run of a record's entry has given the same receipt.
 // For a record that a recovery has sealed without its settlement, that is the only check.
 func CheckRecord(r *segment.Record, rerun *entry.Outcome) error {
 	sealed, own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce), rerun.Settlement(r.Entry.Sender, r.Entry.Nonce)
 	if !agree(&own, &sealed) {
-		return fmt.Errorf("history's receipt at position %d, in block %d, has %s, but this machine computes %s", r.Entry.Position, r.Entry.Block, describe(&sealed), describe(&own))
+		return fmt.Errorf("%w: that at position %d, in block %d, has %s, but this machine computes %s", ErrOtherReceipt, r.Entry.Position, r.Entry.Block, describe(&sealed), describe(&own))
 	}
 	return nil
 }

@@ -20,20 +20,33 @@ var ErrNoCulprit = errors.New("nothing shows which of the two is wrong")
 // an overruled entry runs on the salvager's own results, and is overruled in turn if it then differs.
 func (w *salvager) replayPastFaults(ctx context.Context, b *block) (records []*segment.Record, code [][]byte, err error) {
 	differs := func(i int) bool { return compareRecord(records[i], b.notes[i]) != nil }
+	var wrongInputs []error
 	for again := true; again; {
 		records, code, err = w.replay(ctx, w.withoutDoubtfulInputs(b), farBehind) // as many cores as it takes without asking other nodes
 		if err != nil {
 			return nil, nil, err
 		}
-		again = false
+		again, wrongInputs = false, w.checkInputs(ctx, records)
 		for i, e := range b.entries {
+			if wrongInputs[i] != nil && w.hasFaultyInput(e, b.notes[i]) {
+				w.doubtWriters(e)
+				again = true
+			}
+			if w.IsFaulty != nil && b.notes[i] != nil && w.IsFaulty(e, b.notes[i]) {
+				w.lastFaulty = max(w.lastFaulty, e.Position)
+			}
 			if !w.doubtful[e.Position] && differs(i) && w.IsFaulty != nil && w.IsFaulty(e, b.notes[i]) {
 				w.doubtful[e.Position], again = true, true
 			}
 		}
 	}
 	for i, e := range b.entries {
+		if w.FirstUnchecked == 0 && (b.notes[i] == nil || differs(i)) {
+			w.FirstUnchecked = e.Position
+		}
 		switch err := compareRecord(records[i], b.notes[i]); {
+		case err == nil && wrongInputs[i] != nil:
+			return nil, nil, fmt.Errorf("%w; %w", wrongInputs[i], ErrNoCulprit)
 		case err != nil && !w.doubtful[e.Position]:
 			return nil, nil, fmt.Errorf("%w; %w", err, ErrNoCulprit)
 		case err != nil:
@@ -43,6 +56,20 @@ func (w *salvager) replayPastFaults(ctx context.Context, b *block) (records []*s
 		}
 	}
 	return records, code, nil
+}
+
+// hasFaultyInput reports whether a faulty node may have passed a value on to an entry: it has settled that, or one since any of its writers.
+func (w *salvager) hasFaultyInput(e *entry.Entry, note *entry.Settlement) bool {
+	return w.IsFaulty != nil && w.IsFaulty(e, note) || slices.ContainsFunc(e.Claims, func(c entry.Claim) bool { return c.Writer != 0 && c.Writer <= w.lastFaulty })
+}
+
+// doubtWriters has an entry run on the salvager's own results.
+func (w *salvager) doubtWriters(e *entry.Entry) {
+	for _, c := range e.Claims {
+		if c.Writer != 0 {
+			w.doubtful[c.Writer] = true
+		}
+	}
 }
 
 // wasSettledRightly reports whether a sound node had the record's own inputs, so that nothing wrong spreads from there.

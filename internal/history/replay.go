@@ -121,19 +121,30 @@ func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry
 
 // outcome returns that of an earlier position. One from before the window, as after a restart, is run again from its record.
 func (r *replayer) outcome(ctx context.Context, p entry.Position) (*entry.Outcome, error) {
-	for _, block := range slices.Backward(r.window) {
-		if p >= block.first && int(p-block.first) < len(block.outcomes) {
-			if o := block.outcomes[p-block.first]; o != nil {
-				return o, nil
-			}
-			return nil, errInputLost
-		}
+	if o, isRecent := r.recent(p); o != nil {
+		return o, nil
+	} else if isRecent {
+		return nil, errInputLost
 	}
 	if p > r.catalog.End().Last {
 		if err := r.sealAll(ctx); err != nil {
 			return nil, err
 		}
 	}
+	return r.runSealed(ctx, p)
+}
+
+// recent reports whether a position is in the window. Its outcome may still not be known.
+func (r *replayer) recent(p entry.Position) (*entry.Outcome, bool) {
+	for _, block := range slices.Backward(r.window) {
+		if p >= block.first && int(p-block.first) < len(block.outcomes) {
+			return block.outcomes[p-block.first], true
+		}
+	}
+	return nil, false
+}
+
+func (r *replayer) runSealed(ctx context.Context, p entry.Position) (*entry.Outcome, error) {
 	record, err := r.catalog.Record(ctx, p)
 	if code := rpc.CodeOf(err); code == rpc.Pruned || code == rpc.NotReady {
 		return nil, errInputLost

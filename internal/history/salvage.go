@@ -32,6 +32,8 @@ type Salvage struct {
 	IsFaulty func(*entry.Entry, *entry.Settlement) bool
 	// Overruled grows by each position that gets another receipt than its settlement describes.
 	Overruled []entry.Position
+	// FirstUnchecked becomes the first position whose record no settlement confirms, unless it is set already.
+	FirstUnchecked entry.Position
 }
 
 // Seal adds the blocks from one on, until it meets one that is sealed already or the batches end.
@@ -100,9 +102,10 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 type salvager struct {
 	*Salvage
 	replayer
-	doubtful map[entry.Position]bool // entries whose settlements may have passed on wrong values
-	draft    *segment.Builder
-	log      uint64 // that the draft's blocks are of
+	doubtful   map[entry.Position]bool // entries whose settlements may have passed on wrong values
+	lastFaulty entry.Position          // that a faulty node has settled
+	draft      *segment.Builder
+	log        uint64 // that the draft's blocks are of
 }
 
 func (s *Salvage) newSalvager() *salvager {

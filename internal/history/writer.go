@@ -144,7 +144,7 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 	} else if err != nil {
 		return err
 	}
-	if err := compareBlock(b, records); err != nil {
+	if err := cmp.Or(compareBlock(b, records), cmp.Or(w.checkInputs(ctx, records)...)); err != nil {
 		w.metrics.contradictions.Inc()
 		w.log.Error("history contradicts the log", "error", err)
 		if b.Number < w.droppedBefore { // the operator has given it up, so that sealing can go on
