@@ -91,5 +91,10 @@ A restore runs those entries again anyway, on each host's own machine. It now co
 Nothing can compare with the receipt that a client was given, once every copy of its settlement is lost. Entries that a snapshot already has are not run again.
 Records of version 1 are left out: one of those may be wrong though its client and the hosts were right, and to refuse it would refuse an honest restore.
 
+## The fourth fix: also before the snapshot
+A snapshot may have passed the records that a recovery sealed on its own word. The recovery now notes the first of those, and a restore runs its group's records again from there, and at least the last 262,144 positions before its snapshot (`backup/unchecked.go`).
+From that note on, records of rules 1 count too. `TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed` fails without that. A restore after a recovery takes longer by those runs.
+
 ## Still open
-The fix does not cover records that a restore does not check. `TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed` shows that, and is expected to fail.
+A record that the first release's history sealed wrongly stays, and a restore passes over it: `TestNoHostIsRestoredOverAWrongReceiptOfTheFirstRelease` is expected to fail.
+Its settlement is pruned, so nothing says which receipt the client had. To refuse the restore would keep a network down whose state is right, and to replace the record would change an old receipt on one machine's word.

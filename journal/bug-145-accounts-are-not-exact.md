@@ -1,6 +1,6 @@
 # Bug 145: charges can be lost, made twice, or credited to the wrong team
 
-**Fixed,** but for [a lost team's number](#still-open-a-lost-teams-number), by [the last design](#charges-from-settlements-credits-from-hosts), which replaced the books, rounds and holdings of the sections before it. The sections are in the order of the work. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
+**Fixed** by [the last design](#charges-from-settlements-credits-from-hosts), which replaced the books, rounds and holdings of the sections before it. The sections are in the order of the work. No outcome, receipt or state depends on the accounts. They decide only what a quota admits.
 
 ## How it showed
 
@@ -281,8 +281,10 @@ A tester's team had a quota of 10,000 bytes. It cleared another team's slots as 
 Such a transaction now waits for two round trips, the host's store and a tick of the pool. After a second, or at a host of the second release, the state counts as the team's own, as does state without an owner.
 So no transaction waits long for a group that it does not touch. The old bound, a tenth and 1 MiB past the quota, still holds for those cases. `TestAtItsQuotaATeamGetsRoomOnlyFromItsOwnState` fails without the fix.
 
-## Still open: a lost team's number
+## A lost team's number
 
-If a team was added in a gap of history, after the backup's last copy of the teams, a recovery loses it. The next new team takes its number, and is credited when that team's slots are cleared, if a snapshot from beyond the gap has kept them.
-This was only read, and shown on the registry alone: `TestANewTeamGetsNoCreditForALostTeamsState` is expected to fail. A recovery could skip a range of numbers. That was not built:
-a number is an index in the stored teams, so it takes nameless teams, which the second release must never be given.
+If a team was added in a gap of history, after the backup's last copy of the teams, a recovery loses it. The next new team took its number, and was credited when that team's slots were cleared.
+A recovery now finds the highest number that has paid for a later entry or, after a gap, owns anything in a snapshot. The restore fills the numbers up to that with teams that have no keys, named `lost-N`.
+It is left to the restore, so that a repeated recovery can still find the real team. It is done under rules 3, since before them the second release may restore some of the sequencers.
+
+To skip a fixed range would have needed thousands of such teams, and still been a guess. `TestARecoveryGivesALostTeamsNumberToNoOtherTeam`, on real processes, fails without the fix. After a gap, a recovery reads each snapshot's owners once more.

@@ -9,11 +9,13 @@ The recovery counted the entries since the saved teams only for the totals. Hist
 ## Fix
 The recount runs each entry again that may have created a contract, and fills the team's lists by the sequencers' own function. It begins from the lists of the export that it takes the accounts from, so lost deployments are forgotten.
 
-History does not say whether a client had a key. A team pays for a creation only if so. But it also pays for keyless calls of a factory that it sponsors, and after a recovery it may sponsor what those created.
-Such a sponsorship is tentative, and stops nobody. To tell exactly would take a new field in every entry, and do nothing for old ones.
+History does not say whether a client had a key. A team pays for a creation only if so. But it also pays for keyless calls of a factory that it sponsors.
 
 ## Test
 `TestATeamCanSponsorWhatItDeployedJustBeforeARecovery`, on real processes, fails without the fix. The tester's case passes.
 
-## Still open
-The fix does not cover what strangers create with a sponsored factory. `TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory` shows that, and is expected to fail.
+## What strangers create with a sponsored factory
+The recount now leaves out what a call has created if its team sponsors the called contract, or has been changed since the saved teams, and so may have. `TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory` fails without that.
+
+**Still open:** the team's own calls of such a factory are left out too, so the operator must add those sponsorships. `TestARecoveryLeavesATeamWhatItMadeWithAFactoryThatItSponsors` is expected to fail.
+The two calls give the same entry, so only a new field could tell them apart. An entry has no spare bit: up to 50,000 teams fill its 16 bits of `Payer`. A longer entry needs a second form of nearly every message and stored record, and was not built.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -46,7 +47,7 @@ func recoverCommand() *cobra.Command {
 	portFlags(cmd, &ports)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		b, err := openBackup(filepath.Join(from, cluster.FileName), from)
+		b, err := backup.Open(from, slog.Default())
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,11 @@ func UpdateTeams(exported *protocol.TeamsExport, later []entry.TeamSettings) (_ 
 	return order.UpdateTeams(exported, later)
 }
 
+// ReserveTeams is order.ReserveTeams, likewise.
+func ReserveTeams(exported *protocol.TeamsExport, last uint16) (*protocol.TeamsExport, error) {
+	return order.ReserveTeams(exported, last)
+}
+
 // Seed replaces a stopped sequencer's data with the start of a new Raft log, whose first snapshot continues
 // a ledger where it ends. All the sequencers of the cluster file are its voters, and must get the same seed or none.
 func Seed(ctx context.Context, own *node.Folder, l *ledger.Ledger, teams *protocol.TeamsExport, quarantines protocol.Quarantines) error {

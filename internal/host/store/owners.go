@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -324,4 +325,25 @@ func (o *owners) spilled() {
 	if o.unspilled.empty(); len(o.contracts) > maxCachedContracts {
 		clear(o.contracts)
 	}
+}
+
+// LastOwner returns the highest number of a team that owns a key or has credits, in a store that has just been opened.
+func (s *Store) LastOwner() (last uint16, err error) {
+	for who := range s.owners.credits {
+		last = max(last, who.team)
+	}
+	for _, space := range []byte{ownerSpace, usualSpace} {
+		err = errors.Join(err, s.iterate([]byte{space}, []byte{space + 1}, func(it *pebble.Iterator) error {
+			for ok := it.First(); ok; ok = it.Next() {
+				if len(it.Value()) < 2 {
+					return errMalformed
+				}
+				if owner := binary.BigEndian.Uint16(it.Value()); owner != entry.UnknownOwner {
+					last = max(last, owner)
+				}
+			}
+			return nil
+		}))
+	}
+	return last, err
 }

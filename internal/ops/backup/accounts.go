@@ -3,11 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer"
@@ -29,6 +31,7 @@ func lastUpTo(end entry.Position, exports ...*protocol.TeamsExport) (last *proto
 func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 	end := p.ledger.Head.Position
 	saved, _ := p.loadTeams() // if that fails, the teams are a survivor's
+	teams.LastNumber = max(teams.LastNumber, saved.LastNumber)
 	base := lastUpTo(end, teams.Export)
 	if base == nil || teams.Log != p.base.Log { // a survivor of an earlier log may have run beyond where that was ended
 		base = cmp.Or(lastUpTo(end, saved.Passed, saved.Export), base)
@@ -69,6 +72,7 @@ func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 		} else if r, err := file.Record(ctx, at); err != nil {
 			unread++
 		} else {
+			teams.LastNumber = max(teams.LastNumber, r.Entry.Payer)
 			recount.Charge(r.Entry, r.Verdict, r.GasUsed, &r.Growth)
 			if err := rememberCreations(ctx, recount, runner, r); err != nil {
 				p.Log.Warn(`a team can't sponsor the contracts that this entry has created: use "weft team sponsor"`, "position", at, "error", err)
@@ -77,9 +81,42 @@ func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 	}
 	if unread > 0 {
 		p.Log.Warn("the teams' accounts lack entries that history has lost or dropped", "entries", unread)
+		teams.LastNumber = max(teams.LastNumber, p.lastOwner())
 	}
 	teams.Export, teams.Passed = recount.Export(end), nil
 	return teams
+}
+
+// lastOwner returns the highest number of a team that has state in the plan's snapshots, or an unfinished transaction.
+func (p *plan) lastOwner() (last uint16) {
+	for _, unfinished := range p.ledger.Unfinished {
+		for _, e := range unfinished {
+			last = max(last, e.Payer)
+		}
+	}
+	for snapshot, isWhole := range p.snapshots {
+		if !isWhole {
+			continue
+		}
+		owner, err := lastOwnerIn(snapshot, p.work.in("snapshot"))
+		if last = max(last, owner); err != nil {
+			p.Log.Warn("a new team may be credited for a lost team's state", "snapshot", snapshot.path, "error", err)
+		}
+	}
+	return last
+}
+
+func lastOwnerIn(snapshot, scratch folder) (uint16, error) {
+	defer scratch.remove()
+	if err := snapshot.copyTo(scratch); err != nil {
+		return 0, err
+	}
+	s, err := store.Open(scratch.fs, scratch.path, store.Options{})
+	if err != nil {
+		return 0, err
+	}
+	last, err := s.LastOwner()
+	return last, errors.Join(err, s.Close())
 }
 
 // rememberCreations runs an entry again if it may have created contracts, since its record does not name them.
@@ -93,7 +130,7 @@ func rememberCreations(ctx context.Context, recount *sequencer.Recount, runner *
 	}
 	tx, err := evm.Decode(r.Entry.Raw, r.Entry.Sender)
 	if err == nil {
-		recount.Remember(r.Entry, outcome.Growth.Created, tx.To == nil && !evm.IsUnprotected(tx.Raw))
+		recount.Remember(r.Entry, outcome.Growth.Created, tx.To, tx.To == nil && !evm.IsUnprotected(tx.Raw))
 	}
 	return err
 }

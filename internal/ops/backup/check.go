@@ -95,6 +95,9 @@ func (k *keeper) scrubHistory(ctx context.Context) error {
 		}
 		return nil
 	}
+	if err := k.scrubSpares(ctx); err != nil {
+		return err
+	}
 	if err := k.sealed.Scrub(ctx, func() bool { return ctx.Err() == nil }); err != nil || len(k.sealed.Damaged()) == 0 {
 		return errors.Join(err, ctx.Err())
 	}
@@ -129,7 +132,7 @@ func (k *keeper) awaitHistory(ctx context.Context, block uint64, limit time.Dura
 		if time.Now().After(deadline) || !wait.For(ctx, pollPause) {
 			return errors.Join(ctx.Err(), fmt.Errorf("%w: the backup has it up to block %d, and needs block %d", errBehind, end, block))
 		}
-		health.AskAll(k.net.History(), protocol.SealThrough, &protocol.BlockRequest{Number: block})
+		health.AskAll(k.net.History(), protocol.SealThrough, &protocol.BlockRequest{Number: max(block, k.sealed.DroppedBefore())}) // no segment that ends before that is copied
 		if err := k.follow(ctx); err != nil {
 			return err
 		}

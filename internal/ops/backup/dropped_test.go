@@ -157,6 +157,7 @@ func TestARecoveryTakesTheNoncesFromASequencerIfHistoryDoesNotReachTheLedger(t *
 			dropByHand(t, b, lastSnapshots(b))
 			if mustSucceed(t, vfs.Copy(b.FS, "/old", "/backup/ledger")); trouble == "damaged" {
 				flipBit(t, b.FS, "/backup/ledger")
+				flipBit(t, b.FS, "/backup/ledger.spare")
 			}
 
 			_, err := b.Recover(t.Context(), nil)

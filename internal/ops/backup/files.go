@@ -84,6 +84,10 @@ func (f folder) writeTwice(write func(folder) error) error {
 	return write(f.spare())
 }
 
+func (f folder) writeCheckedTwice(value any) error {
+	return f.writeTwice(func(f folder) error { return f.writeChecked(value) })
+}
+
 // readEither reads a file or, if that is damaged or missing, its spare. If both fail, the error is the first.
 func (f folder) readEither(read func(folder) error) error {
 	err := read(f)

@@ -12,7 +12,7 @@
 //	teams           the teams, with their quotas, their accounts and the digests of their keys
 //	history         a copy of the segments, unless the network keeps them in S3
 //	recent          if it does, the batches that history has not sealed
-//	*.spare         second copies of network and teams
+//	*.spare         second copies of network, teams, ledger and cluster.json, and of some segments: see spares.go
 //	seeded          which sequencers have been restored since a recovery
 //	work            whatever is still changing, and the snapshots that history and the ledger have yet to pass
 //

@@ -104,16 +104,17 @@ type Schedule struct {
 type keeper struct {
 	*Backup
 	Schedule
-	net      *peers.Network
-	held     io.Closer // the folder's lock
-	id       identity
-	store    objects.Store
-	sealed   *catalog.Catalog
-	work     folder
-	results  map[entry.Group]uint64 // how many each snapshot of this run has
-	rounds   map[entry.Group]round
-	damaged  sync.Map   // of the groups whose snapshot the scrub has set aside
-	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
+	net       *peers.Network
+	held      io.Closer // the folder's lock
+	id        identity
+	store     objects.Store
+	sealed    *catalog.Catalog
+	work      folder
+	results   map[entry.Group]uint64 // how many each snapshot of this run has
+	rounds    map[entry.Group]round
+	damaged   sync.Map   // of the groups whose snapshot the scrub has set aside
+	changing  sync.Mutex // is held to follow history, and to remove or rename a snapshot
+	spareFrom uint64     // the first block whose segment gets a spare, or 0 if none does; changing guards it
 
 	nodesVersion uint64        // of the newest list of nodes that saveSettings has seen
 	edited       *cluster.File // the last good content of ClusterFile
@@ -236,7 +237,7 @@ func (k *keeper) follow(ctx context.Context) error {
 	defer k.followed.Store(true)
 	var err error
 	if k.copiesHistory() {
-		err = k.copyHistory(ctx, k.sealed)
+		err = errors.Join(k.copyHistory(ctx, k.sealed), k.keepSpares(ctx))
 	} else {
 		err = k.listBucket(ctx)
 	}
@@ -286,7 +287,7 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 	if err := k.renewLedger(ctx); err != nil {
 		return err
 	}
-	return k.publishSnapshots(k.ledgerHead.Position)
+	return errors.Join(k.publishSnapshots(k.ledgerHead.Position), k.aimSpares(ctx))
 }
 
 func (k *keeper) renewLedger(ctx context.Context) error {

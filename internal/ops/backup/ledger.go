@@ -37,25 +37,29 @@ func (b *Backup) loadLedger(id identity) *ledger.Ledger {
 }
 
 func (b *Backup) readLedger(file folder) *ledger.Ledger {
-	l := ledger.New(b.Cluster)
-	err := file.readChecked(l)
-	if err == nil {
-		return l
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		b.Log.Warn("the backup's ledger is damaged, so history has to be read from the genesis", "error", err)
+	for _, f := range []folder{file, file.spare()} {
+		l := ledger.New(b.Cluster)
+		err := f.readChecked(l)
+		if err == nil {
+			return l
+		}
+		if errors.Is(err, fs.ErrNotExist) { // an operator deletes it to have it made again, so its spare does not count either
+			break
+		}
+		b.Log.Warn("a copy of the backup's ledger is damaged", "error", err)
 	}
 	return ledger.New(b.Cluster)
 }
 
 // saveLedger replaces all that the backup has.
 func (b *Backup) saveLedger(l *ledger.Ledger) error {
-	if err := b.root().in(ledgerFile).writeChecked(l); err != nil {
+	if err := b.root().in(ledgerFile).writeCheckedTwice(l); err != nil {
 		return err
 	}
 	logs, err := b.root().numbers(rescuedPrefix)
 	for _, log := range logs {
-		err = errors.Join(err, b.root().numbered(rescuedPrefix, log).remove())
+		rescued := b.root().numbered(rescuedPrefix, log)
+		err = errors.Join(err, rescued.spare().remove(), rescued.remove())
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -21,22 +22,33 @@ func TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise(t *testing.T) {
 	b := newBackup(t, r)
 	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
 	mustSucceed(t, err)
-	restoreOverAWrongReceipt(t, b, r.Last())
+	restoreOverAWrongReceipt(t, b, r.Last(), compat.Rules.Newest)
 }
 
-// A restore runs only the entries after its snapshot again.
 func TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed(t *testing.T) {
-	known.Bug(t, 108).MayFailWith(`got <nil>, want "but this machine computes"`)
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
 	early := r.Last()
 	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
 	mustSucceed(t, err)
-	restoreOverAWrongReceipt(t, b, early)
+	restoreOverAWrongReceipt(t, b, early, compat.Rules.Newest)
 }
 
-func restoreOverAWrongReceipt(t *testing.T, b *backup.Backup, at entry.Position) {
+// The test plays a history node of the first release that has computed wrongly.
+func TestNoHostIsRestoredOverAWrongReceiptOfTheFirstRelease(t *testing.T) {
+	known.Bug(t, 108).MayFailWith(`got <nil>, want "but this machine computes"`)
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	r.Run(100)
+	early := r.Last()
+	backUp(t, r, b)
+	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
+	mustSucceed(t, err)
+	restoreOverAWrongReceipt(t, b, early/2, compat.Version1)
+}
+
+func restoreOverAWrongReceipt(t *testing.T, b *backup.Backup, at entry.Position, rules compat.Version) {
 	c, builder := catalogOf(t, b), segment.NewBuilder()
 	right := c.Segments(0)[slices.IndexFunc(c.Segments(0), func(ref segment.Ref) bool { return ref.Last >= at })]
 	var changed *segment.Record
@@ -46,7 +58,7 @@ func restoreOverAWrongReceipt(t *testing.T, b *backup.Backup, at entry.Position)
 		var records []*segment.Record
 		mustSucceed(t, c.EachIn(t.Context(), block.First, block.Last, func(record *segment.Record) bool {
 			if records = append(records, record); record.Entry.Position == at {
-				changed, record.GasUsed = record, record.GasUsed+1
+				changed, record.GasUsed, record.Entry.Rules = record, record.GasUsed+1, rules
 			}
 			return true
 		}))

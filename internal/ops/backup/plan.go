@@ -120,6 +120,7 @@ func (p *plan) gather(ctx context.Context) error {
 			return err
 		}
 	}
+	p.addSpares(ctx)
 	if err := p.takeTriedIndexes(ctx); err != nil {
 		return err
 	}
@@ -218,7 +219,9 @@ func (p *plan) salvage(ctx context.Context) error {
 	mayEnd := true
 	s := &history.Salvage{Cluster: p.Cluster, Catalog: p.sealed, Code: p.knownCode(), OldLog: p.base.Log, NewLog: p.newLog}
 	s.IsFaulty = p.isFaulty
-	defer func() { p.overruled = append(p.overruled, s.Overruled...) }()
+	defer func() {
+		p.overruled, p.unchecked = append(p.overruled, s.Overruled...), min(p.unchecked, cmp.Or(s.FirstUnchecked, entry.Forever))
+	}()
 	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
 		batches, committed, err := p.remnants.next(head, p.unsealed...)
 		if batches == nil && err == nil {

@@ -102,6 +102,7 @@ type recovery struct {
 
 	quarantines quarantinesByLog
 	overruled   []entry.Position // by any of its plans
+	unchecked   entry.Position   // the first that any of them has sealed on its own word
 
 	pastDamage []protocol.Proof // how far each series of unsealed batches goes that has a damaged object
 }
@@ -135,7 +136,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err := errors.Join(b.checkGroups(), b.checkStopped(ctx)); err != nil {
 		return nil, err
 	}
-	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}}
+	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}, unchecked: entry.Forever}
 	defer r.close()
 	if err := r.open(ctx, id); err != nil {
 		return nil, err
@@ -158,6 +159,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 		return nil, err
 	}
 	teams = p.recount(ctx, teams)
+	if err := r.saveUnchecked(id); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(p.fill(ctx), ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -377,7 +381,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		return nil, err
 	}
 	if p.rescued != nil {
-		if err := p.root().numbered(rescuedPrefix, p.newLog).writeChecked(p.rescued); err != nil {
+		if err := p.root().numbered(rescuedPrefix, p.newLog).writeCheckedTwice(p.rescued); err != nil {
 			return nil, err
 		}
 	}

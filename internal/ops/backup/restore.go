@@ -63,6 +63,9 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		err = checkSide(b.root().snapshot(g, uint64(position)), state)
 	}
 	if err == nil {
+		err = b.checkPassed(ctx, id, sealed, g, position)
+	}
+	if err == nil {
 		position, err = b.replay(ctx, id, sealed, g, state, position)
 	}
 	if err != nil {
@@ -242,13 +245,13 @@ func (b *Backup) replay(ctx context.Context, id identity, sealed *catalog.Catalo
 			return 0, err
 		}
 	}
-	runners := b.newRunners(sealed, l)
+	runners, unchecked := b.newRunners(sealed, l), b.firstUnchecked(id)
 	for end, shown := sealed.End().Last, time.Now(); position < end; {
 		records, through, err := sealed.Share(ctx, g, position)
 		if err != nil {
 			return 0, err
 		}
-		results, err := run(ctx, runners, g, records)
+		results, err := run(ctx, runners, g, records, unchecked)
 		if err == nil {
 			err = s.ApplyChecked(results, through)
 		}
@@ -292,7 +295,8 @@ func (b *Backup) newRunners(sealed *catalog.Catalog, l *ledger.Ledger) []*histor
 }
 
 // run returns what a group stores of some records. Each has its own inputs, so they run on all cores.
-func run(ctx context.Context, runners []*history.Runner, g entry.Group, records []*segment.Record) ([]protocol.Result, error) {
+// It fails if a receipt differs. unchecked is from firstUnchecked.
+func run(ctx context.Context, runners []*history.Runner, g entry.Group, records []*segment.Record, unchecked entry.Position) ([]protocol.Result, error) {
 	results := make([]protocol.Result, len(records))
 	group, ctx := errgroup.WithContext(ctx)
 	for first, runner := range runners {
@@ -302,8 +306,9 @@ func run(ctx context.Context, runners []*history.Runner, g entry.Group, records 
 				if err != nil {
 					return err
 				}
-				// Version 1 sealed before it compared, so its records may be wrong though clients and hosts were right.
-				if err := history.CheckRecord(records[i], outcome); err != nil && records[i].Entry.Rules > compat.Version1 {
+				// The first release sealed before it compared, so its records may be wrong though clients and hosts were right.
+				isExcused := records[i].Entry.Rules == compat.Version1 && records[i].Entry.Position < unchecked
+				if err := history.CheckRecord(records[i], outcome); err != nil && !isExcused {
 					return fmt.Errorf(`%w. If another machine says the same, take the segments from that block on out of history's stores, and run "weft recover" on a sound machine`, err)
 				}
 				results[i] = protocol.ResultOf(records[i].Entry, outcome, g)

@@ -37,19 +37,12 @@ func (p past) checkResults(ctx context.Context, id identity, g entry.Group, orig
 	defer func() { err = errors.Join(err, s.Close()) }()
 
 	last := min(origin.LastResult, p.end.Last)
-	after := max(confirmed, s.Oldest(), last-min(last, comparedPositions))
-	for {
-		gap, isGap := errors.AsType[*gapError](checkWhole(p.sealed, after))
-		if !isGap {
-			break
-		}
-		after = gap.before.First - 1
-	}
+	after := pastGaps(p.sealed, max(confirmed, s.Oldest(), last-min(last, comparedPositions)))
 	for runners := p.newRunners(p.sealed, p.loadLedger(id)); after < last; {
 		records, through, err := p.sealed.Share(ctx, g, after)
 		// A record of version 1 may be wrong though the hosts were right.
 		records = slices.DeleteFunc(records, func(r *segment.Record) bool { return r.Entry.Position > last || r.Entry.Rules == compat.Version1 })
-		results, failure := run(ctx, runners, g, records)
+		results, failure := run(ctx, runners, g, records, entry.Forever)
 		if err := cmp.Or(err, failure); err != nil { // the restore does not need these entries
 			p.Log.Warn("can't compare a store's last results with history", "store", original.path, "error", err)
 			return ctx.Err()

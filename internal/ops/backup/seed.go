@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer"
 )
@@ -56,6 +57,11 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	teams, err := b.loadTeams()
 	if err != nil {
 		return "", err
+	}
+	if l.Head.Rules >= compat.Version3 { // before that, an earlier release may restore the other sequencers
+		if teams.Export, err = sequencer.ReserveTeams(teams.Export, teams.LastNumber); err != nil {
+			return "", err
+		}
 	}
 	quarantines, err := b.loadQuarantines()
 	if err != nil {

@@ -38,6 +38,8 @@ type savedTeams struct {
 	// ChangesFrom is the first position that the backup's own export lacked, or 0 if Export is still that. A recovery moves
 	// Export's position on, perhaps past changes that it could not read. If it is repeated, it must look for those again.
 	ChangesFrom entry.Position
+	// LastNumber is the highest of a team that a recovery has seen to pay for anything. Export lacks that team if its addition is lost.
+	LastNumber uint16
 }
 
 // saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.
@@ -95,7 +97,7 @@ func (b *Backup) saveCluster(file *cluster.File) error {
 	if err := b.root().in(groupsFile).writeChecked(groups); err != nil {
 		return err
 	}
-	return b.root().in(cluster.FileName).writeJSON(file)
+	return b.root().in(cluster.FileName).writeTwice(func(f folder) error { return f.writeJSON(file) })
 }
 
 // checkGroups refuses a cluster file that has a host in another group than the network had. No host ever changes its group.
@@ -151,7 +153,7 @@ func (k *keeper) useNodes(roster *protocol.Roster) {
 }
 
 func (b *Backup) saveTeams(teams savedTeams) error {
-	return b.root().in(teamsFile).writeTwice(func(f folder) error { return f.writeChecked(teams) })
+	return b.root().in(teamsFile).writeCheckedTwice(teams)
 }
 
 func (b *Backup) loadTeams() (teams savedTeams, _ error) {

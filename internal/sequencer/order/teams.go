@@ -88,10 +88,21 @@ func UpdateTeams(exported *protocol.TeamsExport, later []entry.TeamSettings) (_ 
 	return exportOf(registry.State(), exported.ClockMs, exported.Position, exported.Unsettled), leftOut, nil
 }
 
+// ReserveTeams returns an export in which all numbers up to one are taken. See teams.Registry.Reserve.
+func ReserveTeams(exported *protocol.TeamsExport, last uint16) (*protocol.TeamsExport, error) {
+	registry, err := importTeams(exported)
+	if err != nil {
+		return nil, err
+	}
+	registry.Reserve(last, exported.ClockMs)
+	return exportOf(registry.State(), exported.ClockMs, exported.Position, exported.Unsettled), nil
+}
+
 // A Recount brings exported accounts up to the end of a recovered log.
 type Recount struct {
 	teams   *teams.Registry
 	clockMs int64
+	since   uint64 // the version of the teams from which it counts
 }
 
 // NewRecount takes the teams' settings from one export, and their accounts from the same or an earlier one.
@@ -105,10 +116,11 @@ func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
 	if err != nil {
 		return nil, err
 	}
+	since := base.State().Version
 	if err := newest.TakeAccounts(base); err != nil {
 		return nil, err
 	}
-	return &Recount{newest, settings.ClockMs}, nil
+	return &Recount{newest, settings.ClockMs, since}, nil
 }
 
 // Charge takes an entry with its outcome.
@@ -120,10 +132,11 @@ func (r *Recount) Charge(e *entry.Entry, verdict entry.Verdict, gas uint64, grow
 
 // Remember takes the contracts that an entry has created. isDirect is as in protocol.Payer.
 //
-// History does not say whether the client had a key. A team pays for a creation only then. It also pays for keyless calls of
-// contracts that it sponsors, but what those create it can sponsor only tentatively, which stops nobody.
-func (r *Recount) Remember(e *entry.Entry, contracts []common.Address, isDirect bool) {
-	if r.teams.NameOf(e.Payer) != cluster.Anonymous {
+// History does not say whether the client had a key. A team pays without one only for calls of contracts that it sponsors.
+// What such a call has created may be a stranger's, so it is left to the operator.
+func (r *Recount) Remember(e *entry.Entry, contracts []common.Address, to *common.Address, isDirect bool) {
+	mayBeKeyless := r.teams.NameOf(e.Payer) == cluster.Anonymous || to != nil && r.teams.MayHaveSponsored(e.Payer, *to, r.since)
+	if !mayBeKeyless {
 		r.teams.Remember(e, contracts, isDirect)
 	}
 }

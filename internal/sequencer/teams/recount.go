@@ -2,8 +2,12 @@ package teams
 
 import (
 	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // This file is what a recovery needs to make the accounts those of the log that it keeps.
@@ -53,4 +57,21 @@ func (r *Registry) RewindCredits(end entry.Position) {
 			g.Through = 0
 		}
 	}
+}
+
+// Reserve adds teams without keys up to a number, so that no new team gets that of one which a recovery has lost, and its credits.
+func (r *Registry) Reserve(last uint16, clockMs int64) {
+	for number := len(r.state.Teams) + 1; number <= min(int(last), maxTeams); number++ {
+		name := fmt.Sprint("lost-", number)
+		for i := 2; r.NumberOf(name) != 0; i++ {
+			name = fmt.Sprint("lost-", number, "-", i)
+		}
+		r.Change(&protocol.TeamChange{Name: name, Add: true}, clockMs)
+	}
+}
+
+// MayHaveSponsored reports whether a team sponsors a contract, or may have done so at any time since the registry had a version.
+func (r *Registry) MayHaveSponsored(team uint16, contract common.Address, since uint64) bool {
+	t := r.team(team)
+	return t != nil && (t.Changed > since || r.sponsors[contract] == t.Team.Name)
 }

@@ -9,7 +9,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // settingsOf makes a change, and returns what its batch would hold.
@@ -56,11 +55,12 @@ func TestLostChangesLeaveOneSponsorAndNoTeamUnderAnothersNumber(t *testing.T) {
 
 // A snapshot from beyond a gap in history has slots of a team that was added in that gap.
 func TestANewTeamGetsNoCreditForALostTeamsState(t *testing.T) {
-	known.Bug(t, 145).FailsWith(`the teams have \[200\] bytes`)
 	lost, recovered := withTeams(1), withTeams(0)
-	recovered.Update(nil, 0)
+	recovered.Reserve(lost.NumberOf("t2"), 0)
 	recovered.Change(&protocol.TeamChange{Name: "new", Add: true}, 0)
 	recovered.Count(&entry.Entry{Payer: recovered.NumberOf("new")}, 1, &entry.Growth{Permanent: 300})
 	recovered.Credit(&protocol.CreditReport{Through: 1, Teams: []protocol.TeamBytes{{Team: lost.NumberOf("t2"), Bytes: entry.KeyBytes}}})
-	expectState(t, recovered, "once a lost team's slot is cleared,", 300)
+	if got := recovered.team(recovered.NumberOf("new")).Total.StateBytes; got != 300 {
+		t.Errorf("once a lost team's slot is cleared, the new team has %d bytes", got)
+	}
 }

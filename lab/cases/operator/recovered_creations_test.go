@@ -43,7 +43,20 @@ func TestATeamCanSponsorWhatItDeployedJustBeforeARecovery(t *testing.T) {
 }
 
 func TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory(t *testing.T) {
-	known.Bug(t, 409).MayFailWith("after the recovery, the team can sponsor")
+	if strangers, _ := sponsorAfterARecovery(t); strangers == nil {
+		t.Error("after the recovery, the team can sponsor a stranger's contract")
+	}
+}
+
+func TestARecoveryLeavesATeamWhatItMadeWithAFactoryThatItSponsors(t *testing.T) {
+	known.Bug(t, 409).MayFailWith("is not among the last")
+	if _, own := sponsorAfterARecovery(t); own != nil {
+		t.Error(own)
+	}
+}
+
+// sponsorAfterARecovery returns the answers to a team that would sponsor two contracts of a factory which it sponsors.
+func sponsorAfterARecovery(t *testing.T) (forStrangers, forOwn error) {
 	n := start(t, devnet.Config{Shape: oneOfEach})
 	key, backup := n.addTeam("a"), n.newBackup()
 	client := n.ClientAt(0, 1, key)
@@ -56,11 +69,14 @@ func TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory(t *testing
 	if _, err := client.Try("weft_sponsor", strangers); err == nil {
 		t.Fatal("even without a recovery, the team can sponsor a stranger's contract")
 	}
+	client.Call("eth_sendRawTransactionSync", testnet.NewAccount().Sign(&factory, nil))
 	n.Stop()
 	relay := launch.NodeFolder(n.Dir, "sequencer-0")
 	n.Must(os.RemoveAll(filepath.Join(relay, "raft")))
 	n.recoverFrom(backup, "--log", relay)
-	if _, err := n.ClientAt(0, 1, key).Try("weft_sponsor", strangers); err == nil {
-		t.Error("after the recovery, the team can sponsor a stranger's contract")
-	}
+	client = n.ClientAt(0, 1, key)
+	n.Until("the gateway knows the key again", func() bool { _, err := client.Try("weft_quota"); return err == nil })
+	_, forStrangers = client.Try("weft_sponsor", strangers)
+	_, forOwn = client.Try("weft_sponsor", crypto.CreateAddress(factory, 2))
+	return forStrangers, forOwn
 }
