@@ -30,3 +30,6 @@ Now the retention is long until the bit is changed, and then only the relay's is
 
 With a bucket that never answered two reads of segments, pruning went on after 6 s. The rounds of [bug 8](bug-08-pruning-after-the-store-is-lost.md#review) lost nothing.
 That the operator has to delete a damaged segment of an only store was left: it holds pruning back and is reported, but loses nothing.
+
+## Still open
+`TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays` shows the wait for an operator, and is expected to fail. The writer seals only gaps, so it would have to give up what is still readable before it knows that the relays can replace it.

@@ -52,3 +52,5 @@ Those times are by design, and were not measured. To flush the archive more ofte
 The cost is that a relay writes the log twice, and that history's store gets it once more, uncompressed: at full load several times the bytes of its segments, in up to five objects a second. No receipt waits for any of it.
 
 `TestARecoveryKeepsWhatAKilledProcessHadGot` and `TestARelayKeepsWhatItHadNotFlushed` fail without these. What no surviving disk has got stays lost, so the bug is listed again, with `TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft`.
+
+Clients still have the signed bytes, but no receipt is signed, so none can prove its position to a recovery. They may send those transactions again, as the guide says.

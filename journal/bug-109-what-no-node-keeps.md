@@ -34,3 +34,5 @@ A second developer looked for a fix, and found none.
 - *The sequencers' nonces could stand in for a lost index.* They tell whether a sender's nonce was used, and so serve a transaction that is sent again. A hash alone names no sender.
 
 Both marked tests were run again after [the fifth fix of bug 266](bug-266-a-recovery-spliced-two-sides.md#the-fifth-fix-readers-follow-the-hashes). Each ends in an error that names its cause, and neither in null or a value.
+
+Hosts could also keep old state for as long as their disks have room. That only moves the point at which a read is "pruned", and makes it one that nobody can foresee.

@@ -22,3 +22,5 @@ To have the relays seal segments themselves would need the store that is away, o
 What could be wrong is a refusal that comes too early. A tester found one, which is [bug 233](bug-233-a-restarted-relay-counts-all-as-unsealed.md).
 
 The marked test was run again after [history began to wait for settlements](bug-108-history-keeps-what-it-sealed.md#the-second-fix-no-block-is-sealed-without-its-settlements). It ends in the refusal "the network takes no new transactions", and in nothing worse.
+
+The gap was weighed once more. Pruning could go on beyond it, for blocks that have just been read back. But a rule of expiry deletes objects long after they have been read, so that would turn a refusal into a loss that goes on.

@@ -85,3 +85,5 @@ Its mark that the log has ended now counts as a restored try does: the command w
 | Never vouch beyond the backup's own end | Nearly every honest recovery would call its receipts unconfirmed |
 
 `TestARecoveryFromAnotherCopyVouchesForNoReplacedReceipt` is expected to fail.
+
+One more way was weighed: to leave a mark outside the backup, on the operator's machine. It helps only if that machine runs both recoveries, and so is one more disk that survives. In the open case none does.

@@ -14,3 +14,6 @@ To keep the previous file instead would have brought back keys that the recovery
 
 ## Test
 `TestOneDamagedSmallFileStopsNoRecovery` fails without the fix.
+
+## Still open
+What an earlier release wrote once can't be read twice. That holds for [the identity](bug-420-a-running-backup-lost-its-identity.md) too. `TestAnEarlierReleasesBackupOutlivesADamagedSmallFile` is expected to fail.

@@ -15,3 +15,8 @@ Whoever has upgraded without that copy still has no way back.
 ## Test
 The tester's case was run with the new step, a bucket, and the first release's binary.
 `TestTheFirstReleaseRecoversFromAStoreThatALaterOneHasUsed` leaves that step out, and is expected to fail.
+
+## Why no code can mend it
+The first release reads every object in `segments`, `indexes` and `unsealed`, and fails at a version that it does not know. An upgrade from it passes through rules 2, under which a node may go back to the second release.
+So this release must then write version 2 into those very directories. Neither old binary can change.
+A command could take the later objects out again. That is the return by hand, without the copy, and it can't bring back the first release's indexes of dropped blocks, which later merges have replaced.

@@ -14,7 +14,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [6](bug-06-a-log-that-has-gone-back-is-continued.md) | A log that had gone back was continued | fixed |
 | [7](bug-07-a-survey-adds-up-stale-reports.md) | The survey added up stale reports, and a committed record was overwritten | fixed |
 | [8](bug-08-pruning-after-the-store-is-lost.md) | Relays pruned the last copy after history had lost its store | fixed |
-| [9](bug-09-pruning-over-damage.md) | Relays pruned over a damaged segment | fixed |
+| [9](bug-09-pruning-over-damage.md) | Relays pruned over a damaged segment | fixed, but an only store needs an operator: [known issue](../docs/known-issues.md) |
 | [10](bug-10-replace-removes-the-last-history.md) | `weft node replace` removed the last copy of history | fixed |
 | [11](bug-11-scrub-ends-at-a-bad-sector.md) | History's scrub ended at the first read error | fixed |
 | [12](bug-12-dev-resumes-on-an-empty-store.md) | `weft dev` resumed on a new, empty history store | fixed |
@@ -113,7 +113,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
 | [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
 | [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | open |
-| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed, but for records that a restore does not check: [known issue](../docs/known-issues.md) |
+| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed, but for the first release's records: [known issue](../docs/known-issues.md) |
 | [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
 | [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
 | [111](bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |
@@ -150,7 +150,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [142](bug-142-a-damaged-cluster-file.md) | One flipped bit in a node's cluster file gave wrong answers | fixed |
 | [143](bug-143-a-compaction-meets-a-last-stores-damage.md) | A last store whose damage a compaction met was opened again for ever | fixed |
 | [144](bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
-| [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed, but for a team that a recovery loses |
+| [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed |
 | [146](bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
 | [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | open; no fix is possible in this design: [known issue](../docs/known-issues.md) |
 | [148](bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../docs/known-issues.md) |
@@ -368,7 +368,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [406](bug-406-refused-after-it-ran.md) | A transaction that had run was refused once `allowUnprotectedTxs` was turned off | fixed |
 | [407](bug-407-refused-on-old-values.md) | A call that could deploy nothing was refused for deploying | fixed |
 | [408](bug-408-clocks-that-were-once-ahead.md) | Clocks that had once been ahead moved `block.timestamp` again | fixed |
-| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed, but for what strangers create with a sponsored factory: [known issue](../docs/known-issues.md) |
+| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed, but for a team's own use of a sponsored factory: [known issue](../docs/known-issues.md) |
 | [410](bug-410-bearer-in-lower-case.md) | A key after "bearer" in lower case was ignored | fixed |
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
@@ -408,7 +408,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed, but for a listed heir once the nodes have been changed: [known issue](../docs/known-issues.md) |
-| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
+| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed, but for earlier releases' backups: [known issue](../docs/known-issues.md) |
 | [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | open; the procedure is mended |
 | [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
 | [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
@@ -441,6 +441,14 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [482](bug-482-events-got-sends-refused.md) | A stranger's events got a subscriber's sends refused | fixed |
 | [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |
 | [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still makes room | open: [known issue](../docs/known-issues.md) |
+| [483](bug-483-one-bit-of-a-backup-after-a-drop.md) | After a drop, one flipped bit stopped a recovery from the backup alone | fixed, but for snapshots: [known issue](../docs/known-issues.md) |
+| [484](bug-484-a-drop-deleted-a-damaged-segment.md) | A drop deleted a damaged segment of which no index had been made | fixed |
+| [485](bug-485-an-archive-hosts-unread-damage.md) | A drop or a removal trusted an archive host that had not read its store | fixed |
+| [486](bug-486-history-sealed-wrong-inputs.md) | History sealed inputs that their writer never wrote | fixed |
+| [487](bug-487-unsealed-objects-went-unread.md) | History's writer never read its unsealed objects again | fixed |
+| [488](bug-488-a-recovery-forgot-void-attempts.md) | A recovery reset the count of void attempts | fixed |
+| [489](bug-489-history-on-a-narrow-line.md) | History and backups never got a page of the log that took over 3 s | fixed |
+| [490](bug-490-a-backup-just-after-a-drop.md) | A backup failed as "too far behind" just after a drop | fixed |
 
 ## Earlier bugs
 

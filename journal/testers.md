@@ -25,19 +25,12 @@ Each bug's page says what became of its break. Three were regressions: 306, 440 
 ## Leads
 
 Seen, but not traced:
-- After a drop of history, one flipped bit in the backup's `ledger` or newest segment stops a recovery from the backup alone. So does one in its `cluster.json`, which has no spare.
 - Damage in a Raft log goes unnoticed if the file `end` is lost too.
-- After `droppedBeforeBlock` is set near history's end, `weft backup` can say "too far behind" for most of a minute.
 - A wiped relay becomes ready with a cluster file that lacks the history node.
 
 Only read:
-- History never compares writes, so it may seal wrong inputs after wrong writes with a right receipt.
-- `weft node check` and `weft node remove` trust another archive host without having it read its store.
-- A drop deletes a damaged segment that has no index, even if a backup has a good copy.
-- History's writer never reads its unsealed objects again. A late write of one is not tested as a late segment is.
-- A recovery resets the count of void attempts.
 - An edit of a node may be lost if it is made while a `weft node` command waits for a leader.
-- History's follower and a host's copying of results have fixed deadlines, as in bugs 475 and 479.
+- A host's copying of results has a fixed deadline, as in bugs 475 and 479.
 - One watermark of pruning serves all groups, so a rebuilt host may send recent reads to history.
 
 Not tried: Foundry, go-ethereum's client and indexers under faults; loss of power during a restore; kills in the middle of a drop; quarantine or a recovery in the middle of an upgrade; slow syncs and full disks with the relays' journal.
@@ -49,6 +42,6 @@ These limits and residues are on their bugs' pages, but have no marked test yet.
 | Kind | Bugs |
 |---|---|
 | Order, losses and wrong answers | 147; what 177 never exposes; 414 (a recovery only warns if damage cost at most eight records); what 414, 420 and 452 can't protect of earlier releases' files |
-| Security | 174, 311, 343 (a client may learn a future `PREVRANDAO`), 480 (Amazon's customers have hosts in its domain too), 196 and 256 (a few addresses use up what all share) |
+| Security | 174, 311, 343 (a client may learn a future `PREVRANDAO`), 196 and 256 (a few addresses use up what all share) |
 | Stops | 1, 9, 35, 60, 168, 258, 435 (an only sequencer exits at a bad sector), and a wiped group that keeps leaving the log |
 | Waits and errors | 32, 57, 125, 171, 172, 185, 228, 254, 318, 327, 330, 346 |

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -163,5 +165,34 @@ func TestTransactionsAreTakenHoweverLongHistoryIsDown(t *testing.T) {
 		_, _ = rand.Read(data) // it never fails
 		_, err := n.try("eth_sendRawTransactionSync", newSender()(&common.Address{1}, data))
 		n.must(err)
+	}
+}
+
+func TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays(t *testing.T) {
+	known.Bug(t, 9).MayFailWith("it waits for an operator")
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r.Run(50)
+	r.Until("a block is sealed", func() bool {
+		node := r.Operator.History()[0].Peer
+		_, _ = protocol.SealThrough.Call(t.Context(), node, &protocol.BlockRequest{Number: 1}) // the next call tells
+		claim, err := protocol.Sealed.Call(t.Context(), node, &protocol.None{})
+		return err == nil && claim.Block > 0
+	})
+	r.Check()
+	r.Stop("history-0")
+	store := objects.Folder(r.FS("history-0"), nodetest.Dir+"/"+history.OwnStore)
+	c := catalog.New(store, r.File)
+	if err := c.Refresh(t.Context(), true); err != nil || c.End().LastBlock == 0 {
+		t.Fatalf("nothing is sealed: %v", err)
+	}
+	if err := store.Put(t.Context(), c.End().Name(), bytes.NewReader(make([]byte, c.End().Bytes)), c.End().Bytes); err != nil {
+		t.Fatal(err)
+	}
+	env := r.Start("history-0", history.Run)
+	r.Until("it finds the damage", func() bool { return strings.Contains(env.NotReady(), "damaged") })
+	for began := time.Now(); env.NotReady() != ""; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 5*time.Second {
+			t.Fatal("it waits for an operator: ", env.NotReady())
+		}
 	}
 }
