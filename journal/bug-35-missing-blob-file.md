@@ -24,7 +24,7 @@ Each start reads the catalog twice, at most 4 MiB. Not measured. The list of blo
 
 ## Review
 
-A reviewer read the guard, and what follows when a store does not open. A host's last store that lacks a blob file is still moved to `state.aside`, and kept there: that disk is not whole, so it is beyond the promises.
+A reviewer read the guard, and what follows when a store does not open. A host's last store that lacks a blob file does not open, and is kept: that disk is not whole, so it is beyond the promises.
 The same crash at each start could come from a bad sector, which is [mended](bug-01-copies-spread-damage.md#review).
 
 To count a bad sector as damage brought [bug 124](bug-124-a-store-given-up-for-read-errors.md).

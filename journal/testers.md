@@ -41,7 +41,7 @@ These limits and residues are on their bugs' pages, but have no marked test yet.
 
 | Kind | Bugs |
 |---|---|
-| Order, losses and wrong answers | 147; what 177 never exposes; 414 (a recovery only warns if damage cost at most eight records); what 414, 420 and 452 can't protect of earlier releases' files |
+| Order, losses and wrong answers | 147; what 177 never exposes; 414 (a recovery only warns if damage cost at most eight records); what 414 can't protect of earlier releases' files |
 | Security | 174, 311, 343 (a client may learn a future `PREVRANDAO`), 196 and 256 (a few addresses use up what all share) |
-| Stops | 1, 9, 35, 60, 168, 258, 435 (an only sequencer exits at a bad sector), and a wiped group that keeps leaving the log |
-| Waits and errors | 32, 57, 125, 171, 172, 185, 228, 254, 318, 327, 330, 346 |
+| Stops | 60, 168, 435 (an only sequencer exits at a bad sector), and a wiped group that keeps leaving the log |
+| Waits and errors | 32, 57, 171, 172, 185, 228, 254, 318, 330, 346 |

@@ -235,7 +235,7 @@ func TestEveryAnswerOutlastsTheRetention(t *testing.T) {
 	n.Stop("host-1-0")
 	n.Stop("gateway-0") // it must find out anew what is old
 	n.run("gateway-0")
-	n.awaitState("gateway-0", "")
+	n.until("it answers, though it is not ready without a host", func() bool { _, err := n.try("eth_blockNumber"); return err == nil })
 	n.answers = n.answers[:len(n.answers)/3]
 	n.askAgain()
 }

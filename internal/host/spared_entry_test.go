@@ -116,6 +116,7 @@ func newSparingLog(t *testing.T) *sparingLog { return newSparingLogWith(t, 0) }
 func newSparingLogWith(t *testing.T, historyNodes int) *sparingLog {
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: 2, Replicas: 3, History: historyNodes})
 	c.File.RetentionSeconds = 10
+	c.File.AbsentHostMiB = new(uint32) // the tests play the hosts, which would all count as absent
 	l := &sparingLog{
 		Cluster: c, t: t, client: c.Dial(certs.Operator), relayName: c.File.WithRole(cluster.Sequencer)[0].Name,
 		wallMs: 1.7e12, states: []counterState{{}}, outcomes: map[entry.Position]*entry.Outcome{},
