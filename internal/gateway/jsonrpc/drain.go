@@ -17,9 +17,10 @@ const (
 	farewellTimeout = 2 * time.Second
 )
 
+// Subsquid exits on an error that does not say "request timed out".
 var (
 	errStopping = Errorf(TimedOut, "request timed out, since this gateway is stopping")
-	errNotRun   = Errorf(LimitExceeded, "this gateway is stopping, so the call did not run: connect again")
+	errNotRun   = Errorf(LimitExceeded, "request timed out, since this gateway is stopping; the call did not run: connect again")
 )
 
 // Drain stops the server without failing a call, and returns when it is done or the context ends.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,15 @@ func TestADrainingSocketThatStaysOpenSaysThatACallDidNotRun(t *testing.T) {
 	}
 	if finish(raw("7"), nil); exchangeOn(t, conn, "").Get("result").Int() != 7 {
 		t.Error("the call in flight lost its answer")
+	}
+}
+
+// Subsquid exits on any other error.
+func TestADrainingSocketsErrorsSayThatTheRequestTimedOut(t *testing.T) {
+	for _, err := range []error{errStopping, errNotRun} {
+		if !regexp.MustCompile("request.*timed out").MatchString(err.Error()) {
+			t.Errorf("it says %q", err)
+		}
 	}
 }
 
