@@ -148,6 +148,9 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 		_, ofAnyRun := judge(expected)
 		return nil, m.counted(p.team, refusal, ofAnyRun == nil || ofAnyRun.Message != refusal.Message)
 	}
+	if p.isAheadOfAccounts(expected.growth.Bytes(), m.gateways) {
+		return nil, protocol.Postponed
+	}
 	staked, ok := p.putAtStake(expected.signedGas, m.gateways, now)
 	if !ok {
 		return nil, protocol.Postponed

@@ -203,3 +203,23 @@ func TestAnAddressPastItsShareIsStoppedOnlyForAddingMuchMore(t *testing.T) {
 		}
 	})
 }
+
+func TestOneAddressGetsOneShareThroughAllGateways(t *testing.T) {
+	const quota, gateways = 1 << 20, 4
+	sharedQuotas(t, gateways, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: quota}, func(t *testing.T, n *network) {
+		for _, m := range n.meters {
+			m.countGateways(gateways)
+		}
+		taken := 0
+		for ; n.ms < 10_000; n.tick() {
+			for range 20 {
+				if n.runs(stranger, &dapp, storing(5000)) {
+					taken += 5000
+				}
+			}
+		}
+		if share := float64(taken) / quota; share < 0.45 || share > 0.65 {
+			t.Errorf("it took %.2f of the quota", share)
+		}
+	})
+}
