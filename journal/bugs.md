@@ -449,6 +449,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [488](bug-488-a-recovery-forgot-void-attempts.md) | A recovery reset the count of void attempts | fixed |
 | [489](bug-489-history-on-a-narrow-line.md) | History and backups never got a page of the log that took over 3 s | fixed |
 | [490](bug-490-a-backup-just-after-a-drop.md) | A backup failed as "too far behind" just after a drop | fixed |
+| [498](bug-498-a-credit-before-its-settlement.md) | A wallet got no share back for its own clearing, if its gateway died | fixed |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
 
 ## Earlier bugs

@@ -162,7 +162,9 @@ func (m *Machine) serveTeams(request *protocol.SubmitRequest, batch *entry.Batch
 		return &protocol.SubmitReply{}
 	case request.Credits != nil:
 		if request.Credits.Through <= m.head.Position { // or else the host has run another log
-			m.teams.Credit(request.Credits)
+			if unclaimed := m.teams.Credit(request.Credits); m.head.Rules >= compat.Version3 {
+				m.teams.KeepUnclaimed(unclaimed)
+			}
 		}
 		return &protocol.SubmitReply{}
 	}

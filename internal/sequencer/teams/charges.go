@@ -30,6 +30,7 @@ func (r *Registry) Charge(e *entry.Entry, payer *protocol.Payer, gas uint64, gro
 	t.GasDebt.Add(payer.IP, protocol.OwedAt(t.Team.Quota.GasPerSecond, int64(gas), payer.GasPerSecond))
 	if payer.IP != "" {
 		t.chargeIP(payer.IP, growth)
+		r.claim(t, payer.IP, e, growth.Cleared())
 	}
 	if payer.HasKey {
 		r.Remember(e, growth.Created, payer.IsDirect)

@@ -20,9 +20,11 @@ func (r *Registry) Credited(number entry.Group) entry.Position {
 }
 
 // Credit takes a group's report, unless it has nothing new or would leave a gap. Each total replaces the group's earlier one.
-func (r *Registry) Credit(report *protocol.CreditReport) {
-	if known := r.Credited(report.Group); report.After > known || report.Through <= known {
-		return
+// The caller may keep what it returns, with KeepUnclaimed.
+func (r *Registry) Credit(report *protocol.CreditReport) (unclaimed []UnclaimedCredit) {
+	known := r.Credited(report.Group)
+	if report.After > known || report.Through <= known {
+		return nil
 	}
 	for int(report.Group) >= len(r.state.Groups) {
 		r.state.Groups = append(r.state.Groups, group{})
@@ -32,11 +34,39 @@ func (r *Registry) Credit(report *protocol.CreditReport) {
 	g.Through = report.Through
 	for _, total := range report.Teams {
 		earlier := exchange(&g.Teams, total, func(a, b protocol.TeamBytes) int { return cmp.Compare(a.Team, b.Team) })
-		r.credit(r.team(total.Team), total.Bytes-earlier.Bytes)
+		if left := r.credit(r.team(total.Team), total.Bytes-earlier.Bytes); left > 0 {
+			unclaimed = append(unclaimed, UnclaimedCredit{total.Team, report.Group, known, report.Through, left})
+		}
 	}
 	for _, total := range report.Contracts {
 		earlier := exchange(&g.Contracts, total, func(a, b entry.ContractBytes) int { return a.Contract.Cmp(b.Contract) })
 		r.creditInherited(total.Contract, total.Bytes-earlier.Bytes)
+	}
+	return unclaimed
+}
+
+// keptUnclaimed lasts for 5 s if 400 groups all report one, and a dead gateway's transactions are settled in about one.
+const keptUnclaimed = 4096
+
+// KeepUnclaimed keeps credits for settlements that come late.
+func (r *Registry) KeepUnclaimed(credits []UnclaimedCredit) {
+	all := append(r.state.Unclaimed, credits...)
+	r.state.Unclaimed = all[max(len(all)-keptUnclaimed, 0):]
+}
+
+// claim gives an IP address the credit for what an entry has cleared, if that came before the entry's settlement.
+func (r *Registry) claim(t *record, ip string, e *entry.Entry, cleared int64) {
+	if !slices.ContainsFunc(e.Groups, func(g entry.Group) bool { return r.Credited(g) >= e.Position }) {
+		return
+	}
+	for i := 0; i < len(r.state.Unclaimed) && cleared > 0; i++ {
+		if c := &r.state.Unclaimed[i]; c.Team == e.Payer && c.After < e.Position && e.Position <= c.Through && e.Involves(c.Group) {
+			part := min(c.Bytes, cleared, t.ClearedByIP[ip])
+			if c.Bytes, cleared = c.Bytes-part, cleared-part; part > 0 {
+				t.ClearedByIP[ip] -= part
+				t.lowerStateOf(ip, t.StateByIP[ip]-part)
+			}
+		}
 	}
 }
 
@@ -50,12 +80,12 @@ func exchange[T any](list *[]T, element T, compare func(T, T) int) (earlier T) {
 	return earlier
 }
 
-// credit takes bytes off a team's account. The team is nil if a recovery has lost it.
-func (r *Registry) credit(t *record, bytes int64) {
+// credit takes bytes off a team's account. The team is nil if a recovery has lost it. It returns what creditIPs does.
+func (r *Registry) credit(t *record, bytes int64) (unclaimed int64) {
 	if t == nil || bytes == 0 {
-		return
+		return 0
 	}
 	t.Total.StateBytes -= bytes
 	t.Charged = r.state.Version
-	t.creditIPs(bytes)
+	return t.creditIPs(bytes)
 }

@@ -50,7 +50,11 @@ func (t *record) chargeIP(ip string, growth *entry.Growth) {
 
 // creditIPs follows a credit to the team. The IP addresses that have cleared state share the credit, in proportion.
 // No address keeps a count above the team's total, as it would when others clear what it has added.
-func (t *record) creditIPs(bytes int64) {
+// It returns the part that an address might yet claim.
+func (t *record) creditIPs(bytes int64) (unclaimed int64) {
+	if len(t.StateByIP) == 0 {
+		return 0
+	}
 	var cleared int64
 	for _, own := range t.ClearedByIP {
 		cleared += own
@@ -62,6 +66,7 @@ func (t *record) creditIPs(bytes int64) {
 		}
 		t.lowerStateOf(ip, min(held, t.Total.StateBytes))
 	}
+	return max(bytes-cleared, 0)
 }
 
 // lowerStateOf sets an IP address's count, and keeps no element that is 0.

@@ -8,8 +8,9 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple lastReport contract holder group record
+//msgp:tuple lastReport contract holder group record UnclaimedCredit
 //msgp:replace common.Address with:[20]byte
+//msgp:replace entry.Group with:uint16
 //msgp:replace entry.Position with:uint64
 
 // A State is a registry as a snapshot stores it.
@@ -19,6 +20,16 @@ type State struct {
 	Reports   map[string]lastReport // of refusals, by gateway
 	Groups    []group               // by number
 	Contracts []contract            // those that still have state which a team paid for under rules 1. See inherited.go
+	// Unclaimed has the latest credits that no IP address had cleared state for, oldest first. Rules 2 keep none.
+	Unclaimed []UnclaimedCredit `msg:",omitempty"`
+}
+
+// An UnclaimedCredit is for what a group cleared after one position, up to another. The settlement that names an IP address for it may be yet to come.
+type UnclaimedCredit struct {
+	Team           uint16
+	Group          entry.Group
+	After, Through entry.Position
+	Bytes          int64
 }
 
 // A group has the totals of credit that its hosts have reported, and the accounts include.

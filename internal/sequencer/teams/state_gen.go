@@ -5,6 +5,7 @@ package teams
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -12,48 +13,73 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Version"
-	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Teams"
-	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
-	for za0004 := range z.Teams {
-		o, err = z.Teams[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Teams", za0004)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Unclaimed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "Teams"
+		o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Teams)))
+		for za0004 := range z.Teams {
+			o, err = z.Teams[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Teams", za0004)
+				return
+			}
 		}
-	}
-	// string "Reports"
-	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Reports)))
-	for za0005, za0006 := range z.Reports {
-		o = msgp.AppendString(o, za0005)
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, za0006.Life)
-		o = msgp.AppendUint64(o, za0006.Number)
-	}
-	// string "Groups"
-	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-	for za0007 := range z.Groups {
-		o, err = z.Groups[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0007)
-			return
+		// string "Reports"
+		o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Reports)))
+		for za0005, za0006 := range z.Reports {
+			o = msgp.AppendString(o, za0005)
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, za0006.Life)
+			o = msgp.AppendUint64(o, za0006.Number)
 		}
-	}
-	// string "Contracts"
-	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
-	for za0008 := range z.Contracts {
-		o, err = z.Contracts[za0008].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Contracts", za0008)
-			return
+		// string "Groups"
+		o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+		for za0007 := range z.Groups {
+			o, err = z.Groups[za0007].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0007)
+				return
+			}
+		}
+		// string "Contracts"
+		o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x61, 0x63, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Contracts)))
+		for za0008 := range z.Contracts {
+			o, err = z.Contracts[za0008].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Contracts", za0008)
+				return
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Unclaimed"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unclaimed)))
+			for za0009 := range z.Unclaimed {
+				o, err = z.Unclaimed[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unclaimed", za0009)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -183,6 +209,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unclaimed":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unclaimed")
+				return
+			}
+			if cap(z.Unclaimed) >= int(zb0007) {
+				z.Unclaimed = (z.Unclaimed)[:zb0007]
+			} else {
+				z.Unclaimed = make([]UnclaimedCredit, zb0007)
+			}
+			for za0009 := range z.Unclaimed {
+				bts, err = z.Unclaimed[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unclaimed", za0009)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -216,6 +261,82 @@ func (z *State) Msgsize() (s int) {
 	for za0008 := range z.Contracts {
 		s += z.Contracts[za0008].Msgsize()
 	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0009 := range z.Unclaimed {
+		s += z.Unclaimed[za0009].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UnclaimedCredit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint16(o, z.Team)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.After))
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnclaimedCredit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Team, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		z.Group = entry.Group(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		z.After = entry.Position(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = entry.Position(zb0004)
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UnclaimedCredit) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -78,7 +78,7 @@ func (r *Registry) State() State {
 		t := &state.Teams[i]
 		t.GasDebt, t.StateByIP, t.ClearedByIP = t.GasDebt.Clone(), maps.Clone(t.StateByIP), maps.Clone(t.ClearedByIP)
 	}
-	state.Groups = slices.Clone(state.Groups)
+	state.Groups, state.Unclaimed = slices.Clone(state.Groups), slices.Clone(state.Unclaimed)
 	for i := range state.Groups {
 		g := &state.Groups[i]
 		g.Teams, g.Contracts = slices.Clone(g.Teams), slices.Clone(g.Contracts)
