@@ -104,6 +104,7 @@ type applier struct {
 	overfull  atomic.Bool  // too much has been applied while saving: see mostUnsavedBytes
 	crowded   atomic.Bool  // see mostUnfinishedBytes
 	swamped   atomic.Bool  // likewise
+	mayPledge atomic.Bool  // the log follows rules 3 or later
 	moving    atomic.Bool  // a move is under way
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
@@ -193,6 +194,7 @@ func (a *applier) restore(data []byte) error {
 // advance notes the machine's new head, before anything is answered from it.
 func (a *applier) advance() {
 	a.s.env.FollowRules(a.head().Rules)
+	a.mayPledge.Store(a.head().Rules >= compat.Version3)
 	if a.frozen != nil {
 		return
 	}

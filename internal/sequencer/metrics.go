@@ -22,6 +22,7 @@ var statusNames = map[protocol.Status]string{
 // Every sequencer counts all the records that it applies, so take the largest, not the sum.
 type metrics struct {
 	leader, term, position, snapshotBytes      prometheus.Gauge
+	pledged                                    prometheus.Gauge
 	leaderChanges, proposals, voids, snapshots prometheus.Counter
 	admissions                                 map[protocol.Status]prometheus.Counter
 	sync, commit                               prometheus.Histogram
@@ -41,6 +42,7 @@ func newMetrics(env *node.Env) *metrics {
 	}
 	m := &metrics{
 		leader:        gauge("leader", "1 if this sequencer leads."),
+		pledged:       gauge("pledged", "1 if only a bare majority is up, and this sequencer's machine may restart all the same."),
 		term:          gauge("term", "Raft's term."),
 		position:      gauge("position", "The last position applied."),
 		snapshotBytes: gauge("snapshot_bytes", "The size of the latest snapshot."),

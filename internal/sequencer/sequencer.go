@@ -135,13 +135,14 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveTeams()
 	s.serveExports()
 	s.servePeers()
+	s.servePledges()
 	s.serveProofs()
 	s.serveHails()
 	s.serveLinks()
 	s.serveOperator()
 	s.serveTime()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.watchLinks, embedded.Wait} {
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.seekNotaries, s.watchLinks, embedded.Wait} {
 		workers.Go(work)
 	}
 	workers.Go(func() error { return table.Merge(ctx) })
@@ -217,6 +218,9 @@ func (s *sequencer) flush() {
 	for _, m := range out.Messages {
 		s.send(m)
 	}
+	for _, call := range out.Spends {
+		s.spend(call)
+	}
 	for _, record := range out.Committed {
 		if record.Kind == consensus.Restored {
 			s.applier.restoring.Add(1)
@@ -242,6 +246,11 @@ func (s *sequencer) followStatus() {
 	}
 	if status.Leader != s.status.Leader || status.Term != s.status.Term {
 		s.gap = nil
+	}
+	if status.Pledged != s.status.Pledged {
+		if s.metrics.pledged.Set(0); status.Pledged {
+			s.metrics.pledged.Set(1)
+		}
 	}
 	if s.status.Forgot && !status.Forgot {
 		put(s.ctx, s.writes, []*consensus.Write{{CaughtUp: true}})

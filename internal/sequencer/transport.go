@@ -66,6 +66,8 @@ func (s *sequencer) send(m consensus.Message) {
 	switch kind := m.Raft.GetType(); {
 	case peer == nil:
 		s.raft.SnapshotSent(to, false)
+	case m.Pledges != nil:
+		_ = protocol.TellPledges.Send(peer.Peer, m.Pledges) // it is repeated
 	case kind == pb.MsgApp || kind == pb.MsgAppResp: // the bulk of the traffic, so spare the replies
 		if protocol.Raft.Send(peer.Peer, s.encode(m)) != nil {
 			s.raft.Unreachable(to)
@@ -112,7 +114,7 @@ func (s *sequencer) resign() {
 	ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
 	defer cancel()
 	for _, m := range s.output().Messages {
-		if peer := s.member(m.To); peer != nil {
+		if peer := s.member(m.To); peer != nil && m.Pledges == nil {
 			_, _ = protocol.Raft.Call(ctx, peer.Peer, s.encode(m)) // if it fails they elect someone anyway
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"time"
+
+	"weft.dev/weft/internal/model/notary"
 )
 
 // These end a run whose nodes answer each other without end. Sound runs need under a quarter of that.
@@ -69,8 +71,9 @@ type node struct {
 	role role // nil for the clients
 
 	up, paused bool
-	life       int      // crashes so far; what an earlier life arranged is void
-	held       []func() // by the pause
+	life       int          // crashes so far; what an earlier life arranged is void
+	held       []func()     // by the pause
+	book       *notary.Book // nil until this life is asked
 	processes  map[*process]struct{}
 	side       int           // of the partition
 	skew       time.Duration // of the wall clock
@@ -100,7 +103,7 @@ func (n *node) start() {
 
 func (n *node) crash() {
 	wasUp := n.up
-	n.up, n.paused, n.held = false, false, nil
+	n.up, n.paused, n.held, n.book = false, false, nil, nil
 	n.life++
 	for p := range n.processes {
 		p.kill()

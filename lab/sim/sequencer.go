@@ -68,6 +68,9 @@ func (s *sequencer) boot() {
 	must(err)
 	s.every(consensus.TickInterval, func() { s.raft.Tick(); s.flush() })
 	s.every(entry.BlockInterval, s.propose)
+	if s.w.pledges {
+		s.every(200*ms, s.seekNotaries)
+	}
 	s.flush()
 }
 
@@ -82,6 +85,9 @@ func (s *sequencer) flush() {
 	out := s.raft.Output()
 	for _, m := range out.Messages {
 		s.transmit(m)
+	}
+	for _, call := range out.Spends {
+		s.spend(call, func(reply protocol.SpendReply) { s.raft.Spent(call, reply); s.flush() })
 	}
 	if len(s.unsaved) == 0 && len(out.Writes) > 0 {
 		s.after(s.w.syncTime(), s.save)

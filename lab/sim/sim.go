@@ -80,6 +80,7 @@ type world struct {
 
 	scenario    scenario
 	moves       bool   // an operator moves contracts
+	pledges     bool   // the sequencers have notaries
 	script      func() // if set, it plans the traffic and the faults in place of the seed
 	file        *cluster.File
 	weather     weather

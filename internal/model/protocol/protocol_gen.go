@@ -5506,6 +5506,76 @@ func (z *Heat) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Holder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Life"
+	o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.Life)
+	// string "Counted"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Counted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Holder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Life":
+			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Life")
+				return
+			}
+		case "Counted":
+			z.Counted, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counted")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Holder) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *HoldsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -8249,6 +8319,76 @@ func (z None) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Notary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Life"
+	o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.Life)
+	// string "Machine"
+	o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+	o = msgp.AppendUint64(o, z.Machine)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Notary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Life":
+			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Life")
+				return
+			}
+		case "Machine":
+			z.Machine, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Notary) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -9626,6 +9766,447 @@ func (z *PendingAttempt) Msgsize() (s int) {
 		s += z.Entry.Msgsize()
 	}
 	s += 8 + z.Verdict.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Pledge) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "ID"
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	// map header, size 2
+	// string "Life"
+	o = append(o, 0x82, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.ID.Life)
+	// string "Serial"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.ID.Serial)
+	// string "Holders"
+	o = append(o, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0001 := range z.Holders {
+		// map header, size 3
+		// string "ID"
+		o = append(o, 0x83, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.Holders[za0001].ID)
+		// string "Life"
+		o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+		o = msgp.AppendUint64(o, z.Holders[za0001].Life)
+		// string "Counted"
+		o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+		o = msgp.AppendUint64(o, z.Holders[za0001].Counted)
+	}
+	// string "Notaries"
+	o = append(o, 0xa8, 0x4e, 0x6f, 0x74, 0x61, 0x72, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Notaries)))
+	for za0002 := range z.Notaries {
+		// map header, size 3
+		// string "ID"
+		o = append(o, 0x83, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.Notaries[za0002].ID)
+		// string "Life"
+		o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+		o = msgp.AppendUint64(o, z.Notaries[za0002].Life)
+		// string "Machine"
+		o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+		o = msgp.AppendUint64(o, z.Notaries[za0002].Machine)
+	}
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "Commit"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
+	o = msgp.AppendUint64(o, z.Commit)
+	// string "End"
+	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.End.Term)
+	o = msgp.AppendUint64(o, z.End.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Life":
+					z.ID.Life, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ID", "Life")
+						return
+					}
+				case "Serial":
+					z.ID.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ID", "Serial")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ID")
+						return
+					}
+				}
+			}
+		case "Holders":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders")
+				return
+			}
+			if cap(z.Holders) >= int(zb0003) {
+				z.Holders = (z.Holders)[:zb0003]
+			} else {
+				z.Holders = make([]Holder, zb0003)
+			}
+			for za0001 := range z.Holders {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holders", za0001)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Holders", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						z.Holders[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001, "ID")
+							return
+						}
+					case "Life":
+						z.Holders[za0001].Life, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001, "Life")
+							return
+						}
+					case "Counted":
+						z.Holders[za0001].Counted, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001, "Counted")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Holders", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Notaries":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Notaries")
+				return
+			}
+			if cap(z.Notaries) >= int(zb0005) {
+				z.Notaries = (z.Notaries)[:zb0005]
+			} else {
+				z.Notaries = make([]Notary, zb0005)
+			}
+			for za0002 := range z.Notaries {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Notaries", za0002)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Notaries", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						z.Notaries[za0002].ID, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Notaries", za0002, "ID")
+							return
+						}
+					case "Life":
+						z.Notaries[za0002].Life, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Notaries", za0002, "Life")
+							return
+						}
+					case "Machine":
+						z.Notaries[za0002].Machine, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Notaries", za0002, "Machine")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Notaries", za0002)
+							return
+						}
+					}
+				}
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Commit":
+			z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Commit")
+				return
+			}
+		case "End":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End")
+				return
+			}
+			if zb0007 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				return
+			}
+			z.End.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End", "Term")
+				return
+			}
+			z.End.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End", "Index")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pledge) Msgsize() (s int) {
+	s = 1 + 3 + 1 + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (17 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize + (len(z.Notaries) * (17 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 4 + 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PledgeID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Life"
+	o = append(o, 0x82, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.Life)
+	// string "Serial"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.Serial)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PledgeID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Life":
+			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Life")
+				return
+			}
+		case "Serial":
+			z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PledgeID) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Pledges) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Own"
+	o = append(o, 0x82, 0xa3, 0x4f, 0x77, 0x6e)
+	if z.Own == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Own.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Own")
+			return
+		}
+	}
+	// string "Held"
+	o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
+	if z.Held == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Held.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pledges) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Own":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Own = nil
+			} else {
+				if z.Own == nil {
+					z.Own = new(Pledge)
+				}
+				bts, err = z.Own.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Own")
+					return
+				}
+			}
+		case "Held":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Held = nil
+			} else {
+				if z.Held == nil {
+					z.Held = new(Pledge)
+				}
+				bts, err = z.Held.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pledges) Msgsize() (s int) {
+	s = 1 + 4
+	if z.Own == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Own.Msgsize()
+	}
+	s += 5
+	if z.Held == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Held.Msgsize()
+	}
 	return
 }
 
@@ -14377,6 +14958,163 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Source) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Key.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SpendReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Life"
+	o = append(o, 0x82, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.Life)
+	// string "First"
+	o = append(o, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendUint64(o, z.First)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SpendReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Life":
+			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Life")
+				return
+			}
+		case "First":
+			z.First, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SpendReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SpendRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Pledge"
+	o = append(o, 0x82, 0xa6, 0x50, 0x6c, 0x65, 0x64, 0x67, 0x65)
+	// map header, size 2
+	// string "Life"
+	o = append(o, 0x82, 0xa4, 0x4c, 0x69, 0x66, 0x65)
+	o = msgp.AppendUint64(o, z.Pledge.Life)
+	// string "Serial"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.Pledge.Serial)
+	// string "By"
+	o = append(o, 0xa2, 0x42, 0x79)
+	o = msgp.AppendUint64(o, z.By)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SpendRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Pledge":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pledge")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pledge")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Life":
+					z.Pledge.Life, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pledge", "Life")
+						return
+					}
+				case "Serial":
+					z.Pledge.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pledge", "Serial")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pledge")
+						return
+					}
+				}
+			}
+		case "By":
+			z.By, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SpendRequest) Msgsize() (s int) {
+	s = 1 + 7 + 1 + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 3 + msgp.Uint64Size
 	return
 }
 

@@ -296,8 +296,8 @@ func TestNextPort(t *testing.T) {
 // A sequencer whose machine has restarted must hear both others. If one's machine is gone, the log can't move it.
 func TestDeadSequencerIsMovedByHand(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
+	o.do(launch.Kill, "sequencer-1") // first, so that it makes no pledge
 	o.do(launch.Wipe, "sequencer-0")
-	o.do(launch.Kill, "sequencer-1")
 	o.must(os.RemoveAll(node.MemoPath(certs.Beside(o.net.ClusterFile), "sequencer-1")))
 	o.do(launch.Start, "sequencer-1")
 	o.says("sequencer-1", "waiting to hear from [sequencer-0]")

@@ -137,8 +137,8 @@ func TestATeamIsChargedWhatRanWhoeverRanIt(t *testing.T) {
 
 func TestWithoutAQuorumTheOperatorIsToldWhy(t *testing.T) {
 	n := start(t)
+	n.Stop("sequencer-1") // first, so that it makes no pledge
 	n.Stop("sequencer-0")
-	n.Stop("sequencer-1")
 	n.Start("sequencer-1", roles.Run)
 	n.eventually("the restarted sequencer's reason is given", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

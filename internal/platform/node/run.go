@@ -218,6 +218,7 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r, false) }) })
 	}
 	serveRoster(e)
+	serveNotary(e)
 	e.keepProof(member, &servers)
 	servers.Go(func() { e.keepLabel(member) })
 	servers.Go(func() { serve(member) })

@@ -4,7 +4,7 @@
 // it is given, so the same inputs replay exactly. The caller feeds it (Tick,
 // Step, Propose, Read, Saved), then takes its Output, keeps the Memo, and then, in any order:
 //
-//   - sends the Messages, which may be lost, repeated or reordered;
+//   - sends the Messages and Spends, which may be lost, repeated or reordered;
 //   - makes the Writes durable, in order, and calls Saved with each;
 //   - applies Committed, in order, and only then answers the Reads.
 //
@@ -43,6 +43,9 @@ type Config struct {
 	Lost   protocol.LogEnd // the last record that such a disk is known to have had, if any
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
+	// Notaries are the other sequencers that are up, and some nodes of other roles. The caller keeps the list up to date.
+	// Without any, the node makes no pledge: see pledging.
+	Notaries []protocol.Notary
 
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -70,13 +73,14 @@ type Write struct {
 	replaces bool // it has a record in Memo.Instead
 }
 
-// A Message holds one of Raft, Survey and Report. Snapshots leave without their
+// A Message holds one of Raft, Survey, Report and Pledges. Snapshots leave without their
 // data: the caller fills that in on the way, and then calls SnapshotSent.
 type Message struct {
 	From, To uint64
 	Raft     *pb.Message
 	Survey   *protocol.Survey
 	Report   *protocol.Report
+	Pledges  *protocol.Pledges
 }
 
 // A Record is a committed step of the log.
@@ -100,6 +104,7 @@ const (
 type Output struct {
 	Memo      *Memo // if it has changed
 	Messages  []Message
+	Spends    []Spend
 	Writes    []*Write
 	Committed []Record
 	Reads     []uint64 // tokens given to Read, now confirmed by a quorum
@@ -128,6 +133,7 @@ type Node struct {
 	unchanged   span // what the sender of the last snapshot knew of that
 
 	continuity continuity
+	pledging   pledging
 	slowLinks  slowLinks
 }
 
@@ -160,6 +166,8 @@ func New(config Config, stored Stored) (*Node, error) {
 	n.collect()
 	n.recall(config.Memo, stored)
 	n.beginRecovery()
+	n.beginPledging()
+	n.tickRecovery()
 	return n, nil
 }
 
@@ -174,15 +182,20 @@ func (n *Node) Tick() {
 	if n.recovery.done && n.ticks%surveyTicks == 0 {
 		n.seekVouchers()
 	}
+	n.tickPledging()
 }
 
 // Step takes a message from a peer, and may change it.
 func (n *Node) Step(m Message) {
-	switch {
+	switch n.notePresent(m.From); {
+	case m.Pledges != nil:
+		n.hearPledges(m.From, m.Pledges)
 	case m.Survey != nil:
 		n.answer(m.From, m.Survey)
 	case m.Report != nil:
 		n.hear(m.From, m.Report)
+	case n.shuns(m.From):
+		n.putOff(m)
 	case m.Raft.GetType() == msgCommitted:
 		n.hearCommitted(m.Raft)
 	case m.Raft != nil:
@@ -282,7 +295,7 @@ func (n *Node) Output() Output {
 	out.Memo = memo
 	if n.barrier != nil {
 		n.out = Output{Committed: out.Committed, Reads: out.Reads}
-		return Output{Memo: memo, Messages: out.Messages, Writes: out.Writes}
+		return Output{Memo: memo, Messages: out.Messages, Spends: out.Spends, Writes: out.Writes}
 	}
 	n.out, n.released = Output{}, n.handed
 	return out
@@ -312,6 +325,8 @@ type Status struct {
 	Damaged []uint64
 	// SecondLog means that the node's log is not the one that the others have, so it takes no part.
 	SecondLog bool
+	// Pledged means that the node's machine may restart, though it hears only a bare quorum.
+	Pledged bool
 }
 
 // Status returns the node's view.
@@ -319,6 +334,6 @@ func (n *Node) Status() Status {
 	s := n.raft.BasicStatus()
 	return Status{
 		Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done, Owed: n.owed(),
-		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged, SecondLog: n.hasSecondLog(),
+		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged, SecondLog: n.hasSecondLog(), Pledged: n.pledging.own != nil && !n.pledging.ending,
 	}
 }

@@ -81,6 +81,7 @@ func (n *Node) hearLeader(leader, term uint64) {
 // Disconnected reports that the connection from a peer has closed. If that was
 // the leader it has probably died, and there is no need to wait for its silence.
 func (n *Node) Disconnected(peer uint64) {
+	delete(n.pledging.presentTill, peer)
 	if n.raft.BasicStatus().Lead == peer {
 		must(n.raft.ForgetLeader())
 		n.election.standIn = 1 + n.Rand.IntN(jitterTicks)

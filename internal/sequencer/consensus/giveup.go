@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"maps"
+	"slices"
 )
 
 // GiveUp ends the wait for some members, on the operator's word: they have stopped for good, and of the other voters
@@ -10,6 +11,9 @@ import (
 func (n *Node) GiveUp(ids []uint64) error {
 	r := &n.recovery
 	if r.done {
+		if own := n.pledging.own; own != nil && slices.ContainsFunc(ids, func(id uint64) bool { return isHolder(own, id) }) {
+			n.dropPledge() // no life can rely on it once a holder has stopped
+		}
 		return nil
 	}
 	before := maps.Clone(r.givenUp)

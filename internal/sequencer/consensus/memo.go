@@ -28,6 +28,8 @@ type Memo struct {
 	Untried bool
 	// Vouchers, by id, are set once the disk has all that earlier lives promised. No life inherits any.
 	Vouchers map[uint64]Voucher
+	// Pledge is the one that is in force, if any. A life elsewhere that relied on it has surveyed only its holders.
+	Pledge *protocol.Pledge `json:",omitempty"`
 }
 
 // A Voucher is a life of a peer, and its count of this node's lives, up to the one that wrote the memo.
@@ -90,14 +92,18 @@ func (n *Node) mayHaveDropped(memo *Memo) bool {
 func (n *Node) isIntact() bool {
 	c, vouchers := &n.continuity, 0
 	for _, id := range c.voters {
-		voucher, ok := c.last.Vouchers[id]
-		report := n.recovery.reports[id]
-		if ok && report != nil && report.OwnLife == voucher.Life && report.Counted == voucher.Counted+1 && report.Steady &&
-			cmp.Or(report.VotersSince, report.Members.Index) <= c.commit {
+		if voucher, ok := c.last.Vouchers[id]; ok && n.vouches(id, voucher, c.commit) && !n.mayHaveMissed(id) {
 			vouchers++
 		}
 	}
 	return vouchers > 0 && 1+vouchers > len(c.voters)/2 // nobody can say what a lone voter did elsewhere
+}
+
+// vouches reports whether a peer has kept running since it gave a count, has counted only this life since, and knows of no change of voters after a commit.
+func (n *Node) vouches(peer uint64, then Voucher, commit uint64) bool {
+	report := n.recovery.reports[peer]
+	return report != nil && report.OwnLife == then.Life && report.Counted == then.Counted+1 && report.Steady &&
+		cmp.Or(report.VotersSince, report.Members.Index) <= commit
 }
 
 // noteVoucher takes an answer to this life. Once that has recovered, it keeps the first count from each life of the peer.
@@ -163,7 +169,7 @@ func (n *Node) newMemo() *Memo {
 	if c.settled && !maps.Equal(c.Vouchers, c.vouchers) {
 		c.Vouchers = maps.Clone(c.vouchers) // memos that have been given out stay as they are
 	}
-	c.Term = n.raft.BasicStatus().GetTerm()
+	c.Term, c.Pledge = n.raft.BasicStatus().GetTerm(), n.pledging.own
 	m := c.Memo
 	if c.changeAt > n.handed.Index { // a later life elsewhere may survey the present voters, and then see the change committed
 		m.Vouchers = nil
@@ -176,7 +182,7 @@ func (n *Node) newMemo() *Memo {
 	default:
 		m.Untried, m.Term = c.found.Untried, max(m.Term, c.found.Term)
 	}
-	if k := c.kept; k != nil && k.Forgot == m.Forgot && k.Untried == m.Untried && k.Term == m.Term && k.End == m.End && slices.Equal(k.Instead, m.Instead) && maps.Equal(k.Vouchers, m.Vouchers) {
+	if k := c.kept; k != nil && k.Pledge == m.Pledge && k.Forgot == m.Forgot && k.Untried == m.Untried && k.Term == m.Term && k.End == m.End && slices.Equal(k.Instead, m.Instead) && maps.Equal(k.Vouchers, m.Vouchers) {
 		return nil
 	}
 	c.kept = new(m)

@@ -26,11 +26,7 @@ func TestRandomMovesOfAllNodes(t *testing.T) {
 			}
 			var late []Message
 			for range 200 {
-				for m, end := range forgot {
-					if m.Node != nil && m.continuity.settled && m.disk.State.GetCommit() > end {
-						delete(forgot, m)
-					}
-				}
+				w.dropCaughtUp(forgot)
 				m := w.machines[w.rand.IntN(len(w.machines))]
 				switch fault := w.rand.IntN(24); {
 				case m.Node == nil || fault <= 1:
@@ -78,5 +74,14 @@ func TestRandomMovesOfAllNodes(t *testing.T) {
 			}
 			t.Log(w.end, "records,", w.counts)
 		})
+	}
+}
+
+// dropCaughtUp takes the machines that have forgotten, each with the log's end at that time.
+func (w *world) dropCaughtUp(forgot map[*machine]uint64) {
+	for m, end := range forgot {
+		if m.Node != nil && m.continuity.settled && m.disk.State.GetCommit() > end {
+			delete(forgot, m)
+		}
 	}
 }

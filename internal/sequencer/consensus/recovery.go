@@ -33,6 +33,7 @@ const (
 //     vote, at most one term on (see admit), so it adopts that next term.
 //   - Or it proves that it has forgotten nothing, which a quorum must vouch for (see Memo).
 //     It adopts their highest term, or its last life's, and has no floor.
+//   - Or its last life had pledged itself to a bare quorum, and it has heard all of those (see pledging).
 //
 // The voters that it knows may be a minority by now, which has gone back together. So unless a running
 // leader vouches for them, or it has that proof, it must also hear each sequencer that may have become a voter since (see newcomers).
@@ -79,7 +80,6 @@ func (r *recovery) reaches(end protocol.LogEnd) bool {
 
 func (n *Node) beginRecovery() {
 	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, floor: n.Lost, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, counted: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
-	n.tickRecovery()
 }
 
 func (n *Node) tickRecovery() {
@@ -113,6 +113,9 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 		if f, ok := n.follower(peer); ok {
 			n.forgetProgress(f)
 		}
+	}
+	if !survey.Recovered {
+		n.returnPledge(peer)
 	}
 	// A leader that is changing the voters can't say who they are: an earlier life of the peer may have seen that change committed.
 	last, s, changing := n.last(), n.raft.BasicStatus(), n.changesVoters()
@@ -280,6 +283,9 @@ func (n *Node) conclude() {
 	intact := r.ticks > patienceTicks && n.isIntact()
 	led := t.leaderTerm > 0 && t.leaderTerm == t.term
 	enough := led && t.surveyed > (len(members.Voters)-1)/2
+	pledgedTerm, pledgedFloor, pledged := n.pledged()
+	// A bare quorum with a disk that is known to have forgotten is no majority of whole disks.
+	pledged = pledged && r.ticks > patienceTicks && !n.continuity.Forgot
 	if all && !r.surveyed {
 		r.damaged = n.damaged(members.Voters, t.best)
 	}
@@ -306,6 +312,8 @@ func (n *Node) conclude() {
 		n.join(t.term, later(t.best, t.floor), true)
 	case enough && r.ticks > patienceTicks:
 		n.join(t.term+1, later(t.best, t.floor), true)
+	case pledged && (led || n.MayBegin == nil || n.MayBegin(false)):
+		n.join(pledgedTerm, pledgedFloor, led)
 	}
 	r.done = r.surveyed && r.reaches(n.last())
 }

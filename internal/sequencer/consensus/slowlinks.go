@@ -31,6 +31,7 @@ type slowLinks struct {
 
 // Arriving reports that more has come of a message from the peer which is slow to arrive.
 func (n *Node) Arriving(peer uint64) {
+	n.notePresent(peer)
 	slow, s := &n.slowLinks, n.raft.BasicStatus()
 	if n.ticks-slow.tick > slowMemoryTicks {
 		slow.leaders, slow.term = 0, 0

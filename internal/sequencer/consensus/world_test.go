@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"weft.dev/weft/internal/model/notary"
 )
 
 // A world is nodes on a fake network with fake disks. It fails the test as soon
@@ -34,6 +36,10 @@ type world struct {
 	counts  map[string]int
 	memos   bool             // the machines keep them; otherwise each start follows a loss of power
 	authors map[*Memo]uint64 // the life that wrote each
+
+	// If there are outsiders, they and the machines are notaries.
+	outsiders []*machine
+	spends    []spendCall
 }
 
 type machine struct {
@@ -44,6 +50,7 @@ type machine struct {
 	state   *pb.HardState // perhaps not yet on the disk
 	applied Record
 	memo    *Memo
+	book    *notary.Book
 
 	tookPart uint64 // the last life that ended its survey
 	missed   bool   // that was not the author of the memo that this life began with
@@ -73,6 +80,7 @@ func (w *world) start(m *machine) {
 		w.t.Fatal(err)
 	}
 	m.Node, m.unsaved, m.state, m.applied = node, nil, m.disk.State, Record{}
+	m.book = notary.New(node.recovery.life)
 	m.missed = w.authors[m.memo] != m.tookPart
 }
 
@@ -125,6 +133,7 @@ func (w *world) tick() {
 		for _, message := range flight {
 			w.deliver(message)
 		}
+		w.notarize()
 	}
 }
 
@@ -163,11 +172,15 @@ func (w *world) serve(m *machine) {
 		w.t.Fatalf("node %d is vouched for, though it has taken part elsewhere: %+v", m.id, m.members)
 	}
 	if m.recovery.surveyed && m.tookPart != m.recovery.life {
+		w.checkPledge(m)
 		if m.tookPart = m.recovery.life; m.isIntact() && m.recovery.ticks > patienceTicks {
 			w.counts["proofs"]++
 		}
 	}
 	w.flight, m.unsaved = append(w.flight, out.Messages...), append(m.unsaved, out.Writes...)
+	for _, call := range out.Spends {
+		w.spends = append(w.spends, spendCall{from: m, life: m.Node, Spend: call})
+	}
 	for _, r := range out.Committed {
 		known, ok := w.log[r.Index]
 		switch {

@@ -113,6 +113,7 @@ func TestGivingUpOnceTheRightDiskIsBackOnARestartedMachine(t *testing.T) {
 	n.Do(launch.Kill, others[0])
 	saved.bump(n, 2)
 	n.powerOff(former)
+	n.StartAfter(launch.Kill, "host-0-0") // a notary, so that no pledge spares it the wait
 	n.startOnWrongDisk(former, others[0], old, func() {})
 	saved.goOn(n)
 }
