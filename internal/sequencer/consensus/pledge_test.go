@@ -256,3 +256,45 @@ func TestRandomRebootsOfABareQuorum(t *testing.T) {
 		})
 	}
 }
+
+func TestAPledgeBindsUntilANotaryIsReached(t *testing.T) {
+	for _, how := range []string{"a notary is reached", "the holder is given up"} {
+		t.Run(how, func(t *testing.T) {
+			w, absent, others := withNotaries(t, 1, 3)
+			pledger, holder := others[0], others[1]
+			w.part(absent)
+			w.awaitPledges(others...)
+			w.part(holder)
+			for _, outsider := range w.outsiders {
+				w.cut[[2]uint64{pledger.id, outsider.id}] = true
+			}
+			w.run(50)
+			end := w.end
+			if w.run(500); w.end != end {
+				t.Fatal("it has saved records that its next life would not look for")
+			}
+			if holder.Node = nil; how == "a notary is reached" {
+				delete(w.cut, [2]uint64{pledger.id, w.outsiders[1].id})
+			} else if err := pledger.GiveUp([]uint64{holder.id}); err != nil {
+				t.Fatal(err)
+			}
+			w.progress(absent, pledger)
+		})
+	}
+}
+
+// The holder is cut off before the old disk has caught up, and the absent voter lacks the same records.
+func TestALifeThatReliesOnAPledgeOwesWhatTheHoldersHave(t *testing.T) {
+	w, absent, others := withNotaries(t, 1, 3)
+	pledger := others[0]
+	w.part(absent)
+	w.awaitPledges(others...)
+	old := pledger.disk
+	w.progress(others...)
+	saved := w.end
+	w.reboot(pledger, old)
+	w.until("it has ended its survey", func() bool { return pledger.recovery.surveyed })
+	if floor := pledger.recovery.floor; floor.Index < saved {
+		t.Errorf("it would vote for a log that ends at %+v, though it has helped to save record %d", floor, saved)
+	}
+}
