@@ -41,3 +41,18 @@ A tester found the same mistake in `weft recover`, which ended at a survivor's d
   A whole archive may lack that many, so a smaller loss still gets only the warning. So does a log whose snapshot is damaged.
 
 Both tests fail without their fixes.
+
+## The residues
+A reviewer of the open limits listed three, and a developer showed each in a test.
+
+| What was left | Fix |
+|---|---|
+| A recovery only warned if damage cost at most eight records, or hit the snapshot | `end` now also names the last batch that may have a request (`sequencer/needed.go`). A recovery that does not reach it needs `--until-gap`, unless another survivor's Raft log is as far. The constant is gone, and lost empty blocks still stop nothing |
+| Damage went unnoticed if `end` was lost too | `spare-end` has a second copy, which is never synced. Without the true `end`, the log is also searched for sound records beyond the damage that show a later commit (`raftlog/resync.go`). That protects earlier releases' files too |
+| A damaged page that the snapshot covered lost all records after it, if it had a record's header | The same search finds where the records go on |
+
+`TestARecoveryGivesUpNoSingleRequestToDamage`, `TestDamageIsNoticedThoughTheWatermarkIsLostToo` and `TestAPageThatTheSnapshotCoversLosesNothing` fail without the fixes.
+
+**Cost.** One more small write, without a sync, for each write of the log; not measured. Calldata can imitate records, so at a start without `end` it could make a whole log pass for damaged. That is a wait, and no loss.
+
+**Left.** With both copies of `end` gone, or in a file that an earlier release wrote last, a log that has lost only its tail is byte for byte one that a crash has torn.

@@ -19,3 +19,7 @@ A network's only sequencer still exits, and changes nothing, since nothing could
 
 ## Tests
 `TestASequencerWithABadSectorCatchesUp` and `TestAHostWithABadSectorInItsCatalogRebuilds` fail without the fix. `TestOnlyAPageThatFailsAgainIsZeroed` covers an error that passes.
+
+## The only sequencer
+It exited at any bad sector of its Raft files, even one that held nothing of use. Now it first finds out, changing nothing, whether zeros in that place would lose a record or the snapshot. If not, it goes on.
+Otherwise it stays up, says why it is not ready, and reads again every 3 s, so it goes on by itself if the disk comes back. `TestALoneSequencerOutlastsABadSector` fails without the fix.

@@ -101,11 +101,12 @@ type applier struct {
 	tasks     chan task
 	snapshots chan snapshot
 	saving    atomic.Bool
-	overfull  atomic.Bool  // too much has been applied while saving: see mostUnsavedBytes
-	crowded   atomic.Bool  // see mostUnfinishedBytes
-	swamped   atomic.Bool  // likewise
-	mayPledge atomic.Bool  // the log follows rules 3 or later
-	moving    atomic.Bool  // a move is under way
+	overfull  atomic.Bool // too much has been applied while saving: see mostUnsavedBytes
+	crowded   atomic.Bool // see mostUnfinishedBytes
+	swamped   atomic.Bool // likewise
+	mayPledge atomic.Bool // the log follows rules 3 or later
+	moving    atomic.Bool // a move is under way
+	anchor    atomic.Pointer[anchor]
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
 	index         uint64 // of the last record. The next must follow it, or be a snapshot
@@ -117,7 +118,9 @@ type applier struct {
 }
 
 func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
-	return &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
+	a := &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
+	a.anchor.Store(new(anchor))
+	return a
 }
 
 func (a *applier) run() (err error) {
@@ -181,6 +184,7 @@ func (a *applier) restore(data []byte) error {
 		return err
 	}
 	a.advance()
+	a.needApplied(true)
 	if len(data) == 0 {
 		return nil
 	}
@@ -228,6 +232,7 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 		return err
 	}
 	a.advance()
+	a.needApplied(protocol.MayHaveRequests(record.Data))
 	if len(batch.Entries) > 0 || len(batch.Teams) > 0 || a.rosterChanged {
 		a.rosterChanged = false
 		proof := protocol.ProofOf(batch)

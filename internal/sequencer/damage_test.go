@@ -6,9 +6,12 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -89,6 +92,30 @@ func TestASequencerWithABadSectorCatchesUp(t *testing.T) {
 			g.Stop(leader) // from here on nothing is saved without the victim
 			g.submit(5)
 			g.check(victim)
+		})
+	}
+}
+
+func TestALoneSequencerOutlastsABadSector(t *testing.T) {
+	for _, file := range []string{"raft/log-", "raft/snapshot-", "raft/end"} {
+		t.Run(file, func(t *testing.T) {
+			const name = "sequencer-0"
+			g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
+			g.submit(5)
+			g.Stop(name)
+			var mended atomic.Bool
+			g.restart(name, errorfs.Wrap(g.FS(name), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt; reads && strings.Contains(op.Path, file) && !mended.Load() {
+					return syscall.EIO
+				}
+				return nil
+			})))
+			if file != "raft/end" { // which it can do without
+				g.eventually("it says why it waits", func() bool { return t.Failed() || strings.Contains(g.envs[name].NotReady(), "can't be read") })
+				mended.Store(true)
+			}
+			g.submit(5)
+			g.checkAll()
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -28,8 +29,9 @@ type Remains struct {
 	Committed uint64
 	End       protocol.LogEnd
 	Head      protocol.Head // as of the last batch
-	// Lost counts the records after End that damage has taken. Nearly each had a batch.
-	Lost uint64
+	// Lost is the last record that damage has taken, if any. The batches up to LostSeq may have had requests.
+	Lost    protocol.LogEnd
+	LostSeq uint64
 	// Teams is as of Committed, at TeamsTime, or nil if the log is empty. A later change may have been replaced, so it counts only
 	// if a recovery keeps its batch. But batches of rules 1 have no settings, so Teams has the changes of all of those.
 	Teams     *protocol.TeamsExport
@@ -70,7 +72,7 @@ func readRemains(ctx context.Context, env *node.Env, atCommit func(*deriver)) (r
 	defer nonces.Close()
 	defer table.Recover(&err)
 	if stored.Snapshot == nil {
-		return &Remains{}, nil
+		return new(Remains).withLoss(log), nil
 	}
 	d, meta := &deriver{file: env.Cluster, table: nonces}, stored.Snapshot.Metadata
 	if _, err := d.load(stored.Snapshot.Data); err != nil {
@@ -106,7 +108,13 @@ func readRemains(ctx context.Context, env *node.Env, atCommit func(*deriver)) (r
 	passCommit()
 	exportTeams()
 	r.Head = d.head()
-	lost, _ := log.Lost()
-	r.Lost = max(lost.Index, r.End.Index) - r.End.Index
-	return r, nil
+	return r.withLoss(log), nil
+}
+
+func (r *Remains) withLoss(log *raftlog.Log) *Remains {
+	if lost, _ := log.Lost(); r.End.Behind(lost) {
+		// If the log does not say, any lost record may have had a batch with requests.
+		r.Lost, r.LostSeq = lost, cmp.Or(log.Needed(), r.Head.Seq+max(lost.Index, r.End.Index)-r.End.Index)
+	}
+	return r
 }

@@ -320,6 +320,7 @@ func (s *sequencer) write() error {
 			for range len(s.writes) {
 				writes = append(writes, <-s.writes...)
 			}
+			s.needWrites(writes)
 			start := time.Now()
 			s.progress.writingSince.Store(int64(uptime()))
 			if err := s.log.Write(writes); err != nil {

@@ -3,13 +3,17 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/sector"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/internal/sequencer/table"
@@ -21,18 +25,60 @@ const (
 	tableFolder = "table"
 )
 
+const readAgainAfter = 3 * time.Second
+
 // openDisk opens the Raft log, and the files of the table that its snapshot lists.
 // Damage to one of those is damage to the snapshot: the other sequencers will supply both.
 func openDisk(ctx context.Context, env *node.Env) (*raftlog.Log, *table.Table, consensus.Stored, error) {
-	disk := env.FS
-	if env.Network != nil && len(env.Network.WithRole(cluster.Sequencer)) > 1 { // the only log stays in place, since its disk may yet come back
-		disk = sector.AsZeros(disk)
+	if env.Network != nil && len(env.Network.WithRole(cluster.Sequencer)) == 1 {
+		return openOnlyDisk(ctx, env)
 	}
+	return openOn(ctx, env, sector.AsZeros(env.FS))
+}
+
+// openOnlyDisk gives up nothing that the log needs for a bad sector. Nobody could supply that, and the disk may yet come back.
+func openOnlyDisk(ctx context.Context, env *node.Env) (*raftlog.Log, *table.Table, consensus.Stored, error) {
+	for {
+		log, t, stored, err := openOn(ctx, env, env.FS)
+		if !sector.IsBad(err) {
+			return log, t, stored, err
+		}
+		if disk := sector.AsZeros(env.FS); losesNothing(ctx, env, disk) {
+			env.Log.Warn("the disk has a bad sector, which the log does not need", "err", err)
+			return openOn(ctx, env, disk)
+		}
+		why := fmt.Sprintf("the only Raft log can't be read, so it is left as it is, and tried again: %v; see \"When sequencers wait\" in docs/nodes.md", err)
+		env.Log.Error(why)
+		if env.SetNotReady(why); !wait.For(ctx, readAgainAfter) {
+			return nil, nil, stored, ctx.Err()
+		}
+	}
+}
+
+func losesNothing(ctx context.Context, env *node.Env, disk vfs.FS) bool {
+	t, err := table.Open(disk, env.FS.PathJoin(env.Dir, tableFolder))
+	if err != nil {
+		return false
+	}
+	defer t.Close()
+	loses, err := raftlog.WouldLose(disk, env.FS.PathJoin(env.Dir, raftFolder), checkTable(ctx, env, t))
+	return err == nil && !loses
+}
+
+func openOn(ctx context.Context, env *node.Env, disk vfs.FS) (*raftlog.Log, *table.Table, consensus.Stored, error) {
 	t, err := table.Open(disk, env.FS.PathJoin(env.Dir, tableFolder))
 	if err != nil {
 		return nil, nil, consensus.Stored{}, err
 	}
-	log, stored, err := raftlog.OpenChecked(disk, env.FS.PathJoin(env.Dir, raftFolder), env.Log, func(s *pb.Snapshot) error {
+	log, stored, err := raftlog.OpenChecked(disk, env.FS.PathJoin(env.Dir, raftFolder), env.Log, checkTable(ctx, env, t))
+	if err != nil {
+		t.Close()
+	}
+	return log, t, stored, err
+}
+
+func checkTable(ctx context.Context, env *node.Env, t *table.Table) func(*pb.Snapshot) error {
+	return func(s *pb.Snapshot) error {
 		env.SetNotReady("reading the table of nonces")
 		err := fetchTable(ctx, t, s, nil)
 		if errors.Is(err, table.ErrDamaged) {
@@ -40,11 +86,7 @@ func openDisk(ctx context.Context, env *node.Env) (*raftlog.Log, *table.Table, c
 			return raftlog.ErrDamaged
 		}
 		return err
-	})
-	if err != nil {
-		t.Close()
 	}
-	return log, t, stored, err
 }
 
 // fetchTable makes the table ready to be restored from a snapshot.

@@ -2,19 +2,18 @@ package backup
 
 import (
 	"fmt"
+	"slices"
 
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// spareRecords allows for the records of a Raft log that no whole archive has a batch of:
-// the first of each term, and those that were under way. They must not stop a recovery.
-const spareRecords = 8
-
 // checkBeyond fails if something that is damaged shows that the log went on after a head.
 func (p *plan) checkBeyond(head protocol.Head) error {
 	for _, r := range p.remnants {
-		if last := r.raft.Head.Seq + r.raft.Lost; r.raft.Lost > 0 && last > head.Seq+spareRecords {
-			return fmt.Errorf("%w: the Raft log of %s is damaged, and went about %d batches further than anything that can be read", errUnreachable, r.origin, last-head.Seq)
+		// A log that is further has all of the lost records that were committed.
+		hasThem := func(other *remnant) bool { return !other.raft.End.Behind(r.raft.Lost) }
+		if r.raft.LostSeq > head.Seq && !slices.ContainsFunc(p.remnants, hasThem) {
+			return fmt.Errorf("%w: the Raft log of %s is damaged, and went about %d batches further than anything that can be read", errUnreachable, r.origin, r.raft.LostSeq-head.Seq)
 		}
 	}
 	for _, seen := range p.pastDamage {

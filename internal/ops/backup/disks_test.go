@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -9,14 +10,16 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/sector/sectortest"
 )
 
 // The survivor has the log twice: in its Raft log, and in its archive.
 func TestABadSectorInASurvivorStopsNoRecovery(t *testing.T) {
-	for _, file := range []string{"raft/log-", "relay/MANIFEST-", "label"} {
+	for _, file := range []string{"raft/log-", "raft/snapshot-", "relay/MANIFEST-", "label"} {
 		t.Run(file, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, 600)
 			b := newBackup(t, r)
@@ -99,4 +102,30 @@ func TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery(t *testing.T) {
 	}
 	_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{UntilGap: true})
 	mustSucceed(t, err)
+}
+
+// Only the damaged Raft log has the last request.
+func TestARecoveryGivesUpNoSingleRequestToDamage(t *testing.T) {
+	for _, file := range []string{"raft/log-", "raft/snapshot-"} {
+		t.Run(file, func(t *testing.T) {
+			r := hosttest.NewWithHistory(t, 2, 0, 600)
+			b := newBackup(t, r)
+			r.Run(20)
+			backUp(t, r, b)
+			r.Stop("history-0")
+			r.Check()
+			earlier := r.CopyDisk("sequencer-0")
+			_, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.ChangeTeam, &protocol.TeamChange{Name: "acme", Add: true})
+			mustSucceed(t, err)
+			disk := r.CopyDisk("sequencer-0")
+			wipeAll(r)
+			mustSucceed(t, disk.RemoveAll(nodetest.Dir+"/relay"))
+			logs := []backup.NodeFolder{{FS: earlier, Dir: nodetest.Dir}, {FS: sectortest.Spoil(t, disk, nodetest.Dir+"/"+file), Dir: nodetest.Dir}}
+			if _, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs}); err == nil || !strings.Contains(err.Error(), "is damaged") {
+				t.Fatalf("the recovery lacks a saved request, and says: %v", err)
+			}
+			_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs, UntilGap: true})
+			mustSucceed(t, err)
+		})
+	}
 }

@@ -46,21 +46,24 @@ type Log struct {
 	forgot bool
 	lost   protocol.LogEnd
 
-	watermark vfs.File
-	file      vfs.File
-	size      int
-	limit     int // of a segment's size
-	sum       uint32
-	top       uint64          // the highest index ever written
-	last      protocol.LogEnd // where the log ends. No write may leave a hole after it
-	state     *pb.HardState
-	buffer    []byte
+	watermark, spareWatermark vfs.File
+
+	file   vfs.File
+	size   int
+	limit  int // of a segment's size
+	sum    uint32
+	top    uint64          // the highest index ever written
+	last   protocol.LogEnd // where the log ends. No write may leave a hole after it
+	state  *pb.HardState
+	buffer []byte
 
 	saving sync.Mutex // one snapshot at a time; changing covered takes both locks
 
-	mu       sync.Mutex
-	segments []segment
-	covered  uint64 // the latest snapshot's index
+	mu           sync.Mutex
+	segments     []segment
+	needsUnknown bool // entries were lost, and needed with them
+	needed       uint64
+	covered      uint64 // the latest snapshot's index
 	// newest is that snapshot's file, in parts. Peers get it from here: were the file damaged, the log might
 	// stand still for lack of that peer, and then no later snapshot would come.
 	newest   [][]byte
@@ -227,7 +230,7 @@ func (l *Log) spares() int {
 
 // Close releases the files.
 func (l *Log) Close() {
-	for _, f := range []vfs.File{l.file, l.watermark, l.folder} {
+	for _, f := range []vfs.File{l.file, l.watermark, l.spareWatermark, l.folder} {
 		if f != nil {
 			f.Close() // all that matters is synced
 		}

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 
 const (
 	watermarkFile = "end"
+	// spareWatermarkFile is never synced, so after a loss of power it may have an earlier watermark.
+	spareWatermarkFile = "spare-end"
 	// forgotFormat names an empty file, which is there from when the disk is found to lack records until the node has caught up.
 	// The name has the term and index of the last entry that is known to be lost.
 	forgotFormat = "forgot-%016x-%016x"
@@ -27,9 +30,10 @@ type watermark struct {
 	segment, offset uint64
 	covered         uint64
 	last            protocol.LogEnd
+	needed          uint64 // see Log.Need
 }
 
-const watermarkBytes = 5*8 + 4
+const watermarkBytes = 6*8 + 4
 
 func (w watermark) isBeyond(other watermark) bool {
 	return w.covered > other.covered || cmp.Or(cmp.Compare(w.segment, other.segment), cmp.Compare(w.offset, other.offset)) > 0
@@ -39,7 +43,7 @@ func (w watermark) isBeyond(other watermark) bool {
 func (l *Log) reached() watermark {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w := watermark{offset: uint64(l.size), covered: l.covered, last: l.last}
+	w := watermark{offset: uint64(l.size), covered: l.covered, last: l.last, needed: l.needed}
 	if n := len(l.segments); n > 0 {
 		w.segment = l.segments[n-1].number
 	}
@@ -48,25 +52,65 @@ func (l *Log) reached() watermark {
 
 func (l *Log) writeWatermark() error {
 	w := l.reached()
-	b := appendNumbers(make([]byte, 0, watermarkBytes), w.segment, w.offset, w.covered, w.last.Term, w.last.Index)
-	if _, err := l.watermark.WriteAt(order.AppendUint32(b, crc32.Checksum(b, castagnoli)), 0); err != nil {
-		return err
+	b := appendNumbers(make([]byte, 0, watermarkBytes), w.segment, w.offset, w.covered, w.last.Term, w.last.Index, w.needed)
+	b = order.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	for _, file := range []vfs.File{l.spareWatermark, l.watermark} {
+		if _, err := file.WriteAt(bytes.Clone(b), 0); err != nil { // a vfs.File may change what it is given
+			return err
+		}
 	}
 	return l.watermark.SyncData()
 }
 
-// readWatermark returns zero if there is none, as in a folder of the second release, or if it is damaged.
-func (l *Log) readWatermark(names []string) watermark {
-	if !slices.Contains(names, watermarkFile) {
-		return watermark{}
+// openWatermarks makes a damaged file anew, since its sector may be bad.
+func (l *Log) openWatermarks() (err error) {
+	open := func(name string) (vfs.File, error) {
+		if _, whole := l.readWatermarkIn(name); !whole {
+			return l.fs.Create(l.path(name), vfs.WriteCategoryUnspecified)
+		}
+		return l.fs.OpenReadWrite(l.path(name), vfs.WriteCategoryUnspecified)
 	}
-	b, err := l.readSynced(watermarkFile)
-	if end := watermarkBytes - 4; err != nil || len(b) < watermarkBytes || crc32.Checksum(b[:end], castagnoli) != order.Uint32(b[end:]) {
-		l.noteLost(protocol.LogEnd{}) // nothing vouches for the log's end
-		return watermark{}
+	if l.watermark, err = open(watermarkFile); err == nil {
+		l.spareWatermark, err = open(spareWatermarkFile)
 	}
-	return watermark{order.Uint64(b), order.Uint64(b[8:]), order.Uint64(b[16:]), protocol.LogEnd{Term: order.Uint64(b[24:]), Index: order.Uint64(b[32:])}}
+	return err
 }
+
+// readWatermark returns the last, or else an earlier one. That is zero in a folder of the second release.
+func (l *Log) readWatermark(names []string) (w watermark, isLast bool) {
+	if slices.Contains(names, watermarkFile) {
+		if w, isLast = l.readWatermarkIn(watermarkFile); isLast {
+			return w, true
+		}
+		l.noteLost(protocol.LogEnd{}) // nothing vouches for the log's end
+	}
+	if slices.Contains(names, spareWatermarkFile) {
+		l.noteLost(protocol.LogEnd{})
+		w, _ = l.readWatermarkIn(spareWatermarkFile)
+	}
+	return w, false
+}
+
+func (l *Log) readWatermarkIn(name string) (_ watermark, whole bool) {
+	b, err := l.readSynced(name)
+	if end := watermarkBytes - 4; err != nil || len(b) < watermarkBytes || crc32.Checksum(b[:end], castagnoli) != order.Uint32(b[end:]) {
+		return watermark{}, false
+	}
+	number := func(i int) uint64 { return order.Uint64(b[8*i:]) }
+	return watermark{number(0), number(1), number(2), protocol.LogEnd{Term: number(3), Index: number(4)}, number(5)}, true
+}
+
+// Need notes that the batches up to seq may hold requests. It is durable with the next Write, and outlasts damage to the log and the snapshot.
+func (l *Log) Need(seq uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.needsUnknown {
+		l.needed = max(l.needed, seq)
+	}
+}
+
+// Needed returns the highest that Need was given, in any life. It is 0 if that is not known.
+func (l *Log) Needed() uint64 { return l.reached().needed }
 
 // Lost returns consensus.Config's Lost and Forgot, as of Open.
 func (l *Log) Lost() (last protocol.LogEnd, forgot bool) { return l.lost, l.forgot }
@@ -93,6 +137,9 @@ func (l *Log) markForgot() error {
 }
 
 func (l *Log) clearForgot() error {
+	l.mu.Lock()
+	l.needsUnknown = false
+	l.mu.Unlock()
 	names, err := l.fs.List(l.dir)
 	for _, name := range names {
 		if _, ok := parseForgot(name); ok {

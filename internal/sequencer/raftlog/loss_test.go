@@ -112,3 +112,59 @@ func TestDamageThatTheSnapshotCoversLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+// steady returns a log in one segment, with a write for each entry. Each write knows the one before it to be committed.
+func steady(t *testing.T, entries int) (*model, *vfs.MemFS) {
+	m, fs := &model{t: t, rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewCrashableMem()
+	m.open(fs)
+	m.log.limit = segmentBytes
+	m.must(m.step())
+	for range entries {
+		w := m.grow()
+		w.CaughtUp, w.State = true, &pb.HardState{Term: new(m.term), Commit: new(w.Entries[0].GetIndex() - 1)}
+		m.must(m.log.Write([]*consensus.Write{w}))
+	}
+	return m, fs
+}
+
+func TestDamageIsNoticedThoughTheWatermarkIsLostToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost []string
+		harm func(segment []byte)
+	}{
+		"the last record":      {[]string{"end"}, func(b []byte) { b[len(b)-1] ^= 1 }},
+		"the second half":      {[]string{"end"}, func(b []byte) { clear(b[len(b)/2:]) }},
+		"a bit, with no spare": {[]string{"end", "spare-end"}, func(b []byte) { b[len(b)/2] ^= 1 }},
+		"a page, likewise":     {[]string{"end", "spare-end"}, func(b []byte) { clear(b[:4096]) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, fs := steady(t, 200)
+			want := m.log.last
+			for _, name := range c.lost {
+				m.must(fs.RemoveAll(dir + "/" + name))
+			}
+			data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
+			c.harm(data)
+			m.open(fs)
+			if lost, forgot := m.log.Lost(); !forgot || lost != want {
+				t.Errorf("it has lost up to %+v (%t), want %+v", lost, forgot, want)
+			}
+		})
+	}
+}
+
+func TestAPageThatTheSnapshotCoversLosesNothing(t *testing.T) {
+	for page := range 3 {
+		m, fs := steady(t, 200)
+		m.first, m.terms = m.first+190, m.terms[190:]
+		m.must(m.log.SaveSnapshot(m.snapshot()))
+		want := m.describe()
+		data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
+		clear(data[page*4096:][:4096])
+		for range 2 {
+			if m.open(fs); m.log.forgot || m.describe() != want {
+				t.Fatalf("page %d: the log was %s, and is %s; forgot: %t", page, want, m.describe(), m.log.forgot)
+			}
+		}
+	}
+}

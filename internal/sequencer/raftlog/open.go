@@ -64,7 +64,7 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 	if err := l.advance(stored); err != nil {
 		return stored, err
 	}
-	if l.watermark, err = l.fs.OpenReadWrite(l.path(watermarkFile), vfs.WriteCategoryUnspecified); err != nil {
+	if err := l.openWatermarks(); err != nil {
 		return stored, err
 	}
 	// Entries that do not continue the snapshot must not be mixed with those to come.
@@ -78,6 +78,13 @@ func Peek(fs vfs.FS, dir string) (consensus.Stored, error) {
 	}
 	stored, _, err := (&Log{fs: fs, dir: dir}).read(func(*pb.Snapshot) error { return nil })
 	return stored, err
+}
+
+// WouldLose reports whether OpenChecked would find that entries or the snapshot are lost. It changes nothing.
+func WouldLose(fs vfs.FS, dir string, check func(*pb.Snapshot) error) (bool, error) {
+	l := &Log{fs: fs, dir: dir}
+	stored, damaged, err := l.read(check)
+	return l.lost.Index > l.covered+uint64(len(stored.Entries)) || stored.Snapshot == nil && len(damaged) > 0, err
 }
 
 // read returns what is whole, and the names of the other files.
@@ -97,7 +104,11 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 			l.noteLost(lost)
 		}
 	}
-	synced := l.readWatermark(names)
+	synced, isLast := l.readWatermark(names)
+	if isLast {
+		l.needed = synced.needed
+	}
+	segments := l.segments[l.spares():]
 	if l.covered > 0 {
 		if stored.Snapshot, err = l.loadSnapshot(l.covered); err == nil {
 			err = check(stored.Snapshot)
@@ -114,6 +125,10 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 	if synced.isBeyond(l.reached()) {
 		l.noteLost(synced.last)
 	}
+	if err == nil && !isLast {
+		err = l.seekLost(segments, stored)
+	}
+	l.needsUnknown = l.lost.Index > 0 && l.needed == 0
 	return stored, damaged, err
 }
 
@@ -156,7 +171,7 @@ func (l *Log) replay(stored *consensus.Stored, synced watermark) (broken []strin
 	var entries []*pb.Entry
 	var newest []byte // the last segment of the chain so far
 	goOnWhile := func(endsEarly func() bool) {
-		for newest != nil && endsEarly() && l.skipCovered(newest) {
+		for newest != nil && endsEarly() && l.skipCovered(newest, l.size) {
 			entries = l.replaySegment(newest, nil)
 		}
 	}
@@ -170,6 +185,10 @@ func (l *Log) replay(stored *consensus.Stored, synced watermark) (broken []strin
 			return l.segments[i].number <= synced.segment && len(data) >= 4 && order.Uint32(data) != l.sum
 		})
 		if len(data) < 4 || i > first && order.Uint32(data) != l.sum {
+			if l.top = max(l.top, l.segments[i].after); l.segments[i].number <= synced.segment && l.skipCovered(data, 0) {
+				newest, entries = data, l.replaySegment(data, nil)
+				continue
+			}
 			for _, s := range l.segments[i:] {
 				broken = append(broken, s.name())
 			}
@@ -203,25 +222,6 @@ const (
 	stateBytes  = 1 + 3*8
 	entryBytes  = 4 * 8
 )
-
-// skipCovered moves past a damaged record if the next is sound, and shows that the snapshot has made that one needless.
-// It must not be tried at the chain's true end, where a reused file has old records.
-func (l *Log) skipCovered(segment []byte) bool {
-	bad := segment[l.size:]
-	if len(bad) < headerBytes {
-		return false
-	}
-	size, sum := headerBytes+int(order.Uint32(bad)), order.Uint32(bad[4:])
-	if size > len(bad) {
-		return false
-	}
-	later := (&Log{size: l.size + size, sum: sum, covered: l.covered}).replaySegment(segment, nil)
-	if len(later) == 0 || later[0].GetIndex() > l.covered {
-		return false
-	}
-	l.size, l.sum = l.size+size, sum
-	return true
-}
 
 // replaySegment goes on from l.size, and leaves that at the end of the last record that continues the chain.
 func (l *Log) replaySegment(data []byte, entries []*pb.Entry) []*pb.Entry {

@@ -1,0 +1,34 @@
+package sequencer
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/consensus"
+)
+
+// A recovery must know whether a damaged Raft log had requests that nothing else has. It compares batches, and not records.
+// So the log is told the last batch that may have a request, before that record is written or heard of.
+
+// An anchor is a record that has been applied, and the last batch by then.
+type anchor struct{ index, seq uint64 }
+
+// needWrites may count a few batches too many, since not every record has one.
+func (s *sequencer) needWrites(writes []*consensus.Write) {
+	from := *s.applier.anchor.Load()
+	for _, w := range writes {
+		for _, e := range w.Entries {
+			if e.GetIndex() > from.index && e.GetType() == pb.EntryNormal && len(e.Data) > 0 && protocol.MayHaveRequests(e.Data) {
+				s.log.Need(from.seq + e.GetIndex() - from.index)
+			}
+		}
+	}
+}
+
+func (a *applier) needApplied(mayHaveRequests bool) {
+	seq := a.head().Seq
+	if mayHaveRequests {
+		a.s.log.Need(seq)
+	}
+	a.anchor.Store(&anchor{a.index, seq})
+}
