@@ -1,6 +1,6 @@
 # Bug 49: a majority of sequencers with whole disks waited for a dead one for ever
 
-**Fixed where processes restart beside others that keep running. Open for the rest,** which takes `weft node give-up`: a loss of power, and processes that all restart together.
+**Fixed where processes restart, or [machines reboot](#pledges-a-reboot-beside-a-dead-sequencer), beside others that keep running. Open for the rest,** which takes `weft node give-up`: a loss of power, and processes that all restart together.
 
 ## How it showed
 A reviewer of the log found it, and the documents admitted it. Of three sequencers one was dead, and another's process restarted. Nothing was saved again. So too with four of five up.
@@ -145,3 +145,37 @@ A tester who had not written those two fixes found no fault in them, but one in 
 - With the fix of bug 297, `TestRandomMovesOfAllNodes` passed with 300 seeds, and `TestRandomMovesToCopiesFromOtherMachines` with 60.
 - With real processes, a sequencer restarted beside a dead leader though a gateway had been added while it was away: `TestASequencerRestartsBesideADeadOneThoughOtherNodesHaveChanged`. It still waited on an old disk, and after a voter had come and gone.
   The case of the snapshot has run only in the simulation.
+
+## Pledges: a reboot beside a dead sequencer
+The argument above has two stories that B and C can't tell apart. But if A has been down for a while, they have had time to rule the first one out.
+
+**Fix** (`consensus/pledge.go`, `sequencer/notaries.go`). A voter that hears only a bare quorum *pledges* to take no Raft message from the absent voters. The others of that quorum hold the pledge.
+It names their lives and counts, as a memo does; the pledger's term and last record; and some lives of other nodes, its *notaries*. Each notary remembers, in its process alone, which life first *spent* the pledge there.
+
+- To end the pledge, as when A is heard again, the pledger spends it at **any one** notary. The holders are notaries too.
+- A life that has no memo gets the pledge from a holder. It relies on it if every holder vouches, and it is the first to spend it at **all** notaries, each in the life that the pledge names.
+  Its floor is the best of its own log, the holders' and the pledge's, and its term the highest of theirs.
+
+**Why that is safe.** Let L have made the pledge. The holders' counts show that no life came between, by the argument for memos. L never ended the pledge, or one notary would name L, or be in another life.
+So all that L promised before the pledge is within the pledge's term and record, and all since was promised to holders, which have kept running. Nothing in that rests on a disk.
+
+Two things in the argument for memos change. A life that relied on a pledge has surveyed only the holders. And a life that an absent voter vouches for has not surveyed those.
+So the memo names the pledge, and a voter that is no holder vouches only once the new life, or L, was the first to spend it somewhere. At most one of those two lives can then exist.
+No pledge is made before rules 3, since the second release would ignore it.
+
+| Option | |
+|---|---|
+| Give A up by itself once most nodes that keep data know of nothing newer | Loses a receipt that only one gateway has seen, with one old disk of three |
+| Make A a learner | Then A and B can't go on without C |
+| Have witnesses store each record's end before its receipt | Adds a round trip to each receipt, and stops the log whenever they are down |
+| Quorums of notaries | A reboot would survive a notary's restart, but a log whose majority is up could stop for want of hosts |
+| **Any one notary to end it, all to rely on it** | Chosen |
+
+**Tests.** `TestSequencersRebootInTurnWhileAMinorityIsDead` has real processes, and fails without the fix. `consensus/pledge_test.go` has the attacks, and random runs with old disks, moves, late messages and changes of voters.
+`TestABareQuorumOutlivesRebootsAndOldDisks` runs a whole network in `lab/sim`. SWEEP
+
+**Cost.** Each sequencer sends each other ten small messages a second, and calls up to 12 other nodes twice a second. A voter that returns takes part one round trip later.
+And there is one new wait: A returns just as C goes, and B reaches none of its notaries. It ends when B reaches one, or C is given up.
+
+**Still open,** with the same marked tests: B reboots before it has pledged, as when all lose power at once; a holder or notary restarts along with B; B restarts twice before it has recovered; or processes all restart together.
+With only three machines no fix exists: the two stories then differ only on A's machine and B's, unless A and B may never go on without C.

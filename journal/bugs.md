@@ -54,7 +54,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [46](bug-46-a-full-leader-keeps-the-lead.md) | A leader with a nearly full disk kept the lead, and refused everything | fixed |
 | [47](bug-47-a-move-fills-the-sequencers-disks.md) | A move ignored that the log was full | fixed |
 | [48](bug-48-leader-with-a-gap.md) | A leader whose relay had a gap stranded its follower | fixed |
-| [49](bug-49-a-majority-waits-for-a-dead-sequencer.md) | A majority of sequencers with whole disks waited for a dead one for ever | [known issue](../docs/known-issues.md) |
+| [49](bug-49-a-majority-waits-for-a-dead-sequencer.md) | A majority of sequencers with whole disks waited for a dead one for ever | narrowed: [known issue](../docs/known-issues.md) |
 | [50](bug-50-a-distant-log.md) | Far from the log, no transaction that read `block.number` ran for minutes | fixed |
 | [51](bug-51-a-log-that-becomes-slower.md) | When the log became slower, gateways stopped for a hundred times the delay | fixed |
 | [52](bug-52-waiting-sends-kept-their-bytes.md) | Requests that waited for a group used up their client's bytes | fixed |
