@@ -101,3 +101,12 @@ A reviewer of the known limits listed three residues: clocks that are under an h
 
 **Still open.** If every node has stopped, nothing has measured the outage. Clocks under an hour ahead are then believed (`TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped` is expected to fail), and a longer gap needs the operator.
 Slow clocks that are put right still look just like right ones that are put wrong. To slew towards them was not tried: it would let wrong clocks move the time of a running network.
+
+## A stall left the time behind
+A tester of that fix hung the sequencers' syncs for 30 s, and restarted them. `block.timestamp` then stayed 30 s behind. A leader that can't commit still answers with its last head, and the other nodes took each answer for the present time.
+They now take the time only from a head that is beyond the one before. `TestAReckoningRunsOnWhileTheLogStandsStill` fails without the fix. A node has a reckoning one second later than before.
+
+## Why the rest has no fix
+In one story all nodes stop for a second, and start with clocks 30 minutes ahead. In the other they stop for 30 minutes, and start with right clocks. Every disk, memory and clock is the same in both, so the log does the same.
+To take the clocks is wrong in the first, and to go on from the old time is wrong in the second. To wait for the operator would keep every network from coming back by itself after a short loss of power, which both releases promise.
+Only a source of time outside the network could tell them apart. Where only the processes stopped, their machines' uptimes could measure the outage; that was not built.

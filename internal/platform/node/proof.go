@@ -57,7 +57,7 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	atStart := saved.Followed
 	current := func() proofNote {
 		reached := e.Network.Reached()
-		if e.reckoning.now() == 0 { // no leader has answered since the start
+		if !e.reckoning.hasHeardLeader() {
 			return proofNote{reached, atStart}
 		}
 		followed := reached

@@ -10,9 +10,26 @@ import (
 func TestAReckoningForgetsATimeThatWasAhead(t *testing.T) {
 	const right, hour = 1_800_000_000, 3600
 	var r reckoning
-	r.hear(&protocol.Head{Time: right + hour})
-	r.hear(&protocol.Head{Time: right}) // as if the first had stood still for that hour
-	if ahead := r.now() - right*time.Second; ahead > time.Hour/2 {
+	r.hear(&protocol.Head{Seq: 1, Time: right + hour})
+	r.hear(&protocol.Head{Seq: 2, Time: right + hour})
+	r.hear(&protocol.Head{Seq: 3, Time: right}) // as if the first had stood still for that hour
+	if ahead := r.now() - right*time.Second; ahead.Abs() > time.Hour/2 {
 		t.Errorf("it is %v ahead", ahead)
+	}
+}
+
+func TestAReckoningRunsOnWhileTheLogStandsStill(t *testing.T) {
+	const stalledAt = 1_800_000_000
+	var r reckoning
+	head := &protocol.Head{Seq: 5, Time: stalledAt}
+	if r.hear(head); r.now() != 0 {
+		t.Error("it takes the time from one head, which may be of any age")
+	}
+	head.Seq++
+	r.hear(head)
+	r.offset.Add(int64(time.Hour)) // as if that had passed
+	r.hear(head)
+	if passed := r.now() - stalledAt*time.Second; passed < time.Hour {
+		t.Errorf("an hour has passed, and it reckons %v", passed)
 	}
 }
