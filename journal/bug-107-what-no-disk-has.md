@@ -54,3 +54,7 @@ The cost is that a relay writes the log twice, and that history's store gets it 
 `TestARecoveryKeepsWhatAKilledProcessHadGot` and `TestARelayKeepsWhatItHadNotFlushed` fail without these. What no surviving disk has got stays lost, so the bug is listed again, with `TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft`.
 
 Clients still have the signed bytes, but no receipt is signed, so none can prove its position to a recovery. They may send those transactions again, as the guide says.
+
+## A gap in a relay's journal
+A tester of the fix cut the power of a quiet network, and a recovery from a relay gave 1 of 21 transactions. Empty batches are not synced, and a file was closed with some at its end. The next file, though synced, then continued nothing.
+A file is now synced before the next is begun, which is one more sync for each flush. `TestAJournalHasNoGapAfterALossOfPower` fails without the fix.

@@ -86,7 +86,12 @@ func (j *Journal) files() (files []journalFile, _ error) {
 
 // Trim deletes the files that a flush up to one Seq has made needless. last is the journal's end.
 func (j *Journal) Trim(flushed, last uint64) error {
-	if j.first <= flushed {
+	if j.file != nil && j.first <= flushed {
+		// The next file continues this one's last batches, which may be empty and so not synced.
+		if err := j.file.SyncData(); err != nil {
+			j.Close()
+			return err
+		}
 		j.Close()
 	}
 	files, err := j.files()
