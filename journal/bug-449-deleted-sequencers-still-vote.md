@@ -15,3 +15,7 @@ Other edits stay allowed: `weft dev` changes ports, and the numbers of gateways 
 A network that has been edited so must have the nodes put back before it is upgraded.
 
 `TestASequencerRefusesAFileThatLacksAVoter`, `TestANodeRefusesAFileThatLacksHistory` and `TestStatusNamesAVoterThatANewVersionOfTheFileLacks` fail without the fix.
+
+## A wiped relay
+A tester saw one become ready with a file that lacked the history node, since it had no label to compare. A relay whose file has no history node now prunes nothing, and is not ready, until the leader's list has none either. Otherwise it exits.
+`TestAWipedRelayRefusesAFileThatLacksHistory` fails without the fix. It costs such a relay one call at each start.

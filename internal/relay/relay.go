@@ -48,9 +48,10 @@ type Relay struct {
 	overBudget  []entry.Group // have passed that budget, and have not been complete since; only pruning uses it
 
 	// needed is the Seq up to which this node has the log nowhere but in its archive. See Need.
-	needed    atomic.Uint64
-	flushedAt atomic.Pointer[time.Time]
-	scrubber  atomic.Pointer[database.Scrubber] // of the latest archive
+	needed     atomic.Uint64
+	flushedAt  atomic.Pointer[time.Time]
+	doubtsList atomic.Bool                       // see confirmNoHistory
+	scrubber   atomic.Pointer[database.Scrubber] // of the latest archive
 
 	disk    sync.RWMutex      // held for reading while the archive is in use
 	archive *logstore.Archive // nil while it is being replaced
@@ -157,7 +158,10 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	if standalone {
 		r.recent.reached = func(p protocol.Proof) { env.Network.Reach(p) }
 	}
-	r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))
+	own, _ := env.Roster()
+	if r.doubtsList.Store(standalone && own.Version == 0 && len(env.Network.History()) == 0); !r.doubtsList.Load() {
+		r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))
+	}
 	if err := r.open(); err != nil {
 		return nil, err
 	}
@@ -165,6 +169,7 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	var lag node.Lag
 	if standalone {
 		env.ReadyUnless(lag.NotReady)
+		env.ReadyUnless(r.listUnconfirmed)
 	}
 	snapshot.OnDoubt(env, func() { r.scrubber.Load().Hurry() })
 	r.serve()
@@ -178,6 +183,7 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 		servers.Go(func() { snapshot.Serve(ctx, env, r.checkpoint) })
 		if standalone {
 			servers.Go(func() { lag.Watch(ctx, env, r.Has) })
+			servers.Go(func() { r.confirmNoHistory(ctx) })
 		}
 		r.failure = r.run(ctx)
 		cancel()

@@ -68,12 +68,14 @@ func (m *recent) setSeal(s seal) {
 func (r *Relay) watchHistory(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.For(ctx, sealedInterval) {
 		r.oldest.Store(r.oldestBlock())
-		nodes, asked := r.env.Network.History(), time.Now()
+		doubted, nodes, asked := r.doubtsList.Load(), r.env.Network.History(), time.Now()
 		replies := make(chan map[string]*protocol.SealedReply, 1)
 		go func() { replies <- health.AskAll(nodes, protocol.Sealed, &protocol.None{}) }()
 		select {
 		case claims := <-replies:
-			r.recent.setSeal(r.recent.seal().renew(nodes, claims, r.env.Cluster.History.Store != "", asked))
+			if !doubted {
+				r.recent.setSeal(r.recent.seal().renew(nodes, claims, r.env.Cluster.History.Store != "", asked))
+			}
 		case <-ctx.Done(): // a sequencer whose disk has failed must end at once, whoever is silent
 			return
 		}

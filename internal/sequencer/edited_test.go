@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/relay"
 )
 
 // The log's version 1 has removed a gateway. A file from before that was given version 1 by hand.
@@ -113,4 +114,12 @@ func TestStatusNamesAVoterThatANewVersionOfTheFileLacks(t *testing.T) {
 			return p.Severe && strings.Contains(p.Text, followers[1]+" still counts")
 		})
 	})
+}
+
+func TestAWipedRelayRefusesAFileThatLacksHistory(t *testing.T) {
+	g := newGroup(t, cluster.Shape{Sequencers: 1, Relays: 1, History: 1}, Run)
+	g.submit(1)
+	if err := g.serveOn(vfs.NewMem(), g.fileWithout("history-0"), "relay-0", relay.Run); err == nil || !strings.Contains(err.Error(), "history-0") {
+		t.Errorf("with a file that lacks history-0, it ends with: %v", err)
+	}
 }
