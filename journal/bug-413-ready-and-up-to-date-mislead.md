@@ -12,3 +12,7 @@ A node with another port could have stopped, as one with another address does. T
 An edit of `anonymous` could have gone into the log at a sequencer's start. But machines may keep old files, so a restart would then undo `weft team set`.
 
 `TestAGatewayIsReadyAtANewPortOnlyOnceItServesThat`, `TestAnEditOfTheAnonymousQuotaReachesTheLog` and `TestRefreshFollowsAnEdit` fail without the fixes. A reply about health grows by about 50 bytes.
+
+## A `weft node` command swallowed the edit
+A tester of the fix edited `anonymous`, removed a node, and ran `weft certs`, which said that all was up to date. The removal had refreshed the machines' copies, by which alone an edit is seen.
+`weft node` commands now put such an edit in the log before they refresh those. `TestACommandSwallowsNoEditOfTheAnonymousQuota` fails without the fix.

@@ -17,3 +17,7 @@ Taking the command's value would spare that, but the leader can't tell an edit f
 ## The same in a backup
 A second tester found that a backup saved the leader's list too, so a recovery put the old port back. A backup now keeps its own file's port if the gateway says that it serves that.
 An edited zone, or the port of a gateway that is down, is still saved as the leader has it. `TestABackupKeepsAnEditOfAGatewaysPort` fails without the fix.
+
+## An edit while the command waits for a leader
+A tester read that the file was compared before that wait, and overwritten after it. It is now read again after each wait: `TestACommandUndoesNoEditThatWasMadeWhileItWaitedForALeader` fails without that.
+An edit in the moment in which the leader has the request comes too late to refuse. The command then says so, and keeps the file as `cluster.json.edited`. That has no test.

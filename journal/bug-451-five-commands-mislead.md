@@ -12,5 +12,8 @@
 
 A gateway is ready a few round trips later than before.
 
-## Still open
-The fix does not cover a listed heir once the nodes have been changed. `TestAListedNodeIsNoHeirAfterAnotherChange` shows that, and is expected to fail.
+## A listed heir, once the nodes have been changed
+The list alone can't tell that from a repeated command. So `replace` now leaves an empty file `.replacing-…` beside the cluster file before it adds the heir, and deletes it at the end. It takes a listed heir only with that file.
+`TestAListedNodeIsNoHeirAfterAnotherChange` fails without the fix, and `TestAReplacementThatWasInterruptedMayBeRepeated` has the other side.
+
+**Cost.** A replacement that was begun in another folder, or with `weft node add`, must be ended with `weft node remove`, as the refusal says.

@@ -2,10 +2,12 @@ package membership
 
 import (
 	"strings"
+	"sync"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
 )
 
@@ -62,4 +64,29 @@ func TestAGatewayIsReadyAtANewPortOnlyOnceItServesThat(t *testing.T) {
 	o.do(launch.Kill, moved.Name)
 	o.do(launch.Start, moved.Name)
 	o.must(o.awaitReady(o.ctx, moved.Name))
+}
+
+func TestACommandUndoesNoEditThatWasMadeWhileItWaitedForALeader(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 1, Replicas: 1})
+	o.do(launch.Pause, "sequencer-0")
+	o.out = onWords{"", sync.OnceFunc(func() { // it says that it waits
+		o.editFile(func(f *cluster.File) { f.Nodes[1].Zone = "east" })
+		o.do(launch.Resume, "sequencer-0")
+	})}
+	o.refused(o.Remove(o.ctx, "gateway-1", false), "gateway-0 in zone")
+}
+
+func TestACommandSwallowsNoEditOfTheAnonymousQuota(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 1, Replicas: 1})
+	o.path, o.dev = o.copyFiles(t.TempDir()), nil
+	o.must(deploy.Refresh(o.path))
+	quota := o.File.AnonymousQuota()
+	quota.GasPerSecond = 12_345_678
+	o.editFile(func(f *cluster.File) { f.Anonymous = &quota })
+	o.must(o.change(o.ctx, &protocol.ChangeRequest{Remove: "gateway-1"}))
+	list, err := ask(o.ctx, o.Editor, protocol.Teams, &protocol.TeamsRequest{})
+	o.must(err)
+	if got := list.Teams[0].Quota; got != quota {
+		t.Errorf("the log has the quota %+v, and every file %+v", got, quota)
+	}
 }

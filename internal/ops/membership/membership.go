@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,7 @@ import (
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
@@ -130,13 +132,27 @@ func (e *Editor) Replace(ctx context.Context, name string, heir cluster.Node, ma
 		request.Remove, request.Force = name, force
 		return e.add(ctx, request, name, machine, true)
 	}
-	if _, err := e.File.Node(heir.Name); err == nil && e.File.Version == 0 { // later, the command may be being repeated
-		return fmt.Errorf("%s is on the list already, so that would only remove %s: give the new node a new name, or use \"weft node remove\"", heir.Name, name)
+	// Only a note tells a repeated command from one that names a node which was there all along.
+	note := e.replacementNote(name, heir.Name)
+	if _, unlisted := e.File.Node(heir.Name); unlisted != nil {
+		err = durable.WriteFile(note, nil, 0o600)
+	} else if _, unnoted := os.Stat(note); unnoted != nil {
+		err = fmt.Errorf("%s is on the list already, so that would only remove %s: give the new node a new name, or use \"weft node remove\"", heir.Name, name)
 	}
-	if err := e.add(ctx, request, name, machine, true); err != nil {
+	if err == nil {
+		err = e.add(ctx, request, name, machine, true)
+	}
+	if err == nil {
+		err = e.Remove(ctx, name, force)
+	}
+	if err != nil {
 		return err
 	}
-	return e.Remove(ctx, name, force)
+	return os.RemoveAll(note)
+}
+
+func (e *Editor) replacementNote(name, heir string) string {
+	return filepath.Join(filepath.Dir(e.path), ".replacing-"+url.PathEscape(name+" by "+heir))
 }
 
 func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leaving, machine string, wait bool) error {
@@ -236,13 +252,14 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 			return err
 		}
 	}
-	request.Known = &protocol.Roster{Version: e.File.Version, Nodes: e.File.Nodes}
-	if saved, err := cluster.Load(e.path); err != nil {
-		return err
-	} else if saved.Version == e.File.Version { // the leader's list must not replace an edit that was made since Open
-		request.Known.Nodes = saved.Nodes
-	}
-	roster, err := ask(ctx, e, protocol.ChangeNodes, request)
+	roster, err := askAfresh(ctx, e, protocol.ChangeNodes, func() (*protocol.ChangeRequest, error) {
+		request.Known = &protocol.Roster{Version: e.File.Version, Nodes: e.File.Nodes}
+		saved, err := cluster.Load(e.path)
+		if err == nil && saved.Version == e.File.Version { // the leader's list must not replace an edit that was made since Open
+			request.Known.Nodes = saved.Nodes
+		}
+		return request, err
+	})
 	if rpc.CodeOf(err) == rpc.Outdated {
 		return e.repeatIfOvertaken(ctx, request, err)
 	} else if err != nil {
@@ -283,6 +300,15 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 			}
 		}
 	}
+	isEdit := func(n cluster.Node) bool {
+		return !slices.Contains(e.File.Nodes, n) && !slices.Contains(roster.Nodes, n)
+	}
+	if i := slices.IndexFunc(saved.Nodes, isEdit); i >= 0 && saved.Version == e.File.Version { // made while the leader had the request
+		if err := saved.Save(e.path + ".edited"); err != nil {
+			return err
+		}
+		fmt.Fprintf(e.out, "%s was edited while the log took this change, so that edit is not in force. The edited file is kept as %s.edited.\n", saved.Nodes[i].Name, e.path)
+	}
 	e.File.Version, e.File.Nodes = roster.Version, roster.Nodes
 	e.network.SetNodes(roster.Nodes)
 	if saved.Version <= roster.Version {
@@ -293,7 +319,7 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 	}
 	if e.dev != nil {
 		err = certs.Make(certs.Beside(e.path), e.File.Nodes)
-	} else {
+	} else if err = e.applyAnonymousEdit(ctx); err == nil {
 		err = deploy.Refresh(e.path)
 	}
 	// Only adding needs the authority's key. A folder without it may lack other nodes' keys too, and the change is made all the same.
@@ -304,8 +330,26 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 	return err
 }
 
+// applyAnonymousEdit must come before deploy.Refresh, after which nothing shows that the quota was edited.
+func (e *Editor) applyAnonymousEdit(ctx context.Context) error {
+	edit := deploy.AnonymousEdit(e.path)
+	if edit == nil {
+		return nil
+	}
+	if _, err := ask(ctx, e, protocol.ChangeTeam, edit); err != nil {
+		return fmt.Errorf(`put the edit of "anonymous" in the log: %w`, err)
+	}
+	fmt.Fprintln(e.out, `The edit of "anonymous" is in the log, and in force.`)
+	return nil
+}
+
 // ask calls the leader until it answers or refuses.
 func ask[Request, Reply any](ctx context.Context, e *Editor, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+	return askAfresh(ctx, e, method, func() (*Request, error) { return request, nil })
+}
+
+// askAfresh is ask with a request that is made anew after each wait for a leader.
+func askAfresh[Request, Reply any](ctx context.Context, e *Editor, method *rpc.Method[Request, Reply], makeRequest func() (*Request, error)) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	for {
@@ -313,6 +357,10 @@ func ask[Request, Reply any](ctx context.Context, e *Editor, method *rpc.Method[
 			return nil, fmt.Errorf("refused: %w", err)
 		} else if err != nil {
 			return nil, fmt.Errorf("no sequencer has confirmed the request; it is safe to try again: %w", err)
+		}
+		request, err := makeRequest()
+		if err != nil {
+			return nil, err
 		}
 		reply, err := method.Call(ctx, e.network.Leader().Peer, request)
 		switch rpc.CodeOf(err) {

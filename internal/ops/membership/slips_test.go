@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,7 +12,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/known"
 )
 
 func TestAListedNodeIsNoHeir(t *testing.T) {
@@ -64,8 +64,30 @@ func TestAnOperatorsFileNeedsNoSequencerThatIsLeft(t *testing.T) {
 }
 
 func TestAListedNodeIsNoHeirAfterAnotherChange(t *testing.T) {
-	known.Bug(t, 451).FailsWith("got <nil>, want a refusal")
 	o := newOperator(t, cluster.Shape{Sequencers: 1, Gateways: 3, Groups: 1, Replicas: 1})
 	o.must(o.Remove(o.ctx, "gateway-2", true))
 	o.refused(o.Replace(o.ctx, "gateway-1", cluster.Node{Name: "gateway-0"}, "", true), "would only remove gateway-1")
+}
+
+func TestAReplacementThatWasInterruptedMayBeRepeated(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1})
+	ctx, interrupt := context.WithCancel(o.ctx)
+	o.out = onWords{"Added", interrupt}
+	if o.Replace(ctx, "gateway-0", cluster.Node{Name: "gateway-1"}, "", false) == nil {
+		t.Fatal("it was not interrupted")
+	}
+	o.must(o.Replace(o.ctx, "gateway-0", cluster.Node{Name: "gateway-1"}, "", false))
+}
+
+// onWords is an output that acts when some words are written.
+type onWords struct {
+	words string
+	act   func()
+}
+
+func (w onWords) Write(text []byte) (int, error) {
+	if strings.Contains(string(text), w.words) {
+		w.act()
+	}
+	return len(text), nil
 }
