@@ -18,3 +18,8 @@ One more synced write at each sequencer for each change of the roster. To begin 
 
 ## What is left
 A copy that first deletes the machine's folder deletes the note too. Then only the other nodes keep a second log from being founded, as before.
+
+## A recovery revived a token
+A tester of the fix copied the tokens again, recovered the network, and started the sequencers before their restore. They founded an empty log, since the note voids a token only under the same authority.
+`weft init` and `weft certs` now write the authority's hash into the machines' tokens, and a token that names another does not count. One that is made by hand is empty, and counts as before.
+`TestATokenOfAnotherAuthorityFoundsNoLog` fails without the fix, which costs nothing.

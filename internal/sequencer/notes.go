@@ -53,10 +53,10 @@ func (b *notebook) open(env *node.Env, empty bool) error {
 		return err
 	}
 	token := cluster.FoundingToken(env.Home, env.Self.Name)
-	_, err := os.Stat(token)
+	content, err := os.ReadFile(token)
 	hasToken := !errors.Is(err, fs.ErrNotExist)
 	roster, _ := env.Roster()
-	founding := hasToken && empty && roster.Log == 0 && !env.HasHadLog()
+	founding := hasToken && empty && roster.Log == 0 && env.TakesToken(content)
 	if b.Keepers == nil {
 		b.change(func(n *notes) { n.Keepers = presumedKeepers(env, founding || n.MayFound) })
 	}

@@ -39,7 +39,7 @@ func Write(dir string, file *cluster.File) error {
 	if err := Refresh(path); err != nil {
 		return err
 	}
-	return allowFounding(dir, file)
+	return errors.Join(allowFounding(dir, file), bindTokens(dir, file.Nodes))
 }
 
 // allowFounding lets a new network's sequencers begin a log, once.
@@ -47,6 +47,18 @@ func allowFounding(dir string, file *cluster.File) error {
 	err := cluster.AllowFounding(dir, file.Nodes)
 	for machine, nodes := range ByMachine(file.Nodes) {
 		err = errors.Join(err, cluster.AllowFounding(filepath.Join(dir, "machines", machine), nodes))
+	}
+	return err
+}
+
+// bindTokens names the network's authority in the machines' tokens, so that one which is left on a machine founds no log after a recovery.
+func bindTokens(dir string, nodes []cluster.Node) (err error) {
+	authority := certs.HashAuthority(certs.Beside(filepath.Join(dir, cluster.FileName)))
+	for _, n := range nodes {
+		token := cluster.FoundingToken(filepath.Join(dir, "machines", n.Machine()), n.Name)
+		if _, missing := os.Stat(token); missing == nil {
+			err = errors.Join(err, durable.WriteFile(token, []byte(authority), 0o600))
+		}
 	}
 	return err
 }
@@ -85,6 +97,9 @@ func Refresh(path string) error {
 		}
 	}
 	if err := certs.Make(certs.Beside(path), file.Nodes); err != nil {
+		return err
+	}
+	if err := bindTokens(dir, file.Nodes); err != nil { // an earlier release made them empty
 		return err
 	}
 	machines := ByMachine(file.Nodes)

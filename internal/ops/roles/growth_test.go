@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
 )
@@ -51,6 +52,17 @@ func TestATokenThatIsCopiedAgainFoundsNoSecondLog(t *testing.T) {
 	l.store(name)
 	l.must(os.WriteFile(cluster.FoundingToken(filepath.Dir(l.Path), name), nil, 0o600))
 	l.putBack(map[string]vfs.FS{name: vfs.NewCrashableMem()})
+	l.staysClosed(name, "may not found one")
+}
+
+// A recovery makes a new authority, and its files are copied over those that a machine has.
+func TestATokenOfAnotherAuthorityFoundsNoLog(t *testing.T) {
+	const name = "sequencer-0"
+	l, earlier := newLineage(t, cluster.Shape{}), t.TempDir()
+	l.must(deploy.Write(earlier, l.File))
+	left := cluster.FoundingToken(filepath.Join(earlier, "machines", l.File.Nodes[0].Machine()), name)
+	l.must(os.Rename(left, cluster.FoundingToken(filepath.Dir(l.Path), name)))
+	l.start(name)
 	l.staysClosed(name, "may not found one")
 }
 

@@ -1,9 +1,7 @@
 package node
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"os"
+	"bytes"
 	"path/filepath"
 	"slices"
 
@@ -11,7 +9,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/certs"
 )
 
 // A homeNote is what a sequencer keeps away from its disk, at cluster.HomeNote, so that it begins no second log.
@@ -22,11 +19,6 @@ type homeNote struct {
 	Log       uint64
 	Version   uint64
 	Nodes     []cluster.Node
-}
-
-func hashAuthority(certsDir, name string) string {
-	authority, _ := os.ReadFile(filepath.Join(certsDir, certs.Files(name)[0])) // it has just been loaded
-	return fmt.Sprintf("%x", sha256.Sum256(authority))
 }
 
 func (e *Env) homeFolder() (folder *Env, note string) {
@@ -42,8 +34,12 @@ func (e *Env) readHomeNote() (noted homeNote) {
 	return noted
 }
 
-// HasHadLog reports whether this sequencer has had a log of this network on this machine, whatever became of its disk.
-func (e *Env) HasHadLog() bool { return e.readHomeNote().Authority == e.authority }
+// TakesToken reports whether a founding token with this content counts. It does not if the sequencer has had a log of this network
+// on this machine, whatever became of its disk. Nor if it names another authority, as one from before a recovery does.
+func (e *Env) TakesToken(content []byte) bool {
+	named := string(bytes.TrimSpace(content)) // one that was made by hand is empty
+	return e.readHomeNote().Authority != e.authority && (named == "" || named == e.authority)
+}
 
 // recallGrowth gives a sequencer's roster the noted list, if that is a newer one of the log, with other sequencers.
 func (e *Env) recallGrowth(r *protocol.Roster, log uint64) {

@@ -123,7 +123,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo, logOfData: c.LogOfData,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
-		Metrics: promauto.With(registry), registry: registry, authority: hashAuthority(c.Certs, c.Self.Name),
+		Metrics: promauto.With(registry), registry: registry, authority: certs.HashAuthority(c.Certs),
 	}
 	defer env.Network.Close()
 	if err := certs.CheckGroup(identity, c.Self); err != nil {
