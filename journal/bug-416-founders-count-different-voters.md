@@ -15,5 +15,8 @@ If `weft node` has changed such a log's nodes since, the odd one stops only if, 
 
 `TestFoundersWaitUntilTheyListTheSameVoters` fails without the fix.
 
-## Still open
-The fix does not cover a log that an earlier release founded so. `TestAFounderThatCountsTooFewVotersDoesNotGoOnSo` shows that, and is expected to fail.
+## A log that an earlier release founded so
+Each answer to a survey already says which voters its sender counts, and over which records. A sequencer now compares that with its own. If a peer counts a listed voter that its own log has never named, at a record that both have applied, it stops, and says to empty its folder.
+Any one peer is enough, and each of its quorums has one, unless all of that quorum were founded alike. It then stops as soon as it hears another voter that it counts.
+
+`TestAFounderThatCountsTooFewVotersDoesNotGoOnSo` has lost its mark, and now also wipes the odd sequencer. Every other simulated run fails if the rule ever fires. No message has changed.

@@ -24,6 +24,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/relay"
@@ -188,6 +189,9 @@ func (s *sequencer) loop() error {
 func (s *sequencer) tick() {
 	if err := s.checkOutvoted(); err != nil {
 		s.env.Stop(err)
+	}
+	if s.status.TooFewVoters {
+		s.env.Stop(fmt.Errorf("%w: this sequencer counts fewer voters than another does. It was founded with another cluster file, or %s. Start it on an empty folder", entry.ErrFork, wentBack))
 	}
 	if !s.status.Recovered {
 		s.raft.Seeds = s.seeds()

@@ -42,3 +42,14 @@ func (n *Node) hasSecondLog() bool {
 		return votes && !n.known[peer] && cmp.Or(report.VotersSince, report.Members.Index) <= n.handed.Index
 	})
 }
+
+// lacksVoterOf reports whether a peer counts a voter that this node's log has never named, at a record that both have applied.
+// Founders of earlier releases could differ so, since each wrote its own first record. This node's quorums may then be too small.
+func (n *Node) lacksVoterOf(report *protocol.Report) bool {
+	from, through := cmp.Or(report.VotersSince, report.Members.Index), report.Members.Index
+	if report.Steady {
+		through = max(through, report.Commit)
+	}
+	overlap := n.members.Index > 0 && from > 0 && max(from, n.votersSince) <= min(through, n.handed.Index)
+	return overlap && slices.ContainsFunc(report.Members.Voters, func(id uint64) bool { return !n.known[id] && slices.Contains(n.Seeds, id) })
+}

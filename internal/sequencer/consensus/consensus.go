@@ -174,6 +174,9 @@ func New(config Config, stored Stored) (*Node, error) {
 // Tick tells the node that TickInterval has passed. A caller that has fallen
 // behind should skip ticks, not make up for them.
 func (n *Node) Tick() {
+	if n.recovery.tooFewVoters {
+		return
+	}
 	n.ticks++
 	n.tickRecovery()
 	if n.recovery.surveyed {
@@ -188,6 +191,7 @@ func (n *Node) Tick() {
 // Step takes a message from a peer, and may change it.
 func (n *Node) Step(m Message) {
 	switch n.notePresent(m.From); {
+	case n.recovery.tooFewVoters:
 	case m.Pledges != nil:
 		n.hearPledges(m.From, m.Pledges)
 	case m.Survey != nil:
@@ -325,6 +329,8 @@ type Status struct {
 	Damaged []uint64
 	// SecondLog means that the node's log is not the one that the others have, so it takes no part.
 	SecondLog bool
+	// TooFewVoters means that the node counts fewer voters than a peer does, so it takes no more part.
+	TooFewVoters bool
 	// Pledged means that the node's machine may restart, though it hears only a bare quorum.
 	Pledged bool
 }
@@ -334,6 +340,7 @@ func (n *Node) Status() Status {
 	s := n.raft.BasicStatus()
 	return Status{
 		Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done, Owed: n.owed(),
-		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged, SecondLog: n.hasSecondLog(), Pledged: n.pledging.own != nil && !n.pledging.ending,
+		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged, SecondLog: n.hasSecondLog(),
+		TooFewVoters: n.recovery.tooFewVoters, Pledged: n.pledging.own != nil && !n.pledging.ending,
 	}
 }

@@ -5,8 +5,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"weft.dev/weft/lab/known"
 )
 
 func TestFoundersWaitUntilTheyListTheSameVoters(t *testing.T) {
@@ -29,7 +27,6 @@ func TestFoundersWaitUntilTheyListTheSameVoters(t *testing.T) {
 
 // After a change of the nodes, a sequencer no longer compares its voters with the cluster file.
 func TestAFounderThatCountsTooFewVotersDoesNotGoOnSo(t *testing.T) {
-	known.Bug(t, 416).FailsWith("takes part with the voters")
 	w, leader, _ := withMemos(t, 1, 5)
 	w.mustChange(leader, pb.ConfChangeAddLearnerNode, w.add())
 	w.progress(w.machines...)
@@ -37,6 +34,7 @@ func TestAFounderThatCountsTooFewVotersDoesNotGoOnSo(t *testing.T) {
 	odd.disk.Snapshot = proto.CloneOf(odd.disk.Snapshot) // the first record, as an earlier release could write it
 	odd.disk.Snapshot.Metadata.ConfState.Voters = []uint64{1, 2, 3}
 	clear(w.log) // or the world would object in place of the nodes
+	w.foundersDiffer = true
 	w.start(odd)
 	for _, uncounted := range w.machines[3:5] { // it notices if it hears one of them as it starts
 		w.isolate(uncounted)
@@ -46,4 +44,8 @@ func TestAFounderThatCountsTooFewVotersDoesNotGoOnSo(t *testing.T) {
 	if w.run(500); odd.applied.Index > end+2 && len(odd.Status().Members.Voters) != 5 {
 		t.Errorf("it takes part with the voters %v", odd.Status().Members.Voters)
 	}
+	w.progress(w.machines[1:]...)
+	clear(w.log)
+	w.moveBack(odd, machine{})
+	w.progress(w.machines...)
 }

@@ -49,8 +49,9 @@ type recovery struct {
 	lives   map[uint64]uint64 // each peer's, as of its last survey
 	counted map[uint64]uint64 // how often that has changed: see Memo
 
-	givenUp map[uint64]bool // see GiveUp
-	damaged []uint64        // see Status
+	givenUp      map[uint64]bool // see GiveUp
+	tooFewVoters bool            // see Status
+	damaged      []uint64        // see Status
 
 	round    uint64
 	roundAt  int               // the tick at which it began
@@ -129,6 +130,9 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 func (n *Node) hear(peer uint64, report *protocol.Report) {
 	r := &n.recovery
 	if report.Life != r.life || n.isOfSecondLog(report) {
+		return
+	}
+	if r.tooFewVoters = n.lacksVoterOf(report) && r.surveyed; r.tooFewVoters {
 		return
 	}
 	n.noteVoucher(peer, report)
@@ -328,6 +332,7 @@ func (n *Node) found() {
 func (n *Node) join(term uint64, floor protocol.LogEnd, led bool) {
 	r := &n.recovery
 	r.surveyed, r.abstain, r.floor, r.damaged = true, term, floor, nil
+	r.tooFewVoters = slices.ContainsFunc(slices.Collect(maps.Values(r.reports)), n.lacksVoterOf)
 	n.adoptTerm(term)
 	n.election = election{term: term, standIn: 1 + n.Rand.IntN(jitterTicks)}
 	if led {

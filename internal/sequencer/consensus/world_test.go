@@ -29,13 +29,14 @@ type world struct {
 	loss     float64
 	delay    float64 // the chance that a message or a write waits another step
 
-	log     map[uint64]Record // what anyone has committed
-	end     uint64
-	reads   []uint64 // for each token, end when it was asked
-	trace   uint32
-	counts  map[string]int
-	memos   bool             // the machines keep them; otherwise each start follows a loss of power
-	authors map[*Memo]uint64 // the life that wrote each
+	log            map[uint64]Record // what anyone has committed
+	end            uint64
+	reads          []uint64 // for each token, end when it was asked
+	trace          uint32
+	counts         map[string]int
+	memos          bool             // the machines keep them; otherwise each start follows a loss of power
+	authors        map[*Memo]uint64 // the life that wrote each
+	foundersDiffer bool
 
 	// If there are outsiders, they and the machines are notaries.
 	outsiders []*machine
@@ -167,6 +168,9 @@ func (w *world) serve(m *machine) {
 	out := m.Output()
 	if w.memos && out.Memo != nil {
 		m.memo, w.authors[out.Memo] = out.Memo, m.recovery.life
+	}
+	if m.recovery.tooFewVoters && !w.foundersDiffer {
+		w.t.Fatalf("node %d finds that it counts too few voters: %+v", m.id, m.members)
 	}
 	if m.missed && m.isIntact() {
 		w.t.Fatalf("node %d is vouched for, though it has taken part elsewhere: %+v", m.id, m.members)
