@@ -55,3 +55,9 @@ At its start it takes that list, if it is a newer one of its log, and so waits a
 **Rejected.** To have a lone voter wait for the operator after each reboot would close the rest, but no network with one sequencer would come back by itself.
 
 **Still open.** If the cluster file's folder goes back too, or can't be written, and nobody who knows better is heard, the second log begins. `TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog` is expected to fail.
+
+## Why the rest has no fix
+Take a machine with a network's only sequencer, a host and a gateway, and copy all its files. In one story it loses power and starts again. In the other the network grows, and then the copy is put back, cut off from the new machines.
+Its files, its memory and all that it hears are the same in both. Its clock differs only by the length of an outage, and over an hour of that already needs the operator. So it leads in both stories or in neither, and both releases promise that it does in the first.
+
+Two more ways were worked through. To wait for most listed nodes that keep data is built, for bug 96, and helps whenever those are on other machines. To retire the founder's name as the network grows tells only those who hear of it, which this machine does not.

@@ -54,5 +54,8 @@ A tester revoked a key, and lost all nodes' disks 5 s later. History's store sur
 `weft team revoke` now has history seal the block, and waits for that. It costs one small segment. If history is down, or takes over 10 s, the command still succeeds, since the key is dead, and says what a recovery would do.
 If history's store is lost too, the revocation survives only once a backup has copied that segment. `TestARecoveryKeepsARevocationThatHasJustBeenMade` fails without the fix.
 
-## Still open
-The fix does not cover a revocation while history is down. `TestARecoveryKeepsARevocationThatWasMadeWhileHistoryWasDown` shows that, and is expected to fail.
+## A revocation while history is down
+If history can't seal it, the command now writes the key's digest to history's shared store itself, as an object under `revoked`. A recovery takes those from every store that it reads.
+`TestARecoveryKeepsARevocationThatWasMadeWhileHistoryWasDown` has lost its mark. The fix costs one small object for each such key.
+
+The command still only warns if there is no shared store, or its machine can't write there. Nothing that outlasts the loss of all disks has then heard of the revocation, just as with the transactions of [bug 107](bug-107-what-no-disk-has.md).

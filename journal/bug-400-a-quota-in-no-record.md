@@ -32,3 +32,7 @@ It stops as forked, and undoing the edit mends that. Only its last batch could c
 
 ## Still open
 The fix does not cover an earlier release's first 20 s. `TestAnEditOfTheAnonymousQuotaChangesNoBatchOfAnEarlierRelease` shows that, and is expected to fail.
+
+That test can't pass under any rule. An earlier release wrote the same record whether its file allowed deployments or not, and gave two different batches. Old batches must not change, so the new binary must give both from that record too.
+To keep the quota in the folder from the first start on does not help, as the edit comes before that start. The relay's archive has the old batches, and is what stops the log as forked. To try both quotas against it would spare the operator undoing the edit,
+but not mend the last batch, which after a reboot is in no file of any sequencer.

@@ -330,7 +330,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [323](bug-323-numbers-that-outgrow-tools.md) | A void's nonce is its position; other numbers that outgrow tools | fixed |
 | [324](bug-324-future-blocks-were-known.md) | Future blocks' hashes and PREVRANDAO are known in advance | fixed |
 | [325](bug-325-an-impossible-range-of-logs.md) | eth_getLogs answers an impossible range with an empty list | fixed; some libraries' watchers still miss or repeat events |
-| [326](bug-326-a-recovery-revives-keys.md) | A recovery revives revoked keys | fixed, but for a revocation while history is down: [known issue](../docs/known-issues.md) |
+| [326](bug-326-a-recovery-revives-keys.md) | A recovery revives revoked keys | fixed |
 | [327](bug-327-away-is-not-damaged.md) | A store that is away is taken for damaged | fixed |
 | [328](bug-327-away-is-not-damaged.md) | Buckets failed with scoped keys, at Google's endpoint and with a role, and kept abandoned uploads | fixed |
 | [329](bug-329-a-restart-loses-filters.md) | A filter is lost when the only gateway restarts | fixed |
@@ -375,7 +375,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
 | [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
 | [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed, but for earlier releases' stores: [known issue](../docs/known-issues.md) |
-| [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed, but for a log that an earlier release founded so: [known issue](../docs/known-issues.md) |
+| [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [418](bug-418-a-ready-history-node-had-read-nothing.md) | Replacing a history disk by the manual deleted the only good copy | fixed |
 | [419](bug-419-an-old-file-takes-a-live-folder.md) | With an old cluster file, a host took an archive host's folder, and pruned it | fixed |

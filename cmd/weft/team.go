@@ -35,10 +35,16 @@ func teamCommand() *cobra.Command {
 
 // onNetwork gives a command the flags that name a network, a connection to it, and a time limit.
 func onNetwork(cmd *cobra.Command, run func(context.Context, *peers.Network, []string) error) *cobra.Command {
+	return onNetworkAt(cmd, func(ctx context.Context, n *peers.Network, _ string, args []string) error { return run(ctx, n, args) })
+}
+
+// onNetworkAt also gives the path of the cluster file.
+func onNetworkAt(cmd *cobra.Command, run func(context.Context, *peers.Network, string, []string) error) *cobra.Command {
 	var target checkedNetwork
 	target.addFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		n, err := node.Dial(cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir)))
+		path := cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir))
+		n, err := node.Dial(path)
 		if err != nil {
 			return err
 		}
@@ -48,7 +54,7 @@ func onNetwork(cmd *cobra.Command, run func(context.Context, *peers.Network, []s
 		if err := health.AwaitLeader(ctx, n, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
-		return run(ctx, n, args)
+		return run(ctx, n, path, args)
 	}
 	return cmd
 }
@@ -149,7 +155,7 @@ func teamRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a team's API keys, and close their connections; its contracts stay", Args: cobra.ExactArgs(1)}
 	cmd.Long = cmd.Short + ".\nOnce this has succeeded no gateway honours those keys. It takes " + protocol.Lease.String() + " if a gateway is down or cut off."
 	id := cmd.Flags().String("key", "", "revoke only the key with this ID")
-	return onNetwork(cmd, func(ctx context.Context, n *peers.Network, args []string) error {
+	return onNetworkAt(cmd, func(ctx context.Context, n *peers.Network, clusterFile string, args []string) error {
 		if args[0] == cluster.Anonymous {
 			return errors.New("the anonymous team has no key: to stop its transactions, set its --gas to 0")
 		}
@@ -165,7 +171,7 @@ func teamRevokeCommand() *cobra.Command {
 		if len(lapsed) > 0 {
 			cmd.PrintErrf("No confirmation from %s, whose lease has run out. Such a gateway takes no key until it reaches the leader.\n", strings.Join(lapsed, ", "))
 		}
-		if err := teamadmin.Seal(ctx, n); err != nil { // the keys are dead all the same
+		if err := teamadmin.Preserve(ctx, n, clusterFile, args[0], keys); err != nil { // the keys are dead all the same
 			cmd.PrintErrf("Until history has sealed this, a recovery after the loss of all disks would bring the keys back: %v.\n", err)
 		}
 		return nil

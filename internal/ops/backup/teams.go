@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer"
 )
@@ -42,6 +43,15 @@ func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, e
 		}
 		if leftOut != nil {
 			p.Log.Warn("going without teams that were added after a gap in history: add them again", "teams", leftOut)
+		}
+	}
+	for _, store := range p.stores {
+		revocations, err := teamadmin.Preserved(ctx, store)
+		if err == nil && revocations != nil {
+			teams.Export, _, err = sequencer.UpdateTeams(teams.Export, revocations)
+		}
+		if err != nil {
+			return teams, fmt.Errorf("reading the revoked keys in %v: %w", store, err)
 		}
 	}
 	head := p.ledger.Head

@@ -52,7 +52,6 @@ func TestARecoveryKeepsARevocationThatHasJustBeenMade(t *testing.T) {
 }
 
 func TestARecoveryKeepsARevocationThatWasMadeWhileHistoryWasDown(t *testing.T) {
-	known.Bug(t, 326).FailsWith("the revoked key gets: <nil>")
 	revokeAndLoseAllDisks(t, func(n *testnet.Net) {
 		n.Do(launch.Kill, "history-0")
 		n.Operate("team", "revoke", "payments")
