@@ -27,7 +27,7 @@ func TestABareQuorumOutlivesRebootsAndOldDisks(t *testing.T) {
 			w.pledges = true
 			w.script = func() {
 				w.clients.planTraffic()
-				for w.runUntil(time.Second); w.now < busyTime+healingTime/2; {
+				for w.runUntil(time.Second); w.now < 3*busyTime; {
 					if w.rebootInABareQuorum() {
 						recovered.Add(1)
 					}

@@ -159,8 +159,8 @@ func (w *world) play() {
 	}
 	w.runUntil(busyTime)
 	w.heal()
-	for w.unfinished() != "" {
-		if w.now >= busyTime+healingTime {
+	for healed := w.now; w.unfinished() != ""; { // a script's faults may outlast busyTime
+		if w.now >= healed+healingTime {
 			failf("no progress: %v after the last fault, %s", healingTime, w.unfinished())
 		}
 		w.runUntil(w.now + 50*ms)
