@@ -173,7 +173,7 @@ No pledge is made before rules 3, since the second release would ignore it.
 
 **Tests.** `TestSequencersRebootInTurnWhileAMinorityIsDead` has real processes, and fails without the fix. `consensus/pledge_test.go` has the attacks, and random runs with old disks, moves, late messages and changes of voters.
 `TestABareQuorumOutlivesRebootsAndOldDisks` runs a whole network in `lab/sim`. Both passed their checks of safety: 500 runs of consensus, in which 1,749 lives relied on a pledge, and 200 of the whole network.
-One of those 200, seed 75, missed its deadline for progress, since a gateway still waited for the block that it had predicted a transaction for. The log had recovered.
+One of those 200, seed 75, missed its deadline for progress, since a gateway still waited for the block that it had predicted a transaction for. The log had recovered, and with a longer deadline all ended 31 s after the last fault.
 Nine conditions were taken out in turn, and five made a test fail. Two more have had tests written since. The pledge's term, and the ban during a change of voters, rest on the argument alone.
 
 **Cost.** Each sequencer sends each other ten small messages a second, and calls up to 12 other nodes twice a second. A voter that returns takes part one round trip later.

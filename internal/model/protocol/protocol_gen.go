@@ -5,7 +5,6 @@ package protocol
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
