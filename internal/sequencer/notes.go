@@ -57,7 +57,7 @@ func (b *notebook) open(env *node.Env, empty bool) error {
 	hasToken := !errors.Is(err, fs.ErrNotExist)
 	roster, _ := env.Roster()
 	founding := hasToken && empty && roster.Log == 0 && env.TakesToken(content)
-	if b.Keepers == nil {
+	if b.Keepers == nil || founding { // an earlier start may have lacked the token
 		b.change(func(n *notes) { n.Keepers = presumedKeepers(env, founding || n.MayFound) })
 	}
 	if !hasToken {
