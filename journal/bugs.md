@@ -439,6 +439,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [479](bug-479-a-relay-on-a-narrow-line.md) | A relay on a narrow line never caught up | fixed |
 | [480](bug-480-a-roles-token-went-to-any-store.md) | A cloud role's token went to any store | fixed |
 | [493](bug-493-copies-fill-a-slow-link.md) | Copies of one large record filled a slow link, and the log stopped | fixed |
+| [496](bug-496-a-backlog-holds-up-its-clients-other-calls.md) | A client's backlog in the lane holds up its calls of other contracts | open |
 | [481](bug-481-one-transaction-stopped-a-filter.md) | One transaction's logs stopped a filter for good | fixed |
 | [482](bug-482-events-got-sends-refused.md) | A stranger's events got a subscriber's sends refused | fixed |
 | [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |

@@ -35,6 +35,11 @@ func TestTheBoundsOnWaitsHoldOnOneCore(t *testing.T) {
 		t.Fatal("setting up:", err)
 	}
 	v := judgeRecord(r, 1)
+	for _, id := range []string{"P1", "P2", "P3", "P4", "P6", "R1", "B1", "E1"} { // which the mark must not excuse
+		if v.of[id].broken > 0 {
+			t.Fatalf("an answer was wrong, against %s: %q", id, v.of[id].examples)
+		}
+	}
 	if broken := v.broken(true); len(broken) > 0 {
 		v.print(t.Output(), false)
 		t.Errorf("broken: %v", broken)

@@ -32,9 +32,7 @@ func runRandom(t *testing.T, seed uint64, o options, reached ...string) {
 		sc := must(chosen(map[bool]string{false: "random", true: "abuse"}[o.abuser]))[0]
 		o.scale, o.workload.Rate = cmp.Or(o.scale, 0.5), cmp.Or(o.workload.Rate, 100)
 		r := performed(t, sc, seed, o)
-		if o.binary != "" {
-			r.Faults = append(r.Faults, &Fault{What: "a planted bug may cost time, though every call must end", Class: severe, Outside: true, Ended: time.Hour})
-		}
+		r.Untimed = o.binary != "" // a planted bug may cost time
 		v := kept(t, r)
 		for _, what := range append(reached, heldVoids, laneOffers) {
 			if v.totals[what] == 0 {

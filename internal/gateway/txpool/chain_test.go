@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 // Every eleventh mint does what its earlier runs did not, and so spoils those behind it in the lane's chain.
@@ -110,4 +111,16 @@ func TestAListThatOnlyTheLaneMeetsIsLoadedInPages(t *testing.T) {
 	n.heat(entry.Key{Address: nft})
 	atMost(n, "the longest wait", longestOf(n.burst("client", 4, nft, nil)), promptly)
 	n.isLeftEmpty()
+}
+
+// Only the overloaded flow should wait, and not its client's calls of other contracts.
+func TestAClientWithManyUnfinishedAttemptsStillCallsAnotherContract(t *testing.T) {
+	known.Bug(t, 496).FailsWith("in vain until a transaction is answered")
+	n := startHot(t, setup{})
+	n.perGas, n.lane.holdAnswers[coreWork] = 0, true
+	for range 30 {
+		n.burst("client", 400, hot, nil)
+		n.pass(15 * ms)
+	}
+	n.gateways[0].takeFrom("client", n.newAccount().into(0, 0)).runs(promptly)
 }

@@ -23,3 +23,9 @@ func (p *Pool) KeptKeys() (count int) {
 
 // RequestsOf returns those that wait for a transaction.
 func (p *Pool) RequestsOf(hash common.Hash) []*Request { return slices.Clone(p.find(hash).requests) }
+
+// HearOfTakenNonce is an answer of the log's that a transaction's nonce has had an attempt, though the sender's next has not moved.
+func (p *Pool) HearOfTakenNonce(hash common.Hash) {
+	j := p.find(hash)
+	p.raiseFree(j.sender, j.tx.Nonce+1)
+}

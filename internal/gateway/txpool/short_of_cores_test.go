@@ -33,4 +33,5 @@ func TestAFloodOfSlowRunsLeavesGapsInALaneThatIsShortOfCores(t *testing.T) {
 	if median > 60*ms {
 		t.Error("most waited for a whole run of the flood's")
 	}
+	atMost(n, "the longest wait", longest, 500*ms)
 }

@@ -57,11 +57,8 @@ func compareReads(t *testing.T, n *testnet.Net, cheap, costly []byte) {
 		return longest, cpu
 	}
 	control, controlCPU := flood("control", cheap)
-	if control > allowed/2 {
-		t.Skip("the machine is too busy to tell")
-	}
 	longest, cpu := flood("attack", costly)
-	if longest > allowed {
+	if longest > allowed && control <= allowed/2 { // or else the machine is so busy that only the CPU time tells
 		t.Errorf("another team's transaction waited for %v; beside as many cheap reads the longest wait was %v", longest.Round(time.Millisecond), control.Round(time.Millisecond))
 	}
 	if cpu-controlCPU > allowedCPU {

@@ -45,6 +45,11 @@ func TestDamageInABucketThatNoRestoreNeedsDoesNotStopARecovery(t *testing.T) {
 
 // The network has been idle since the backup, so the damaged segment has no position that a restore needs.
 func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
+	t.Run("whether or not an index covers it", func(t *testing.T) { damageEmptyBlocks(t, false) })
+	t.Run("before any does", func(t *testing.T) { damageEmptyBlocks(t, true) })
+}
+
+func damageEmptyBlocks(t *testing.T, isUnmerged bool) {
 	store := objectstest.Bucket(t)
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: store})
 	backup, counter := n.backUpACall()
@@ -55,6 +60,18 @@ func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T)
 
 	listed, zero := n.segmentsIn(store)
 	zero(listed[len(listed)-2])
+	if isUnmerged {
+		damaged, _ := segment.ParseRef(listed[len(listed)-2].Name, 0)
+		bucket, err := objects.Open(store)
+		n.Must(err)
+		indexes, err := bucket.List(t.Context(), segment.Indexes, "")
+		n.Must(err)
+		for _, o := range indexes {
+			if index, _ := segment.ParseRef(o.Name, 0); index.LastBlock >= damaged.FirstBlock {
+				n.Must(bucket.Delete(t.Context(), o.Name))
+			}
+		}
+	}
 	n.recoverFrom(backup)
 	n.count(counter)
 	n.expectCount(counter, 2)
