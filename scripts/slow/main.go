@@ -3,7 +3,7 @@
 // Command slow runs the slow tests: those in files with the build tag "slow", which start whole networks of real processes.
 // scripts/slow.sh says how to call it.
 //
-// Many of these tests give a node only seconds to do something, so they must not starve each other. Each runs on a set of four cores.
+// Many of these tests give a node only seconds to do something, so they must not starve each other. Each runs on a set of four cores, and a few on two sets.
 // Most of them mostly wait, and share their set with another that does. costs.txt says which those are, and which tests to begin with.
 package main
 
@@ -78,7 +78,7 @@ func run(pattern string, record bool) error {
 	}
 
 	count, failures := map[string]int{}, ""
-	for r := range schedule(tests, sets, func(t *test, cores string) result { return t.run(work, cores) }) {
+	for r := range scheduleAll(tests, sets, func(t *test, cores string) result { return t.run(work, cores) }) {
 		fmt.Printf("%s %v (%.0f s)%s\n", r.verdict, r.test, r.took.seconds, r.note)
 		switch count[r.verdict]++; r.verdict {
 		case "failed":

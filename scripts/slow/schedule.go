@@ -31,12 +31,35 @@ var unknownCost = cost{seconds: 60, cpuSeconds: 60 * coresInSet}
 // needsIdleCores matches tests that use little CPU, but whose nodes time each other. A neighbour's burst of work would slow the wrong node.
 var needsIdleCores = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog`)
 
+// needsTwoSets matches tests that bound waits under a load which nearly fills four slow cores.
+var needsTwoSets = regexp.MustCompile(`^Test(CallsThatReadTheBlockDoNotStopARealLane|ALoneEntry|RandomFaultsBesideTheAbuser|ADappBesideAStranger|Indexers)$`)
+
 // shares is how much of its set a test takes. Two tests share a set only if each keeps under 15% of it busy, on average.
 func (t *test) shares() int {
 	if t.expected.cpuSeconds/t.expected.seconds < 0.15*coresInSet && !needsIdleCores.MatchString(t.name) {
 		return wholeSet / 2
 	}
 	return wholeSet
+}
+
+// scheduleAll runs the tests that need two sets, and then the others.
+func scheduleAll(tests []*test, sets []string, run func(t *test, cores string) result) iter.Seq[result] {
+	var pairs []string
+	for pair := range slices.Chunk(sets, 2) {
+		if len(pair) == 2 || pairs == nil {
+			pairs = append(pairs, strings.Join(pair, ","))
+		}
+	}
+	return func(yield func(result) bool) {
+		for stage, cores := range [][]string{pairs, sets} {
+			isOfOtherStage := func(t *test) bool { return needsTwoSets.MatchString(t.name) != (stage == 0) }
+			for r := range schedule(slices.DeleteFunc(slices.Clone(tests), isOfOtherStage), cores, run) {
+				if !yield(r) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // schedule runs each test on a set of cores that has room for it, the longest tests first, and yields the results as they come.

@@ -41,3 +41,16 @@ func TestEachTestRunsOnceAndABusyTestHasItsCoresToItself(t *testing.T) {
 		}
 	})
 }
+
+func TestATestThatNeedsTwoSetsGetsThemIfThereAreTwo(t *testing.T) {
+	for want, sets := range map[string][]string{"0": {"0"}, "0,1": {"0", "1", "2"}} {
+		got := map[string]string{}
+		tests := []*test{{name: "TestOther", expected: unknownCost}, {name: "TestIndexers", expected: unknownCost}}
+		for r := range scheduleAll(tests, sets, func(t *test, cores string) result { return result{test: t, note: cores} }) {
+			got[r.name] += r.note
+		}
+		if got["TestIndexers"] != want || got["TestOther"] != "0" {
+			t.Errorf("of the sets %v, the tests got %v", sets, got)
+		}
+	}
+}
