@@ -26,7 +26,7 @@ func TestARecoveryGivesALostTeamsNumberToNoOtherTeam(t *testing.T) {
 	n.Until("the backup has a later segment", func() bool {
 		n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
 		segments := refsIn(store, segment.Segments)
-		return segments[len(segments)-1].FirstBlock > blockOf(filled)
+		return len(segments) > 0 && segments[len(segments)-1].FirstBlock > blockOf(filled)
 	})
 	n.Stop()
 	n.Must(os.RemoveAll(n.store()))
