@@ -20,3 +20,7 @@ We first also doubled the patience after each round of failures. But a stopped l
 ## Cost, and what is left
 Just after slow pages, a source that hangs is left later: after twice a page's time. A first page must still come within 2.25 s, which takes 8 Mbit/s.
 The tester read similar fixed deadlines in history's follower and in a host's copying of results. They are 3 and 5 s, and were not tried.
+
+## Under 8 Mbit/s
+A tester of the fix showed that limit: at 6 Mbit/s a relay that had missed 3 MB was not ready after 100 s. Once every source has failed, the relay now waits for as long as bytes keep arriving.
+Before that it keeps its deadline, so that it still leaves one slow source for a quick one. `TestARelayCatchesUpOverALineOf4Mbit` fails without the fix.

@@ -70,7 +70,11 @@ func (t *tailer) fetch(ctx context.Context) error {
 	source := slices.MinFunc(sources, func(a, b *peers.Member) int { return t.shunned(a).Compare(t.shunned(b)) })
 	// If every source has failed, the fault may lie with a slow link. A page that is given up still crosses that link, in the way of the next.
 	rounds := min(t.failures/len(sources), 8)
-	call, cancel := context.WithTimeout(ctx, max(sourcePatience, 2*t.pageTime)+sourcePatience*time.Duration(rounds))
+	limit := context.WithTimeout // a source that only trickles is left for a better one
+	if rounds > 0 {
+		limit = source.Peer.WhileArriving
+	}
+	call, cancel := limit(ctx, max(sourcePatience, 2*t.pageTime)+sourcePatience*time.Duration(rounds))
 	defer cancel()
 	due, began := t.due.Load(), time.Now()
 	reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: t.recent.end().Seq})
