@@ -26,3 +26,4 @@ While the log was full, before and after a restart of the sequencer and both gat
 Every saved one then ran once without being sent again, and one that had been refused did not run. The test fails without the fix. A change of leader at the bound was only read.
 
 This page had said that it takes more than eight gateways to reach the bound. One client did it: see [bug 196](bug-196-one-client-fills-the-log.md).
+What is left of it is listed under that bug.

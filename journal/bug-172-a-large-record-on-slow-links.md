@@ -40,3 +40,6 @@ A tester found [bug 211](bug-211-a-lone-slow-leader-keeps-the-lead.md) in this f
 - A leader that was being borne was cut off, killed, paused or deafened. The next receipt came after 0.3, 1.2, 1.9 and 2.2 s. What it has already sent goes on arriving, and counts as a sign of it.
 
 Only read: no read relies on time, and a filter's lease counts blocks. No older leader was tried. `TestALargeRecordIsSavedOverSlowLinks` fails without the fix.
+
+## Still open
+A follower passes on no gateway's calls, so a gateway that reaches only followers stays cut off unless the lead moves. `TestAGatewayThatReachesOnlyFollowersIsServed` is expected to fail. No fix was tried.

@@ -1,6 +1,6 @@
 # Bug 174: the authority's key can't be revoked
 
-**A limit, and no longer listed as a bug:** nodes may not lie, and whoever has `ca.key` can be any node.
+**Open:** nodes may not lie, and whoever has `ca.key` can be any node.
 
 ## How it showed
 The operators' guide admitted it, and the reviewer of the known limits listed it. It is still so. After `weft operator replace`, a copy of `ca.key` made a newer certificate, which added a team.
@@ -20,3 +20,7 @@ A second developer attacked the argument, and it holds for a network with one se
 - **The log lists each certificate that it accepts,** so that a newly signed one is of no use. Then an operator who has lost the certificate could not get back in, and a thief who took the folder has that certificate too, and may use it first.
 
 A third look agreed. The thief and the operator hold the same secret, so whatever one can send the other can, and no node can prefer either. A threshold of several keys only moves the question to the theft of that many.
+
+## Listed again
+The argument shows only that no message can replace the authority. The operator also has the machines, so nodes could trust two authorities while each gets a new certificate, in rolling restarts. That was not built.
+`TestACopyOfTheAuthoritysKeyCanBeShutOutOfARunningNetwork` is expected to fail.

@@ -15,3 +15,6 @@ That of bug 301. `SubmitRequest` is also the form in which the log holds reports
 
 ## Cost
 None. A lane is still trusted with the payers and the growth in its submissions and settlements, as it is with their signatures.
+
+## Still open
+The log takes a gateway's word for a transaction's sender, so whoever breaks into one can send as anybody. Sequencers would have to check each signature, which was not tried. `TestAGatewayCannotSendAsAnybody` is expected to fail.

@@ -115,3 +115,7 @@ A server looks at its list again before a reply leaves, so a request that was un
 
 The seed is not announced ahead, since an attempt that has read its block is placed only under the ancestry that it saw. So each change costs such attempts one more prediction, and every entry 34 bytes for 256 blocks.
 `TestARemovedGatewaysSeedGivesNoLaterMix` and `TestEachBlockHasTheNewestSeed` fail without the fix.
+
+## Bug 343 stays open
+No run may have a mix before its block begins, which needs a new rule for transactions whose keys follow it. That was not tried.
+`TestNoGatewayKnowsAMixBeforeItsBlock` is expected to fail. It shows the cause, and not a client's way to the value.

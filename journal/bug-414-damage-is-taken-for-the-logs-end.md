@@ -56,3 +56,4 @@ A reviewer of the open limits listed three, and a developer showed each in a tes
 **Cost.** One more small write, without a sync, for each write of the log; not measured. Calldata can imitate records, so at a start without `end` it could make a whole log pass for damaged. That is a wait, and no loss.
 
 **Left.** With both copies of `end` gone, or in a file that an earlier release wrote last, a log that has lost only its tail is byte for byte one that a crash has torn.
+`TestDamageToAnEarlierReleasesLastRecordIsNoticed` is expected to fail.

@@ -181,3 +181,6 @@ And there is one new wait: A returns just as C goes, and B reaches none of its n
 
 **Still open,** with the same marked tests: B reboots before it has pledged, as when all lose power at once; a holder or notary restarts along with B; B restarts twice before it has recovered; or processes all restart together.
 With only three machines no fix exists: the two stories then differ only on A's machine and B's, unless A and B may never go on without C.
+
+A tester met one of the open cases in plain use: `weft node add` was killed, and then the only voter, which waited for the learner until `give-up`.
+To let its memo alone end that wait was considered, and not built. A voter that has grown the network on another machine, and returns to its old one, would then lead a second log where it now waits.

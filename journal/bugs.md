@@ -176,9 +176,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [169](bug-169-a-new-groups-lost-snapshot.md) | A recovery left a new group's lost snapshot in use | fixed |
 | [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
-| [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
+| [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed, but for a gateway that reaches only followers: [known issue](../docs/known-issues.md) |
 | [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed, but for an old certificate at a node that hears nobody |
-| [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | [a stated limit](../docs/promises.md#limits-of-the-promises) |
+| [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | open: [known issue](../docs/known-issues.md) |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
 | [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | open |
@@ -315,7 +315,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [308](bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | fixed |
 | [309](bug-309-unknown-hashes-and-empty-positions.md) | An unknown hash as `fromBlock`, and an empty position, got an answer and no error | fixed |
 | [310](bug-310-an-old-copy-laid-over-a-folder.md) | An old copy laid over a host's folder made it serve other contracts' code | fixed |
-| [311](bug-311-a-lane-could-report-usage.md) | A lane's certificate could report usage, or move a filter's cursor | fixed |
+| [311](bug-311-a-lane-could-report-usage.md) | A lane's certificate could report usage, or move a filter's cursor | fixed, but a gateway is trusted with senders: [known issue](../docs/known-issues.md) |
 | [312](bug-312-a-restore-destroyed-old-state.md) | `weft restore` replaced an archive host's store by a pruned one, and a second run deleted it | fixed |
 | [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | fixed, but [open](../docs/known-issues.md#for-operators) for a second copy of a backup |
 | [314](bug-314-commands-overwrote-others-files.md) | `weft backup` took over any folder, and `weft certs` replaced the authority's key if `ca.crt` was missing | fixed |
@@ -347,7 +347,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [340](bug-333-zones-and-shared-machines.md) | A false zone can't be corrected as documented | fixed |
 | [341](bug-326-a-recovery-revives-keys.md) | A repeated recovery misses a late survivor's revocation | fixed |
 | [342](bug-175-most-clocks-ahead.md) | weft time confirm succeeds without effect | fixed |
-| [343](bug-324-future-blocks-were-known.md) | A void attempt's claims showed guesses that were learnt from a future block's mix | fixed |
+| [343](bug-324-future-blocks-were-known.md) | A void attempt's claims showed guesses that were learnt from a future block's mix | fixed, but other ways are left: [known issue](../docs/known-issues.md) |
 | [344](bug-344-the-block-after-the-latest.md) | A range from the block after the latest is refused on a busy network | fixed |
 | [345](freezing-version-1.md) | A node beside the first release was told that adjacent releases work together | fixed |
 | [346](bug-145-accounts-are-not-exact.md) | A team that had made room was refused while one replica was down | fixed, but for a whole group that is down: [known issue](../docs/known-issues.md) |
@@ -373,7 +373,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
 | [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
-| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
+| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed, but for the end of an earlier release's file: [known issue](../docs/known-issues.md) |
 | [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed, but for earlier releases' stores: [known issue](../docs/known-issues.md) |
 | [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |

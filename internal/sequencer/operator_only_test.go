@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/lab/known"
 )
 
 func TestOnlyTheOperatorBeginsOrCancelsAMove(t *testing.T) {
@@ -65,5 +66,12 @@ func TestASubmissionCarriesNoReportOrCursor(t *testing.T) {
 		if reply, err := protocol.Submit.Call(t.Context(), g.Dial("lane-0").Leader().Peer, request); rpc.CodeOf(err) != rpc.Denied {
 			t.Errorf("%s: got %+v, %v", what, reply, err)
 		}
+	}
+}
+
+func TestAGatewayCannotSendAsAnybody(t *testing.T) {
+	known.Bug(t, 311).MayFailWith("nobody has signed")
+	if g := newGroup(t, cluster.Shape{Sequencers: 1}, Run); g.try(patience) == nil {
+		t.Error("the log has saved a transaction that nobody has signed")
 	}
 }

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/lab/known"
 )
 
 func (m *model) must(err error) {
@@ -166,5 +168,17 @@ func TestAPageThatTheSnapshotCoversLosesNothing(t *testing.T) {
 				t.Fatalf("page %d: the log was %s, and is %s; forgot: %t", page, want, m.describe(), m.log.forgot)
 			}
 		}
+	}
+}
+
+// An earlier release wrote no watermark, so this is byte for byte a write that a crash has torn.
+func TestDamageToAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
+	known.Bug(t, 414).FailsWith("passes for whole")
+	m, fs := steady(t, 10)
+	m.must(errors.Join(fs.Remove(dir+"/"+watermarkFile), fs.Remove(dir+"/"+spareWatermarkFile)))
+	data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
+	data[len(data)-1] ^= 1
+	if m.open(fs); !m.log.forgot {
+		t.Error("the log lacks its last entry, and passes for whole")
 	}
 }

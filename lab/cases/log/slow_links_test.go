@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -95,4 +96,20 @@ func TestASlowLeaderThatIsBorneHandsOverPastItsBacklog(t *testing.T) {
 
 func large() *types.Transaction {
 	return sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000))
+}
+
+// Each gateway reaches a majority of the sequencers, so no change of leader serves them all.
+func TestAGatewayThatReachesOnlyFollowersIsServed(t *testing.T) {
+	known.Bug(t, 172).MayFailWith("gets no receipt")
+	shape := tiny
+	shape.Gateways = 3
+	n := start(t, devnet.Config{Shape: shape}, testnet.WithLinks)
+	for i := range 3 {
+		n.Links.Part([]string{fmt.Sprint("gateway-", i)}, []string{fmt.Sprint("sequencer-", i)})
+	}
+	for i := range 3 {
+		if _, err := n.sendUntil(i, 10*time.Second, counterCall(i, 0)); err != nil {
+			t.Fatalf("gateway-%d gets no receipt: %v", i, err)
+		}
+	}
 }
