@@ -31,3 +31,7 @@ Hosts that neither a gateway nor a sequencer reaches still count as down. A gate
 ## The first 6 s
 A gateway now begins as not ready, until the first host answers it, or it finds that the only group is down for all. `TestAGatewayThatHasNeverReachedAHostIsNotReady` lost only its mark.
 A gateway that starts before the hosts is ready up to a second later than they are.
+
+## A regression: not ready as the only group returned
+A tester paused the only group for 8 s. After 3 of 8 such pauses the gateway failed its check for a second: a sequencer had reached the group first, which looked like a cut.
+An outage now excuses one more round. `TestTheOnlyGroupsReturnIsNotTakenForACut` checks only that rule. On real processes the fault shows by chance.

@@ -25,12 +25,23 @@ func readyWhileHostsAnswer(ctx context.Context, env *node.Env) {
 		}
 		return ""
 	})
+	var only outage
 	go env.WatchHosts(ctx, func() { hasReached.Store(true) }, func(silent int) {
-		isSilent := silent >= silentRounds || !hasReached.Load()
-		isExcused := isSilent && env.Network.Groups() == 1 && !anotherReachesHosts(env.Network)
+		isSilent := silent >= silentRounds-1 || !hasReached.Load()
+		isExcused := only.excuses(isSilent && env.Network.Groups() == 1 && !anotherReachesHosts(env.Network))
 		isDownForAll.Store(isExcused)
 		cutOff.Store(silent >= silentRounds && !isExcused)
 	})
+}
+
+// An outage of the only group excuses a gateway for one more round, since another node may see the group's return first.
+type outage struct{ wasDown bool }
+
+// excuses is called once in each round.
+func (o *outage) excuses(isDown bool) bool {
+	isExcused := isDown || o.wasDown
+	o.wasDown = isDown
+	return isExcused
 }
 
 func anotherReachesHosts(n *peers.Network) bool {
