@@ -163,6 +163,9 @@ func TestNoLogsIndexPasses16Bits(t *testing.T) {
 
 // Together they have 80 MB of logs as JSON.
 func TestNoBlocksLogsPassAReply(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it hashes hundreds of megabytes")
+	}
 	for name, isHot := range map[string]bool{"direct": false, "lane": true} {
 		t.Run(name, func(t *testing.T) {
 			loud, p := addressIn(0, "loud"), program.New()
