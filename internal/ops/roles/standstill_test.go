@@ -220,10 +220,10 @@ func TestAWipedSequencerWaitsForMostListedNodes(t *testing.T) {
 	l.meet(keepers...)
 	l.stop(keepers...)
 	for _, name := range l.sequencers {
-		l.says("", l.sequencers...)
 		l.putBack(map[string]vfs.FS{name: vfs.NewCrashableMem()})
+		l.says("", l.sequencers...)
+		l.saveOnAll() // or the next would make a majority that has restarted since the log last grew
 	}
-	l.says("", l.sequencers...)
 	l.putBack(l.stop(l.sequencers...))
 	l.until("the leader waits", func() bool {
 		return slices.ContainsFunc(l.sequencers, func(name string) bool { return strings.Contains(l.envs[name].NotReady(), "nodes that keep data") })
