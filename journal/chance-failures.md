@@ -23,6 +23,47 @@ No limit, workload or seed has changed. All but the first failed only in runs of
 | `TestAReplacedOperatorIsRefused` | The leader changed while it added a team, and the resend got "exists already". The log knows a resend by its new key, and the test sent none | It sends a key, as the command does |
 | `TestRandomFaultsBesideTheAbuser` | A poll may end before a transaction whose events don't fit. If that is its block's first, the block's opening log is left to the next poll too, and the judge called that a skip | Opening logs may wait with the transaction that follows them. The next poll must still give them |
 
+## A hunt for the next ones
+
+Running the tests again finds little, since each fails seldom. So the lighter slow tests, about 240, were run under three disturbances, with 9 to 16 networks on four or five cores:
+
+| Disturbance | What it finds |
+|---|---|
+| A program holds a random process of the test for up to 0.5 or 0.7 s, again and again. It uses `ptrace`, which does not undo a test's `SIGSTOP` | A set-up that assumes that a node has been quick |
+| `lab/testnet` is patched to sleep for up to 0.9 s around each fault and each wait | A test that must be quick itself |
+| The crowding alone | Faults of the product |
+
+Thirty-nine heavier tests ran once, two at a time on four cores beside other work. The planted bugs, `e2e`, the large move and the overload were left out.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestALargeTransactionIsSavedOverSlowLinks` | [Bug 493](bug-493-copies-fill-a-slow-link.md) | Fixed. The test is unchanged |
+| `TestGivingUpASequencerThatTheClusterFileLacks` | Three voters now wait only 300 ms for one sequencer that never ran. The test passed only by looking in time, and its command had nothing to do | Two never ran. `waitsFor` demands that a wait lasts, so no other test can pass that way |
+| `TestARepeatedRecoveryDoesNotPreferADeposedLeadersLongerLog` | The deposed leader had 600 ms to append more than the others would later, in one of three tries | Its followers' disks hang, so it leads until it has 600 more. There is one try |
+| `TestAMajorityThatForgetsWaitsForThePausedOther` | It had 300 ms between pausing the leader and wiping the others. After that they had saved records that nobody kept, and the log rightly stopped | It pauses them first |
+| `TestOrphansEndThoughAGatewayIsCutOffFromTheHosts` | A gateway that had just been held up had nothing under way when it was killed | It is killed once the log shows many |
+| `TestStatusFailsWhileNoTransactionGetsThrough` | It waited until a gateway that reaches no host was ready, which was bug 263 | It waits until that hears the log |
+| `TestAKillAmidReplacingRecords` | Once, under stalls of 0.7 s, the write that it waits for never came. Probably the new leader lost its term within that second | **Left** |
+| `TestALoneEntry` | On crowded cores, a heavy transaction took 1.58 s of an allowed 1.5. Its record was not kept | It has eight cores. **Not traced** |
+
+## Older failures
+
+**`TestCallsThatReadTheBlockDoNotStopARealLane` fails at will on two cores:** in three runs of three. The lane's walks are not to blame: they made 147 of its 1,200 runs.
+The network simply needs more than the 84 s of CPU that it gets in time. A lane that is 2 s behind is also [passed](bug-185-a-healthy-lane-is-passed.md), and then both gateways run its queue too, on the same cores.
+With passing switched off, 8 and 0 batches were unanswered, against 26 and 12. So this is [bug 302](bug-302-waits-on-too-few-cores.md), which stays open. The test now has eight cores.
+
+| Failure | What was tried |
+|---|---|
+| `links`, `lanes` and `ranges` with seed 4402, and `restore` and `sleepers` with 4401, in [the check of version 2](checks-of-version-2.md) | Each ran once on four cores of its own, without `-strict`, and passed. The longest waits of the kinds that had failed were 1.7, 1.4, 0.5, 0.5 and 0.4 s. That points to the machine, but the code has changed too, so **no cause is shown** |
+| The other scenarios of seeds 4402, 211, 83 and 41, and `promises.sh loopback` | Not run again |
+| R4, twice beside the abuser | It fits bug 352, a mistake of the judge's. Without the records that can't be shown |
+| One payment of 935 was refused | It fits bug 180, which has since been shown and fixed |
+| `TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut` | It passed 9 disturbed runs |
+| Three voids after 300 creations that each followed another nonce | Such nonces go to the lane, so it fits bug 282, which is fixed. Not run again |
+| Simulated seeds 9728 and 24, and the waits of early builds | Not tried: those seeds give other runs now, and those builds are gone |
+| `TestIndexers`, `TestADappBesideAStranger` and `TestRandomFaultsBesideTheAbuser` fail on busy cores | Each has eight cores to itself |
+| `TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery` met its hard case only by chance | A second case deletes the indexes that cover the segment, and passes |
+
 ## Cores
 
 To fit CI into fifteen minutes, up to four networks had shared a set of four cores, and the race detector had a quarter of the machine. A network is busiest as it starts, so four that started together could hold each other up for seconds.
@@ -52,5 +93,3 @@ Each ran on a fresh clone, on 32 cores that other work was using too. Every fail
 | `5540f4a6` | 25 min | The marked test of bug 177 | It passed by chance: see above |
 
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised.
-
-Still untraced: the one failure of `TestCallsThatReadTheBlockDoNotStopARealLane`, and the failures of [the check of version 2](checks-of-version-2.md).

@@ -147,7 +147,7 @@ func TestStatusFailsWhileNoTransactionGetsThrough(t *testing.T) {
 	counter := n.deployCounter()
 	etc := n.settingsThatMiss(cluster.Host)
 	n.runApart(etc, "gateway-0", n.Do(launch.Kill, "gateway-0")[0].Dir)
-	n.Until("the gateway is ready", func() bool { return n.NotReady("gateway-0") == "" })
+	n.Until("the gateway hears the log", func() bool { _, err := n.client.Try("eth_blockNumber"); return err == nil })
 
 	var finished atomic.Int64
 	for range 5 {

@@ -3,6 +3,7 @@
 package pool_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,6 +30,13 @@ func TestOrphansEndThoughAGatewayIsCutOffFromTheHosts(t *testing.T) {
 				n.Links.Part([]string{"gateway-1"}, n.Role(cluster.Host))
 			}
 			time.Sleep(3 * time.Second)
+			n.Until("the gateway stops with many under way", func() bool { // it has none if it, or the log, has just been held up
+				n.Do(launch.Resume, "gateway-0")
+				time.Sleep(500 * time.Millisecond)
+				n.Do(launch.Pause, "gateway-0")
+				time.Sleep(100 * time.Millisecond) // for its last requests to arrive
+				return slices.ContainsFunc(n.Role(cluster.Sequencer), func(name string) bool { return n.Metric(name, "weft_sequencer_unfinished") >= 16 })
+			})
 			n.Do(launch.Kill, "gateway-0")
 			calls.Stop()
 
