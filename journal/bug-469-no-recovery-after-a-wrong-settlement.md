@@ -23,3 +23,7 @@ Later entries may have been settled on the wrong result's outputs. So whatever d
 
 ## Cost
 A block with a wrong settlement runs twice. If neither the backup nor a survivor has heard of the quarantine, the recovery asks for the flag.
+
+## Snapshots from after the fault
+A tester let a wrong value spread to a group, and made a backup. The recovery corrected the receipts, and then published that group's waiting snapshot, which had the wrong values.
+It now sets aside each waiting snapshot from the first entry on that it doubts, so the restore begins from the one before. `TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine` fails without that.

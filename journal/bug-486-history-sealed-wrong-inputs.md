@@ -1,7 +1,7 @@
 # Bug 486: history sealed inputs that their writer never wrote
 
 ## How it showed
-A tester found it by reading, and a test showed it. A faulty node passes on a wrong value that changes no receipt. History sealed that input, so every restore and every new archive host would have computed wrong state from it.
+A tester found it by reading, and another showed it on real processes, with a flipped bit in a gateway's memory. A faulty node passes on a wrong value that changes no receipt. History sealed that input, so every restore and every new archive host would have computed wrong state from it.
 
 ## Cause
 History takes inputs from settlements, so that it can run entries side by side. It compared only receipts.

@@ -44,6 +44,9 @@ func (w *salvager) replayPastFaults(ctx context.Context, b *block) (records []*s
 		if w.FirstUnchecked == 0 && (b.notes[i] == nil || differs(i)) {
 			w.FirstUnchecked = e.Position
 		}
+		if w.FirstDoubtful == 0 && w.doubtful[e.Position] {
+			w.FirstDoubtful = e.Position
+		}
 		switch err := compareRecord(records[i], b.notes[i]); {
 		case err == nil && wrongInputs[i] != nil:
 			return nil, nil, fmt.Errorf("%w; %w", wrongInputs[i], ErrNoCulprit)

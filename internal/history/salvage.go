@@ -34,6 +34,8 @@ type Salvage struct {
 	Overruled []entry.Position
 	// FirstUnchecked becomes the first position whose record no settlement confirms, unless it is set already.
 	FirstUnchecked entry.Position
+	// FirstDoubtful likewise becomes the first position that it has overruled, or run on other inputs than its settlement's.
+	FirstDoubtful entry.Position
 }
 
 // Seal adds the blocks from one on, until it meets one that is sealed already or the batches end.

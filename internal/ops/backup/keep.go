@@ -287,7 +287,7 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 	if err := k.renewLedger(ctx); err != nil {
 		return err
 	}
-	return errors.Join(k.publishSnapshots(k.ledgerHead.Position), k.aimSpares(ctx))
+	return errors.Join(k.rejectMiscomputed(ctx), k.publishSnapshots(k.ledgerHead.Position), k.aimSpares(ctx))
 }
 
 func (k *keeper) renewLedger(ctx context.Context) error {

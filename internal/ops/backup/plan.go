@@ -221,6 +221,7 @@ func (p *plan) salvage(ctx context.Context) error {
 	s.IsFaulty = p.isFaulty
 	defer func() {
 		p.overruled, p.unchecked = append(p.overruled, s.Overruled...), min(p.unchecked, cmp.Or(s.FirstUnchecked, entry.Forever))
+		p.doubtful = min(p.doubtful, cmp.Or(s.FirstDoubtful, entry.Forever))
 	}()
 	s.Next = func(head protocol.Head) ([]*entry.Batch, bool, error) {
 		batches, committed, err := p.remnants.next(head, p.unsealed...)
@@ -290,7 +291,10 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, erro
 	}
 	return lastWhole(positions, p.certain.Last, func(position uint64) (_ bool, err error) {
 		snapshot := p.root().snapshot(g, position)
-		if _, read := p.snapshots[snapshot]; !read {
+		// History had stopped at that fault, so the snapshot before it is still there. A published one may be the only one.
+		if isWaiting := snapshot != p.root().numbered(groupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
+			p.snapshots[snapshot] = false
+		} else if _, read := p.snapshots[snapshot]; !read {
 			p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot"))
 		}
 		return p.snapshots[snapshot], err

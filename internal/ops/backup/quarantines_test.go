@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -50,9 +51,9 @@ func settleWrongly(t *testing.T, r *hosttest.Rig) (wrong, last entry.Position) {
 }
 
 func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T) {
-	for _, source := range []string{"a survivor", "the backup"} {
+	for _, source := range []string{"a survivor", "the backup", "both"} {
 		t.Run(source, func(t *testing.T) {
-			if source == "the backup" && testing.Short() {
+			if source != "a survivor" && testing.Short() {
 				t.Skip("the round waits for history, which has stopped")
 			}
 			r := hosttest.NewWithHistory(t, 2, 0, 600)
@@ -62,15 +63,23 @@ func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T
 			backUp(t, r, b)
 			wrong, last := settleWrongly(t, r)
 			var options backup.RecoverOptions
-			if source == "the backup" {
+			if source != "a survivor" {
 				mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
-			} else {
+			}
+			if source != "the backup" {
 				options.Logs = []backup.NodeFolder{{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}}
 			}
 			wipeAll(r)
 			recovery, err := b.RecoverWith(t.Context(), options)
 			if mustSucceed(t, err); recovery.Position < last || !slices.Equal(recovery.Overruled, []entry.Position{wrong}) {
 				t.Fatalf("position %d of %d is wrong, but the recovery is %+v", wrong, last, recovery)
+			}
+			names, _ := b.FS.List(b.Dir)
+			for _, name := range names {
+				var g, position entry.Position
+				if _, err := fmt.Sscanf(name, "group-%d-%d", &g, &position); err == nil && position >= wrong {
+					t.Errorf("a restore would begin from %s, which may have the wrong values", name)
+				}
 			}
 			recovery, err = b.Recover(t.Context(), nil) // to repeat it takes nothing away
 			if mustSucceed(t, err); recovery.Position < last || !slices.Equal(recovery.Quarantined, []string{"gateway-0"}) {

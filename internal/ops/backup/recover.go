@@ -103,6 +103,7 @@ type recovery struct {
 	quarantines quarantinesByLog
 	overruled   []entry.Position // by any of its plans
 	unchecked   entry.Position   // the first that any of them has sealed on its own word
+	doubtful    entry.Position   // from which on hosts may have computed with wrong values
 
 	pastDamage []protocol.Proof // how far each series of unsealed batches goes that has a damaged object
 }
@@ -136,7 +137,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err := errors.Join(b.checkGroups(), b.checkStopped(ctx)); err != nil {
 		return nil, err
 	}
-	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}, unchecked: entry.Forever}
+	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}, unchecked: entry.Forever, doubtful: entry.Forever}
 	defer r.close()
 	if err := r.open(ctx, id); err != nil {
 		return nil, err

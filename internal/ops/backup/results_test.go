@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -21,19 +22,37 @@ func TestASnapshotBeyondHistoryIsJudgedByItsResults(t *testing.T) {
 	expectJudgedByResults(t, func(s *store.Store, proof protocol.Proof) {
 		proof.Seq, proof.Block, proof.Hash = proof.Seq+1e6, proof.Block+1e6, 7
 		s.Reach(proof)
-	})
+	}, restoreFrom)
 }
 
 // All the group's hosts would be restored from it, and agree.
 func TestASnapshotThatOnlyOneHostHasComputedIsJudgedByItsResults(t *testing.T) {
-	expectJudgedByResults(t, func(s *store.Store, proof protocol.Proof) {
-		s.Reach(proof)
-		s.NoteKeeper(1)
+	expectJudgedByResults(t, markAsUnconfirmed, restoreFrom)
+}
+
+// It would replace the last sound one.
+func TestABackupPublishesNoSnapshotWithAnotherResultThanHistory(t *testing.T) {
+	expectJudgedByResults(t, markAsUnconfirmed, func(t *testing.T, r *hosttest.Rig, b *backup.Backup, snapshot string) error {
+		mustSucceed(t, b.FS.Rename(snapshot, b.Dir+"/work/"+b.FS.PathBase(snapshot)))
+		err := b.Keep(t.Context(), r.Operator, once)
+		backUp(t, r, b)
+		mustSucceed(t, restoreFrom(t, r, b, ""))
+		return err
 	})
 }
 
-// expectJudgedByResults restores a true snapshot, and one with another result. It gives mark a proof that history has.
-func expectJudgedByResults(t *testing.T, mark func(*store.Store, protocol.Proof)) {
+func markAsUnconfirmed(s *store.Store, proof protocol.Proof) {
+	s.Reach(proof)
+	s.NoteKeeper(1)
+}
+
+func restoreFrom(t *testing.T, _ *hosttest.Rig, b *backup.Backup, _ string) error {
+	_, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+	return err
+}
+
+// expectJudgedByResults uses a true snapshot, and one with another result. It gives mark a proof that history has.
+func expectJudgedByResults(t *testing.T, mark func(*store.Store, protocol.Proof), use func(*testing.T, *hosttest.Rig, *backup.Backup, string) error) {
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	original := newBackup(t, r)
 	r.Run(1)
@@ -60,7 +79,7 @@ func expectJudgedByResults(t *testing.T, mark func(*store.Store, protocol.Proof)
 		mark(s, early.Reached)
 		mustSucceed(t, errors.Join(s.Apply(results, through), s.Close()))
 
-		if _, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); isForked {
+		if err := use(t, r, b, path); isForked {
 			mustFail(t, err, "has another result at position")
 		} else {
 			mustSucceed(t, err)
