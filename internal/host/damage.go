@@ -57,11 +57,11 @@ func (h *host) prove(_ context.Context, last *protocol.ScrubState) (*protocol.Sc
 	if r == nil {
 		return nil, h.notReady()
 	}
+	pass, isWhole, err := r.scrubber.Prove(last.Pass)
 	if damage := r.scrubber.Damage(); damage != nil {
 		return &protocol.ScrubState{Damage: damage.Error()}, nil
 	}
-	pass, isWhole := r.scrubber.Prove(last.Pass)
-	return &protocol.ScrubState{Pass: pass, Whole: isWhole}, nil
+	return &protocol.ScrubState{Pass: pass, Whole: isWhole}, err
 }
 
 func (r *replica) scrub(ctx context.Context) error {

@@ -132,7 +132,11 @@ func (k *keeper) awaitHistory(ctx context.Context, block uint64, limit time.Dura
 		if time.Now().After(deadline) || !wait.For(ctx, pollPause) {
 			return errors.Join(ctx.Err(), fmt.Errorf("%w: the backup has it up to block %d, and needs block %d", errBehind, end, block))
 		}
-		health.AskAll(k.net.History(), protocol.SealThrough, &protocol.BlockRequest{Number: max(block, k.sealed.DroppedBefore())}) // no segment that ends before that is copied
+		wanted := block
+		if k.copiesHistory() { // and so passes over the dropped segments
+			wanted = max(block, k.sealed.DroppedBefore())
+		}
+		health.AskAll(k.net.History(), protocol.SealThrough, &protocol.BlockRequest{Number: wanted})
 		if err := k.follow(ctx); err != nil {
 			return err
 		}

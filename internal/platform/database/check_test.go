@@ -230,3 +230,30 @@ func TestTheListOfFilesIsWholeWhileTheDatabaseChanges(t *testing.T) {
 		noError(t, db.Flush())
 	}
 }
+
+func TestAProofCountsOnlyAPassThatBeganAfterItWasAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newSample(t)
+		db := openSample(t, disk, func(error) {})
+		s := NewScrubber(disk, sampleDir, quiet)
+		var running sync.WaitGroup
+		running.Go(func() { s.Run(t.Context(), db) })
+		t.Cleanup(func() {
+			running.Wait()
+			db.Close()
+		})
+		prove := func() (err error) {
+			for pass, isWhole := uint64(0), false; !isWhole && err == nil; time.Sleep(time.Millisecond) {
+				pass, isWhole, err = s.Prove(pass)
+			}
+			return err
+		}
+		noError(t, prove())
+		for _, path := range sampleFiles(t, disk, ".sst") {
+			flip(t, disk, path, 20)
+		}
+		if err := prove(); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with new damage, it gives %v", err)
+		}
+	})
+}

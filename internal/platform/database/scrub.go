@@ -44,8 +44,9 @@ type Scrubber struct {
 	mu      sync.Mutex
 	damage  error
 	reports int
-	// Passes count from 1. These are the last that has begun, that has read all files whole, and that Prove has hurried.
-	begun, whole, awaited uint64
+	// Passes count from 1. These are the last that has begun, that has ended, and that Prove has hurried.
+	begun, ended, awaited uint64
+	outcome               error // of the last that has ended
 }
 
 // NewScrubber returns one for the database in a folder, which need not be open yet.
@@ -99,15 +100,18 @@ func (s *Scrubber) Hurry() {
 }
 
 // Prove has all files read anew, at full speed. It does not block. Call it with 0, and then with the pass that it has
-// returned, until it says that this or a later one has found them whole, or there is Damage.
-func (s *Scrubber) Prove(pass uint64) (_ uint64, isWhole bool) {
+// returned, until it says that this or a later one has found them whole, or has failed.
+func (s *Scrubber) Prove(pass uint64) (_ uint64, isWhole bool, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if pass == 0 || pass > s.awaited { // the latter is from before a restart
 		pass, s.awaited = s.begun+1, s.begun+1
 		s.Hurry()
 	}
-	return pass, s.whole >= pass && s.damage == nil
+	if s.ended < pass {
+		return pass, false, nil
+	}
+	return pass, s.outcome == nil, s.outcome
 }
 
 func signal(c chan<- struct{}) {
@@ -125,7 +129,8 @@ func (s *Scrubber) Run(ctx context.Context, db *pebble.DB) {
 		began, reports := time.Now(), s.reports
 		s.begun++
 		s.mu.Unlock()
-		switch err := s.pass(ctx, db); {
+		err := s.pass(ctx, db)
+		switch {
 		case ctx.Err() != nil:
 		case errors.Is(err, ErrDamaged):
 			s.Report(err)
@@ -134,10 +139,13 @@ func (s *Scrubber) Run(ctx context.Context, db *pebble.DB) {
 		default:
 			s.mu.Lock()
 			if s.reports == reports {
-				s.damage, s.whole = nil, s.begun
+				s.damage = nil
 			}
 			s.mu.Unlock()
 		}
+		s.mu.Lock()
+		s.ended, s.outcome = s.begun, err
+		s.mu.Unlock()
 		s.keepNote()
 		select {
 		case <-time.After(min(max(10*time.Since(began), shortestRest), longestRest)):
