@@ -122,6 +122,9 @@ func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int, stor
 		r.StartHost(n.Name)
 	}
 	r.load(<-pipelines)
+	for _, n := range c.File.WithRole(cluster.Host) { // or a test that stops it early would find its disk empty
+		r.Until(n.Name+" has stored a result", func() bool { return r.Metric(n.Name, "weft_host_stored") > 0 })
+	}
 	return r
 }
 
