@@ -24,6 +24,8 @@ import (
 // fake answers as a gateway of four groups does, and tells whatever lies a test gives it.
 // It reads state at the end of its log, whatever position is asked for.
 type fake struct {
+	placed map[common.Address]int // exceptions to GroupOf
+
 	mu       sync.Mutex
 	machine  *verify.Oracle
 	receipts map[common.Hash]*fakeReceipt
@@ -100,8 +102,13 @@ func (f *fake) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (f *fake) ChainId() hexutil.Uint64            { return cluster.DevChainID }
-func (f *fake) GroupOf(address common.Address) int { return int(address[19] % 4) }
+func (f *fake) ChainId() hexutil.Uint64 { return cluster.DevChainID }
+func (f *fake) GroupOf(address common.Address) int {
+	if group, ok := f.placed[address]; ok {
+		return group
+	}
+	return int(address[19] % 4)
+}
 
 func (f *fake) SendRawTransaction(raw hexutil.Bytes) (common.Hash, error) {
 	_, err := f.SendRawTransactionSync(raw, nil)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/lab/workload"
@@ -28,6 +29,8 @@ func TestOnlyWhatWouldHaveTouchedTheGroupIsStuck(t *testing.T) {
 		for group == node.GroupOf(mint) || group == node.GroupOf(factory) {
 			group++
 		}
+		// From its first product on. Otherwise a look that came before the earlier ones would find a way through for all.
+		node.placed = map[common.Address]int{crypto.CreateAddress(factory, 1): group}
 		node.beforeSend = func(msg *core.Message) error {
 			node.machine.Call(*msg, verify.Block{})
 			touches := slices.ContainsFunc(node.machine.Touched(), func(a common.Address) bool { return node.GroupOf(a) == group })
