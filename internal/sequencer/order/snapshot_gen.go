@@ -4,7 +4,6 @@ package order
 
 import (
 	"github.com/tinylib/msgp/msgp"
-
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
