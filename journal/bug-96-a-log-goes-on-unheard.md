@@ -65,15 +65,18 @@ Two more cases are open. A node that answers from an empty or old disk counts as
 ## A node that knows nothing counted as heard
 A tester of the fix started one host on an empty folder. Its answer ended the wait, and a position got a second receipt.
 
-**Fix.** To ask for a proof is not enough, since an empty node can copy one from the very sequencers that have gone back. So each node now keeps, and reports, how far it has followed the log *while that had a leader*.
-It vouches for the log's end only if that reaches the last transaction, or to within a minute of the last block. That also discounts a disk that is much older than the sequencers'.
+**Fix.** To ask for a proof is not enough, since an empty node can copy one from the very sequencers that have gone back. So a node that began on an empty disk now says so, also after a restart, until a leader has answered it.
 The log waits only for nodes that are silent, so a network whose hosts have all lost their disks still starts by itself.
 
 The same mistake was in a sequencer with an empty disk, which knew of no such nodes and so waited for none. Unless it founds the log, it now presumes all that are listed.
 
-**Tests.** `TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers` and `TestAWipedSequencerWaitsForMostListedNodes` fail without the fix, as does the tester's script. `TestOnlyKeepersThatFollowedTheLogToItsEndVouchForIt` has the rule's cases.
+**Tests.** `TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers` and `TestAWipedSequencerWaitsForMostListedNodes` fail without the fix, as does the tester's script. `TestOnlyKeepersThatHaveTheirDisksVouchForTheLog` has the rule's cases.
 `TestAnEarlierReleasesDiskWaitsForMostListedNodes` ended its wait with a host that had never run. That host now follows the log first.
 
-**Cost.** In an idle network, each node but the sequencers writes a small file every 20 s.
+**Cost.** After a loss of power, if most such nodes have lost their disks, the log waits for all the others, or for `give-up`.
 
-**Still open.** A node whose disk went back together with the sequencers' looks like a whole one. And a copy of a sequencer's disk from before its log's first second names no nodes to wait for.
+**An attempt that failed.** At first a disk that was over a minute older than the sequencers' did not count either. A tester showed that this stopped honest restarts: if the hosts lose power 70 s before the sequencers, one dead replica held up the whole log.
+Such a host is just like one with an old disk, so that rule was taken out.
+
+**Still open.** A node with an old disk counts as heard. So does an empty one of the second release, once it has copied a batch, since it says nothing else; not to count that release's answers would stop honest upgrades.
+And a copy of a sequencer's disk from before its log's first second names no nodes to wait for.

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,7 +14,7 @@ import (
 )
 
 // Once most sequencers' machines have restarted, only the other nodes can tell whether their disks have gone back.
-// So the log then waits while most of the keepers are silent or have forgotten: the hosts, relays and history nodes that have followed it.
+// So the log then waits while most of the keepers are silent or empty: the hosts, relays and history nodes that have followed it.
 
 const seekKeepersEvery = time.Second
 
@@ -99,7 +98,7 @@ func awaited(known []*peers.Member, said map[string]*protocol.Testimony, givenUp
 	}
 	vouchers, kinds, vouched := 0, map[kind]bool{}, map[kind]bool{}
 	for _, m := range known {
-		if t := said[m.Name]; givenUp[m.Name] || t != nil && wouldKnowMore(t, end) {
+		if t := said[m.Name]; givenUp[m.Name] || t != nil && !isBlank(t, end) {
 			vouchers++
 			vouched[kind{m.Role, m.Group}] = true
 		} else if t == nil {
@@ -118,12 +117,9 @@ func awaited(known []*peers.Member, said map[string]*protocol.Testimony, givenUp
 	return nil
 }
 
-// wouldKnowMore reports whether a node was following the log when that reached its present end, and so may have seen it go on.
-// One with an empty disk was not, nor one whose disk is older than the sequencers'.
-func wouldKnowMore(t *protocol.Testimony, end protocol.Proof) bool {
-	followed := cmp.Or(t.Followed, &t.Proof)
-	isBlank := followed.Log != end.Log || t.Followed == nil && followed.Seq == 0 && end.Position > 0
-	return !isBlank && (followed.Position >= end.Position || followed.Block+protocol.FollowedWithin >= end.Block)
+// isBlank reports whether a node has lost its disk. The second release does not say, but shows it until it has copied a batch.
+func isBlank(t *protocol.Testimony, end protocol.Proof) bool {
+	return t.Blank || t.Proof.Seq == 0 && end.Position > 0
 }
 
 func waitingForKeepers(silent []*peers.Member) string {

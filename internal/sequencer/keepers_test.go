@@ -11,18 +11,17 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-func TestOnlyKeepersThatFollowedTheLogToItsEndVouchForIt(t *testing.T) {
+func TestOnlyKeepersThatHaveTheirDisksVouchForTheLog(t *testing.T) {
 	end := protocol.Proof{Log: 7, Seq: 9000, Block: 9000, Position: 50}
 	answers := map[rune]*protocol.Testimony{
-		'w': {Proof: end, Followed: &protocol.Proof{Log: 7, Seq: 8990, Block: 8990, Position: 45}}, // whole, after a loss of power
-		'i': {Proof: protocol.Proof{Log: 7, Seq: 10, Block: 10, Position: 50}},                     // an earlier release's, in an idle network
-		'e': {Proof: end, Followed: &protocol.Proof{}},                                             // empty
-		'b': {Proof: protocol.Proof{Log: 7}},                                                       // empty, under an earlier release
-		'o': {Proof: end, Followed: &protocol.Proof{Log: 7, Seq: 10, Block: 10, Position: 5}},      // old
+		'w': {Proof: end},                                                     // whole
+		'l': {Proof: protocol.Proof{Log: 7, Seq: 10, Block: 10, Position: 5}}, // it lost power long before the sequencers did
+		'e': {Proof: end, Blank: true},                                        // empty
+		'b': {Proof: protocol.Proof{Log: 7}},                                  // empty, under an earlier release
 	} // the others are silent, and g is given up
 	for groups, waits := range map[string]bool{
-		"w -": false, "i -": false, "e -": true, "b -": true, "o -": true, "- -": true,
-		"e e": false, "e o": false, "e g": false, "wee ---": false, "eee ---": true, "w e - -": true, "w w e -": false,
+		"w -": false, "l -": false, "e -": true, "b -": true, "ll- ll-": false, "- -": true,
+		"e e": false, "e b": false, "e g": false, "wee ---": false, "eee ---": true, "w e - -": true, "w w e -": false,
 	} {
 		var known []*peers.Member
 		said, givenUp := map[string]*protocol.Testimony{}, map[string]bool{}

@@ -190,7 +190,6 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 		recall(a.from.Name, a.Recalled)
 	}
 	end := s.reached()
-	end.Log = s.env.Server.Log.Load()
 	s.post(func() {
 		if silent := s.awaitedKeepers(answers, end); silent != nil {
 			l.waitsFor = waitingForKeepers(silent)

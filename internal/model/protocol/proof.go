@@ -49,9 +49,8 @@ type Testimony struct {
 	SawGrowth bool `msg:",omitempty"`
 	// ReckonedMs is the log's time as the node last had it from a leader, plus its uptime since; or 0 if it has had none since it started.
 	ReckonedMs int64 `msg:",omitempty"`
-	// Followed is how far a node that keeps data has followed the log while that had a leader. It is zero on an empty disk,
-	// whatever the node has since copied from a log that stands still. Earlier releases leave it out.
-	Followed *Proof `msg:",omitempty"`
+	// Blank says that no leader has answered the node since its disk was empty. Any Proof is then only a copy, of a log that stands still.
+	Blank bool `msg:",omitempty"`
 }
 
 // A Ruling answers a Testimony.
@@ -59,6 +58,3 @@ type Ruling struct {
 	// Astray says why the caller, and not the log, must stop. It is empty otherwise.
 	Astray string
 }
-
-// FollowedWithin is how many blocks Testimony.Followed may be behind the log's end, in a node that was running when the log stopped.
-const FollowedWithin = 60 * entry.BlocksPerSecond

@@ -18025,7 +18025,7 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Followed == nil {
+	if z.Blank == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
@@ -18073,17 +18073,9 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.ReckonedMs)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Followed"
-			o = append(o, 0xa8, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x64)
-			if z.Followed == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Followed.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Followed")
-					return
-				}
-			}
+			// string "Blank"
+			o = append(o, 0xa5, 0x42, 0x6c, 0x61, 0x6e, 0x6b)
+			o = msgp.AppendBool(o, z.Blank)
 		}
 	}
 	return
@@ -18154,22 +18146,11 @@ func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReckonedMs")
 				return
 			}
-		case "Followed":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Followed = nil
-			} else {
-				if z.Followed == nil {
-					z.Followed = new(Proof)
-				}
-				bts, err = z.Followed.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Followed")
-					return
-				}
+		case "Blank":
+			z.Blank, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blank")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -18191,12 +18172,7 @@ func (z *Testimony) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size + 9
-	if z.Followed == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Followed.Msgsize()
-	}
+	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size + 6 + msgp.BoolSize
 	return
 }
 

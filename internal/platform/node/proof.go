@@ -48,38 +48,32 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	if e.trustsSenders() {
 		e.Network.ReachHeads()
 	}
-	var saved proofNote
-	if err := e.LoadNote(proofFile, &saved); err != nil {
+	var found *proofNote
+	if err := e.LoadNote(proofFile, &found); err != nil {
 		e.Log.Warn("can't read how far this node had seen the log", "err", err)
 	}
+	saved := *cmp.Or(found, &proofNote{Blank: true})
 	e.Network.Reach(saved.Proof)
-	saved.Followed = cmp.Or(saved.Followed, new(saved.Proof))
-	atStart := saved.Followed
+	beganBlank := saved.Blank
 	current := func() proofNote {
-		reached := e.Network.Reached()
-		if !e.reckoning.hasHeardLeader() {
-			return proofNote{reached, atStart}
-		}
-		followed := reached
-		followed.Log = e.Server.Log.Load()
-		return proofNote{reached, &followed}
+		return proofNote{e.Network.Reached(), beganBlank && !e.reckoning.hasHeardLeader()}
 	}
 	protocol.AskProof.Handle(e.Server, func(_ context.Context, question *protocol.Testimony) (*protocol.Testimony, error) {
 		now := current()
 		answer := e.Testify(question, now.Proof)
-		answer.Followed = now.Followed
+		answer.Blank = now.Blank
 		return answer, nil
 	})
 	tasks.Go(func() { e.showProof(ctx) })
 	tasks.Go(func() {
 		for more := true; more; {
 			pause := saveProofEvery
-			if saved.Followed.Log == 0 { // until the first write, a crash would make the disk pass for empty
+			if saved.Blank && !e.trustsSenders() { // until that is put right, a crash would make the disk pass for empty
 				pause = lookEvery / 5
 			}
 			more = wait.For(ctx, pause)
-			// A write that fails is tried again, and the role reports a bad disk.
-			if now := current(); now.outdates(saved) && e.SaveNote(proofFile, now) == nil {
+			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
+			if now := current(); (now.Position > saved.Position || now.Blank != saved.Blank) && e.SaveNote(proofFile, now) == nil {
 				saved = now
 			}
 		}
@@ -89,12 +83,7 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 // A proofNote is what proofFile holds.
 type proofNote struct {
 	protocol.Proof
-	Followed *protocol.Proof // see protocol.Testimony; nil in the note of an earlier release
-}
-
-// outdates reports whether a note is worth a write. Empty blocks seldom are.
-func (n proofNote) outdates(saved proofNote) bool {
-	return n.Position > saved.Position || n.Followed.Log != saved.Followed.Log || n.Followed.Block > saved.Followed.Block+protocol.FollowedWithin/3
+	Blank bool `json:",omitempty"` // see protocol.Testimony
 }
 
 // showProof speaks up at the start, while the role finds what its disk has, and whenever
