@@ -152,9 +152,9 @@ func TestARelayIsReadyOnlyWithADurableLog(t *testing.T) {
 			if standalone {
 				for _, sequencer := range r.sequencers {
 					r.stop(sequencer)
-					leader := r.embedReady(sequencer).Server
-					protocol.LatestRoster.Handle(leader, func(context.Context, *protocol.None) (*protocol.Roster, error) { return &protocol.Roster{}, nil })
-					protocol.Latest.Handle(leader, func(context.Context, *protocol.None) (*protocol.Head, error) { return &head, nil })
+					leader := r.embedReady(sequencer)
+					confirmNoHistory(leader)
+					protocol.Latest.Handle(leader.Server, func(context.Context, *protocol.None) (*protocol.Head, error) { return &head, nil })
 				}
 				r.SetFS(name, disk)
 				env = r.Start(name, relay.Run)

@@ -51,6 +51,7 @@ func newRig(t *testing.T, retentionSeconds int) *rig {
 func (r *rig) embed(name string) {
 	started := make(chan *relay.Relay, 1)
 	r.Start(name, func(ctx context.Context, env *node.Env) error {
+		confirmNoHistory(env)
 		embedded, err := relay.Embed(ctx, env)
 		if started <- embedded; err != nil {
 			return err
@@ -58,6 +59,14 @@ func (r *rig) embed(name string) {
 		return embedded.Wait()
 	})
 	r.fed[name] = <-started
+}
+
+// confirmNoHistory answers as a leader would, without which a relay that stands alone prunes nothing.
+func confirmNoHistory(sequencer *node.Env) {
+	protocol.LatestRoster.Handle(sequencer.Server, func(context.Context, *protocol.None) (*protocol.Roster, error) {
+		own, _ := sequencer.Roster()
+		return &own, nil
+	})
 }
 
 func (r *rig) grow(batches, entries int) {
