@@ -454,6 +454,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [490](bug-490-a-backup-just-after-a-drop.md) | A backup failed as "too far behind" just after a drop | fixed |
 | [498](bug-498-a-credit-before-its-settlement.md) | A wallet got no share back for its own clearing, if its gateway died | fixed |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
+| [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
 | [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
 
 ## Earlier bugs

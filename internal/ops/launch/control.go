@@ -35,6 +35,9 @@ const (
 	Start  Action = "start"  // unless it is running
 )
 
+// reserve acts on no node: see Control.Reserve.
+const reserve Action = "reserve"
+
 // Leader is the target that matches the sequencer which leads at the time.
 const Leader = "leader"
 
@@ -52,15 +55,24 @@ func (l *Launcher) serveControl() error {
 	l.control = &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.FormValue("token")), []byte(c.Token)) != 1 {
 			http.Error(w, "wrong token", http.StatusForbidden)
-		} else if processes, err := l.do(Action(r.FormValue("action")), r.FormValue("target")); err != nil {
+		} else if reply, err := l.answer(Action(r.FormValue("action")), r.FormValue("target")); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		} else {
-			_ = json.NewEncoder(w).Encode(processes) // the caller has gone
+			_ = json.NewEncoder(w).Encode(reply) // the caller has gone
 		}
 	})}
 	go l.control.Serve(listener)
 	data, _ := json.Marshal(c)
 	return os.WriteFile(filepath.Join(l.config.Dir, contactFile), data, 0o600)
+}
+
+func (l *Launcher) answer(action Action, target string) (any, error) {
+	if action != reserve {
+		return l.do(action, target)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ports.Next()
 }
 
 // A Control acts on a launcher's nodes, from any process.
@@ -101,16 +113,25 @@ func (c *Control) Do(ctx context.Context, action Action, target string) ([]Proce
 			return nil, err
 		}
 	}
+	return ask[[]Process](ctx, c, action, target)
+}
+
+// Reserve returns a loopback address for a new node. The launcher keeps other networks from it, since it outlives its callers.
+func (c *Control) Reserve(ctx context.Context) (string, error) {
+	return ask[string](ctx, c, reserve, "")
+}
+
+func ask[Reply any](ctx context.Context, c *Control, action Action, target string) (reply Reply, err error) {
 	form := url.Values{"token": {c.contact.Token}, "action": {string(action)}, "target": {target}}
 	status, body, err := fetch(ctx, http.MethodPost, c.contact.URL+"?"+form.Encode())
 	if err != nil {
-		return nil, c.notRunning(errors.Unwrap(err)) // the wrapper would show the token
+		return reply, c.notRunning(errors.Unwrap(err)) // the wrapper would show the token
 	}
 	if status != http.StatusOK {
-		return nil, errors.New(body)
+		return reply, errors.New(body)
 	}
-	var processes []Process
-	return processes, json.Unmarshal([]byte(body), &processes)
+	err = json.Unmarshal([]byte(body), &reply)
+	return reply, err
 }
 
 // Leader returns the name of the leading sequencer, waiting a while for an election.

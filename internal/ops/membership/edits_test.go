@@ -52,7 +52,7 @@ func TestAGatewayIsReadyAtANewPortOnlyOnceItServesThat(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1})
 	moved := o.File.WithRole(cluster.Gateway)[0]
 	var err error
-	moved.RPC, err = o.reserved.Next()
+	moved.RPC, err = o.dev.Reserve(o.ctx)
 	o.must(err)
 	o.dev = nil // so that nobody restarts it
 	o.must(o.change(o.ctx, &protocol.ChangeRequest{Remove: moved.Name, Add: []cluster.Node{moved}}))

@@ -28,7 +28,6 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/health"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -46,12 +45,11 @@ type Editor struct {
 	// failure then takes both. Turn it on while no other machine is at hand. See journal/bug-333-zones-and-shared-machines.md.
 	ShareMachines bool
 
-	path     string
-	out      io.Writer
-	network  *peers.Network
-	dev      *launch.Control // nil unless a launcher here runs every node
-	reserved node.Ports
-	retired  []string // the names of nodes that have been removed
+	path    string
+	out     io.Writer
+	network *peers.Network
+	dev     *launch.Control // nil unless a launcher here runs every node
+	retired []string        // the names of nodes that have been removed
 }
 
 // Open connects to the network of a cluster file, and tells out what happens.
@@ -77,10 +75,7 @@ func Open(ctx context.Context, path string, out io.Writer) (*Editor, error) {
 }
 
 // Close releases the connections.
-func (e *Editor) Close() {
-	e.network.Close()
-	e.reserved.Release()
-}
+func (e *Editor) Close() { e.network.Close() }
 
 // Add puts nodes on the list. Addresses that they lack are chosen on the machine,
 // which on a dev network may be empty. It returns once all are ready, if asked to wait.
@@ -157,7 +152,7 @@ func (e *Editor) replacementNote(name, heir string) string {
 
 func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leaving, machine string, wait bool) error {
 	for i := range request.Add {
-		if err := e.locate(&request.Add[i], machine, request); err != nil {
+		if err := e.locate(ctx, &request.Add[i], machine, request); err != nil {
 			return err
 		}
 	}
@@ -172,7 +167,6 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 	if err := e.change(ctx, request); err != nil {
 		return err
 	}
-	e.reserved.Release() // the launcher takes over, since it outlives this command
 	for _, n := range request.Add {
 		if slices.Contains(before, n) {
 			fmt.Fprintf(e.out, "%s was on the list already, at %s, so the network has no more nodes than before.\n", n.Name, n.Addr)
@@ -196,7 +190,7 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 }
 
 // locate fills in the addresses that a node lacks.
-func (e *Editor) locate(n *cluster.Node, machine string, request *protocol.ChangeRequest) (err error) {
+func (e *Editor) locate(ctx context.Context, n *cluster.Node, machine string, request *protocol.ChangeRequest) (err error) {
 	listed, _ := e.File.Node(n.Name)
 	if machine == "" {
 		machine = n.Machine()
@@ -214,7 +208,7 @@ func (e *Editor) locate(n *cluster.Node, machine string, request *protocol.Chang
 		case listed.Role == n.Role && (machine == "" || machine == listed.Machine()): // the command is being repeated
 			*addr = listed.Addrs()[i]
 		case e.dev != nil && machine == "":
-			if *addr, err = e.reserved.Next(); err != nil {
+			if *addr, err = e.dev.Reserve(ctx); err != nil {
 				return err
 			}
 		case machine == "":

@@ -301,7 +301,7 @@ func TestDeadSequencerIsMovedByHand(t *testing.T) {
 	o.must(os.RemoveAll(node.MemoPath(certs.Beside(o.net.ClusterFile), "sequencer-1")))
 	o.do(launch.Start, "sequencer-1")
 	o.says("sequencer-1", "waiting to hear from [sequencer-0]")
-	addr, err := o.reserved.Next()
+	addr, err := o.dev.Reserve(o.ctx)
 	o.must(err)
 	o.File.Nodes[0].Addr = addr
 	o.File.Version++
@@ -326,17 +326,26 @@ func TestLanesComeAndGoUnderLoad(t *testing.T) {
 func TestAnAddedNodesPortsStayReservedWhileItIsDown(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
 	o.must(o.Add(o.ctx, []cluster.Node{{Name: "relay-0", Role: cluster.Relay}}, "", true))
-	o.reserved.Release() // as when the command ends
 	o.do(launch.Kill, "relay-0")
-	relay, err := o.File.Node("relay-0")
+	o.expectReserved("relay-0")
+}
+
+func TestAnAddedNodesPortsAreReservedBeforeItStarts(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1})
+	o.out = onWords{"Added", func() { o.expectReserved("relay-0") }}
+	o.must(o.Add(o.ctx, []cluster.Node{{Name: "relay-0", Role: cluster.Relay}}, "", false))
+}
+
+func (o *operator) expectReserved(name string) {
+	added, err := o.File.Node(name)
 	o.must(err)
 
 	var another node.Ports
 	defer another.Release()
-	wanted := []cluster.Node{relay}
+	wanted := []cluster.Node{added}
 	o.must(another.Assign(wanted))
-	if wanted[0].Addr == relay.Addr {
-		t.Errorf("another network was given %s", relay.Addr)
+	if wanted[0].Addr == added.Addr {
+		o.t.Errorf("another network was given %s", added.Addr)
 	}
 }
 
@@ -349,7 +358,7 @@ func TestARepeatedMoveKeepsTheAddressesThatItChose(t *testing.T) {
 	want := cluster.Node{Name: "gateway-0", Role: cluster.Gateway, Addr: "b:7100", Ops: "b:7101", RPC: "b:8545"}
 	for range 2 {
 		request := &protocol.ChangeRequest{Remove: want.Name, Add: []cluster.Node{{Name: want.Name, Role: want.Role}}}
-		if err := e.locate(&request.Add[0], "b", request); err != nil || request.Add[0] != want {
+		if err := e.locate(t.Context(), &request.Add[0], "b", request); err != nil || request.Add[0] != want {
 			t.Fatalf("got %+v and %v", request.Add[0], err)
 		}
 		e.File.Nodes[1] = want
