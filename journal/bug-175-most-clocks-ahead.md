@@ -105,6 +105,7 @@ Slow clocks that are put right still look just like right ones that are put wron
 ## A stall left the time behind
 A tester of that fix hung the sequencers' syncs for 30 s, and restarted them. `block.timestamp` then stayed 30 s behind. A leader that can't commit still answers with its last head, and the other nodes took each answer for the present time.
 They now take the time only from a head that is beyond the one before. `TestAReckoningRunsOnWhileTheLogStandsStill` fails without the fix. A node has a reckoning one second later than before.
+A second tester made each sync take 20 s, so that heads were new but old, and the time stayed 11 s behind. A reckoning now falls only at the second new head in a row: `TestAReckoningIsNotSetBackByABatchThatWasSlowToSave` fails without that.
 
 ## Why the rest has no fix
 In one story all nodes stop for a second, and start with clocks 30 minutes ahead. In the other they stop for 30 minutes, and start with right clocks. Every disk, memory and clock is the same in both, so the log does the same.

@@ -11,14 +11,19 @@ import (
 // A reckoning keeps the log's time by the monotonic clock alone, so that sequencers which have all restarted can check their wall clocks.
 type reckoning struct {
 	seq    atomic.Uint64 // of the last head heard, plus 1
+	wasNew atomic.Bool   // that head
 	offset atomic.Int64  // by how much the leader's time was last ahead of the uptime, or 0
 }
 
-// hear takes a head that has just been the leader's. An earlier one's time may have been ahead, and have stood still since.
-// Only a head that is new says what time it is: a leader whose disk hangs keeps giving the same one.
+// hear takes a head that has just been the leader's. Only one that is new says anything: a leader whose disk hangs keeps giving the same.
+// The reckoning must fall if the log's time was ahead, and has stood still since. But a head is as old as its sync was slow,
+// so it falls only at the second new head in a row.
 func (r *reckoning) hear(head *protocol.Head) {
-	if before := r.seq.Swap(head.Seq + 1); before != 0 && head.Seq >= before && head.Time != 0 {
-		r.offset.Store(int64(time.Duration(head.Time)*time.Second - uptime.Now()))
+	before := r.seq.Swap(head.Seq + 1)
+	isNew := before != 0 && head.Seq >= before && head.Time != 0
+	offset := int64(time.Duration(head.Time)*time.Second - uptime.Now())
+	if isPrompt := r.wasNew.Swap(isNew); isNew && (isPrompt || offset > r.offset.Load()) {
+		r.offset.Store(offset)
 	}
 }
 

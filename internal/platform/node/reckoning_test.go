@@ -33,3 +33,16 @@ func TestAReckoningRunsOnWhileTheLogStandsStill(t *testing.T) {
 		t.Errorf("an hour has passed, and it reckons %v", passed)
 	}
 }
+
+func TestAReckoningIsNotSetBackByABatchThatWasSlowToSave(t *testing.T) {
+	const stalledAt = 1_800_000_000
+	var r reckoning
+	for _, seq := range []uint64{1, 2, 3, 3} {
+		r.hear(&protocol.Head{Seq: seq, Time: stalledAt})
+	}
+	r.offset.Add(int64(time.Hour)) // as if that had passed
+	r.hear(&protocol.Head{Seq: 4, Time: stalledAt})
+	if passed := r.now() - stalledAt*time.Second; passed < time.Hour {
+		t.Errorf("an hour has passed, and it reckons %v", passed)
+	}
+}
