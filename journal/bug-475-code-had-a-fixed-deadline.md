@@ -14,7 +14,14 @@ A longer deadline would only move the limit, and would make calls wait for longe
 `TestCodeThatComesLateIsTakenAndNotAskedForAgain`, in `platform/peers`, fails without the fix.
 
 ## Cost
-A goroutine for each code that is being fetched. A lane that acknowledges its offers, and for some other reason never ends them, is still not passed over.
+A goroutine for each code that is being fetched.
 
-## Still open
-The fix does not cover a lane that never ends its offers. `TestALaneThatTakesOffersAndNeverEndsThemIsPassedOver` shows that, and is expected to fail.
+## The residue: a lane that gets no code at all
+Such a lane acknowledged each offer, also when it was repeated, and so was never passed over. Its wait for code was its only wait for another node that had no other way.
+For a witness it returns the job, for an outcome the gateway asks the hosts itself, and without the log's answers it falls silent.
+
+Code that has not come after a second is now *late*. The question stays open, but the lane returns each job that needs it, as if its group were absent. A gateway that hears that group then uses its own lane, by the rule that it had already.
+We did not have gateways leave any lane that ends nothing for a while: a lane rightly does that during a reservation.
+
+`TestALaneThatTakesOffersAndNeverEndsThemIsPassedOver` was marked, and allowed a minute. It now passes within 5 s. This was not tried on real processes.
+**Cost:** the sequencers still name that lane, so each gateway tries it again every 8 s.

@@ -24,6 +24,8 @@ const (
 	hungAfter = 500 * time.Millisecond
 	// CheckAfter is how long an outcome may take before its groups are checked on. One that answers only pings would otherwise go unnoticed.
 	CheckAfter = suspectAfter
+	// Code is late once it has been asked for so long.
+	codeLateAfter = time.Second
 	// retryAfter is the pause after a fetch that has failed.
 	retryAfter = 5 * time.Millisecond
 	watchEvery = 25 * time.Millisecond
@@ -92,6 +94,7 @@ type Fetch struct {
 	prompt  bool
 	sentAt  time.Duration
 	waiters []*waiter
+	timed   *Fetch // of code: see WantCodeSoon
 }
 
 type waiter struct {
@@ -346,4 +349,21 @@ func (f *Fetcher) WantCode(code protocol.CodeRef) *Fetch {
 		f.clock.After(watchEvery, end)
 	})
 	return fetch
+}
+
+// WantCodeSoon is WantCode for a caller that has another way. The fetch that it returns is also over once the code is late. From then on it returns nil and true.
+func (f *Fetcher) WantCodeSoon(code protocol.CodeRef) (_ *Fetch, isLate bool) {
+	fetch := f.WantCode(code)
+	if fetch == nil {
+		return nil, false
+	}
+	if fetch.timed == nil {
+		fetch.timed = new(Fetch)
+		f.Await([]*Fetch{fetch}, fetch.timed.end)
+		f.clock.After(codeLateAfter, fetch.timed.end)
+	}
+	if fetch.timed.Over {
+		return nil, true
+	}
+	return fetch.timed, false
 }

@@ -47,6 +47,8 @@ type Config struct {
 	// Seed must differ from that of every other finisher, earlier ones of this node included.
 	Seed  uint64
 	Codes cache.Codes
+	// Untimed means that a late step says nothing of the machine, as when other work shares the loop. See stops.go.
+	Untimed bool
 }
 
 // An Attempt is a prediction on its way through the log. Once it is submitted, only Tx and Owner are its maker's to read.
@@ -122,6 +124,7 @@ type Finisher struct {
 	world    World
 	executor *execute.Executor
 	events   []Event
+	stops    stops
 
 	submitter
 	resolver
@@ -147,7 +150,8 @@ func (f *Finisher) Events() []Event {
 
 // Flush sends what has gathered, and returns when the next step is due.
 func (f *Finisher) Flush() time.Duration {
+	f.noteStops()
 	due := f.flushQuestions()
 	f.flushRuns()
-	return min(due, f.flushLog())
+	return f.expectStep(min(due, f.flushLog()))
 }

@@ -8,7 +8,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/lab/known"
 )
 
 // stutter has nodes run only for a moment after each pause, for some time.
@@ -49,12 +48,33 @@ func TestALaneThatKeepsStoppingIsReplacedUntilItIsSteady(t *testing.T) {
 
 // Its gaps are hardly longer than those of a lane that is idle.
 func TestALaneThatKeepsStoppingBrieflyIsReplacedToo(t *testing.T) {
-	known.Bug(t, 244).FailsWith("it is still named")
+	for _, pause := range []time.Duration{60 * ms, 95 * ms, 100 * ms, 130 * ms} {
+		t.Run(pause.String(), func(t *testing.T) {
+			n := startHot(t, setup{gateways: 2})
+			stop := n.stream(20*ms, hot, nil)
+			n.stutter(pause, 5*time.Second, n.lane.node)
+			if _, longest := stop(); n.gateways[0].Status().Lane.Node == n.lane.name {
+				t.Fatalf("it is still named, and a transaction waited for %v", longest)
+			}
+			replaced := n.gateways[0].Status().Lane
+			if n.stutter(pause, 5*time.Second, n.lane.node); n.gateways[0].Status().Lane != replaced {
+				t.Errorf("with no work it seemed well, and the lane went from %+v to %+v", replaced, n.gateways[0].Status().Lane)
+			}
+			n.until("the lane node is named again", 4*time.Second, func() bool { return n.gateways[0].Status().Lane.Node == n.lane.name })
+		})
+	}
+}
+
+func TestALaneStaysIfItOnlySharesItsCoreOrAllAreStarved(t *testing.T) {
 	n := startHot(t, setup{gateways: 2})
-	stop := n.stream(20*ms, hot, nil)
-	n.stutter(130*ms, 5*time.Second, n.lane.node)
-	if _, longest := stop(); n.gateways[0].Status().Lane.Node == n.lane.name {
-		t.Errorf("it is still named, and a transaction waited for %v", longest)
+	before := n.gateways[0].Status().Lane
+	for range 100 {
+		n.stutter(60*ms, ms, n.lane.node)
+		n.pass(40 * ms)
+	}
+	n.stutter(70*ms, 5*time.Second, n.lane.node, n.gateways[0].node, n.gateways[1].node)
+	if after := n.gateways[0].Status().Lane; after != before {
+		t.Errorf("the lane was %+v, and is %+v", before, after)
 	}
 }
 
@@ -70,14 +90,13 @@ func TestTheLaneStaysIfEveryNodeKeepsStopping(t *testing.T) {
 
 // The lane answers everybody, but never gets the code that it asks for.
 func TestALaneThatTakesOffersAndNeverEndsThemIsPassedOver(t *testing.T) {
-	known.Bug(t, 475).FailsWith("has no answer after a minute")
 	busy := addressIn(0, "busy")
 	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{busy: {Code: common.FromHex("5f546001015f55")}}})
 	n.heat(entry.Key{Address: busy})
 	n.lane.holdAnswers[others] = true
 	s := n.gateways[0].take(n.newAccount().light(0, busy, nil))
-	if n.pass(time.Minute); !s.answered {
-		t.Errorf("the transaction has no answer after a minute, and the lane is %q", n.gateways[0].Status().Lane.Node)
+	if n.pass(5 * time.Second); !s.answered {
+		t.Errorf("the transaction has no answer after 5 s, and the lane is %q", n.gateways[0].Status().Lane.Node)
 	}
 	n.lane.holdAnswers[others] = false
 	s.runs(time.Minute)

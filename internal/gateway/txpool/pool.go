@@ -165,7 +165,7 @@ type Pool struct {
 // New returns an empty pool.
 func New(config Config, clock *step.Clock, world World) *Pool {
 	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, jobs: map[uint64]*job{}, flows: map[flowKey]*flow{}}
-	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
+	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes, Untimed: true}, clock, world)
 	p.log = p.finisher.Log()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark

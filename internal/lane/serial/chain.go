@@ -397,10 +397,11 @@ func (l *Lane) loadPages(j *job, cells []*cell) {
 
 func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {
 	var fetches []*fetch.Fetch
-	if f := l.fetcher.WantCode(code); f != nil {
+	f, isLate := l.fetcher.WantCodeSoon(code)
+	if f != nil {
 		fetches = append(fetches, f)
 	}
-	if _, down := l.fetcher.Absent(code.Address); down && fetches != nil {
+	if _, down := l.fetcher.Absent(code.Address); isLate || down && fetches != nil {
 		l.giveBackForGroup(j, code.Address)
 	} else {
 		l.awaitOrRetry(j, fetches)

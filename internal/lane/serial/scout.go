@@ -72,7 +72,7 @@ func (s *scout) Read(k *entry.Key, runner *predict.Runner) common.Hash {
 		s.wait(l.fetcher.Want(k, l.log.Usable))
 	}
 	if c.witnessed && k.Kind == entry.Code && c.value != (common.Hash{}) && s.mayWait(c) {
-		if f := l.fetcher.WantCode(protocol.CodeRef{Address: k.Address, Hash: c.value}); f != nil {
+		if f, _ := l.fetcher.WantCodeSoon(protocol.CodeRef{Address: k.Address, Hash: c.value}); f != nil {
 			s.wait(f)
 		}
 	}

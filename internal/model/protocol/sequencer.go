@@ -59,7 +59,7 @@ type SubmitRequest struct {
 	Grown       []entry.Growth   // for each of Settled
 	Misleading  []entry.Key      // whose writers have spoiled a prediction. They are passed on in updates
 	Reserved    []entry.Key      // whose writers are to go to the lane for a moment. Likewise
-	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output
+	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output and AllDelayed
 	Submissions []Submission
 	Move        *MoveRequest   // comes alone, and not from a gateway
 	Team        *TeamChange    // likewise
@@ -69,6 +69,9 @@ type SubmitRequest struct {
 	// Trust is checked by the leader, and does not go in the log. Every gateway and lane sets it.
 	Trust *Trust
 }
+
+// AllDelayed, among a request's Delayed, says that the node's process keeps stopping. Rules before version 3 ignore it.
+const AllDelayed = entry.Forever
 
 // Trust says whom a node has believed in making a request. The log does not check signatures, so a request that
 // rests on the word of a removed node could spend anybody's funds.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -14,6 +15,7 @@ const (
 	// A node that runs sends a request every 100 ms at least. One that keeps stopping for less than gatewayLifeMs stays alive, but
 	// as the lane it would cost a transaction that long at each step. So each gap of over longGapMs counts against it, and each other for it.
 	// It is fitful from when the first are ahead by fitfulMs until the others have caught up, which takes twice that at most.
+	// Shorter stops show only to the node itself. Each time that it tells of them counts as a long gap.
 	longGapMs = 150
 	fitfulMs  = 1000
 )
@@ -28,7 +30,11 @@ type gateway struct {
 
 func (m *Machine) hear(request *protocol.SubmitRequest) {
 	g, known := m.gateways[request.Gateway]
-	if gap := m.clockMs - g.HeardMs; known && gap > longGapMs {
+	gap := m.clockMs - g.HeardMs
+	if m.head.Rules >= compat.Version3 && slices.Contains(request.Delayed, protocol.AllDelayed) {
+		gap = gatewayLifeMs
+	}
+	if known && gap > longGapMs {
 		g.AwayMs = min(g.AwayMs+min(gap, gatewayLifeMs), 2*fitfulMs) // one long stop is no habit
 	} else {
 		g.AwayMs = max(g.AwayMs-gap, 0)
