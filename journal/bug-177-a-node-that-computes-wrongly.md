@@ -48,5 +48,28 @@ Weft can't, because a group must go on with one host, and a receipt must not wai
 The test now asserts what is kept: such a host serves while it is alone, and once its replicas are back it is outvoted and rebuilt, and they are not. Values that it gave meanwhile are not taken back.
 
 ## Listed as open again
-A wrong answer counts as a bug even outside the fault model, so `TestALoneHostGivesNoValueThatItHasComputedWrongly` is marked as expected to fail. No new fix was tried.
+A wrong answer counts as a bug even outside the fault model, so it got a marked test.
 [The cases that quarantine does not catch](../docs/quarantine.md#what-it-does-not-catch) are open too, and have no test. What follows a wrong result was mended in bugs 361, 469, 470 and 472 to 474.
+
+## Narrowed: a lone host runs an entry a second time
+The review above was wrong that a lone host can read nothing which shows its fault. It can read the log. With the second engine of [bug 361](bug-361-a-replica-copied-unconfirmed-results.md), it now runs again:
+- **an entry whose settlement has the same inputs, and another result.** It used to blame the settlement's source, and serve on for as long as its replicas were away;
+- **its newest 1,000 results that nobody has confirmed,** before it first answers. A restart used to drop the comparisons that were still to be made.
+
+If the second run differs, the host stops answering at once. It rebuilds if the log or history is whole. Otherwise it keeps its store, and its group waits for a replica or the operator.
+`TestALoneHostRunsAnEntryAgainIfItsSettlementDiffers` and `TestALoneHostGivesNoValueThatItHasComputedWrongly` fail without that.
+
+**Cost.** A host that no replica confirms starts later by those runs, 10 s at most. If a faulty gateway has put a wrong input in the log, the second run may take that where the first did not, and a sound host then rebuilds.
+
+## An attempt to prevent wrong receipts
+We built a binary whose finishers leave every outcome to the hosts, which is the first half of waiting for two results. At 500 swaps a second on one pool, with round trips of 2 ms, the median wait rose from 14 ms to between 25 and 250 ms (one run each, on three busy cores).
+That price buys too little. The wrong witness that one host gives is an input of every run, so all of them agree on the wrong receipt. Witnesses and reads would have to come from two replicas too, and a group must go on with one. We left it out.
+
+## What can't be removed, and what was not built
+| Case | Why it stays |
+|---|---|
+| A lone host that repeats its fault (`TestALoneHostThatRepeatsItsFaultGivesNoWrongValue` is marked) | It and the settlement are one against one. To stop it would let one faulty gateway stop every group that has one host |
+| Answers between a fault and its comparison | Each would have to wait for a second node, as above |
+| A release that is wrong everywhere | All nodes agree |
+| The receipt of a gateway that dies before it settles | Only its client has seen it |
+| A second settlement, an input that no participant hosts, and a false "void" | These could be compared, by the leader or by a sample. That would only raise an alarm afterwards, and `weft verify` finds the wrong input already. Not built |

@@ -269,3 +269,5 @@ The seventh fix refused whatever no hash confirmed, and so refused an honest rec
 - a host whose last batch an earlier release has archived, or that was down for 16 million batches.
 
 `TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock` stays marked. Its snapshots have no results.
+
+A host that no replica confirms now [runs its newest unconfirmed results again](bug-177-a-node-that-computes-wrongly.md#narrowed-a-lone-host-runs-an-entry-a-second-time) as it starts. That needs the relays to have those entries, so it closes none of these cases.

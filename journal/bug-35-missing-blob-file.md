@@ -28,3 +28,7 @@ A reviewer read the guard, and what follows when a store does not open. A host's
 The same crash at each start could come from a bad sector, which is [mended](bug-01-copies-spread-damage.md#review).
 
 To count a bad sector as damage brought [bug 124](bug-124-a-store-given-up-for-read-errors.md).
+
+## The residue: a group's last store
+A host that lacked one blob file set its store aside even if nothing could replace it, and its group was down for good. Its last try at opening such a store now passes over the missing file. It serves the rest, and is not ready, as with any other damage.
+`TestTheLastStoreOfAGroupOutlivesAMissingBlobFile` fails without that. A read of what is missing still makes the host open its store again.

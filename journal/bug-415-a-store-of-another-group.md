@@ -21,8 +21,14 @@ Up to four empty files for each store. An archive host's store that this release
 ## Attempts that failed
 At first a host compared an older log's store with the last block that the roster gives for that log. That refused an honest recovery (`TestARecoveryKeepsWhatHistoryHadNotSealed`): the roster has the end of what was *sealed*, and a recovery may keep more.
 
+## Stores without marks
+A store that no node of this release has opened has no marks, and a snapshot has none of its log. A host's then shows its log by its proof, and its group by its results (`TestAnEarlierReleasesStoreShowsItsGroupByItsResults`). Two wrong copies still passed at first:
+- **Another group's, with all its results pruned.** The host now looks at its first keys. If none is its own, and no move explains that, it refuses the store (`TestAnEarlierReleasesStoreWithoutResultsShowsItsGroupByItsKeys`).
+- **One from beyond a recovery's end.** The host asks for the block of the store's last position. It refuses the store if the log lacks that position, or has made it after the store's proof (`TestAStoreFromBeyondARecoverysEndIsRefused`). An honest store may be beyond the end by empty blocks, but by no position.
+
+Both tests fail without that. Such a store waits for up to 10 s for the answer, once.
+
 ## What is left
-A store that no node of this release has opened has no marks. A host's then shows its log by its proof, and its group by its results (`TestAnEarlierReleasesStoreShowsItsGroupByItsResults`). These wrong copies still pass:
-- such an archive: `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` is expected to fail;
-- such a store of another group, if all its results are pruned;
-- such a store, or a snapshot, from beyond a recovery's end, if it is put under the host's new label.
+- Without an answer the host takes the store, or an honest group would stay down for as long as history is away.
+- Another group's store passes if it has no keys, or if its first key was ever moved.
+- An earlier release's archive of another log passes: `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` is expected to fail. Nothing in it names its log, so it looks like proof that the log has gone back, and stops the log. No fix was tried.

@@ -248,7 +248,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [241](bug-241-history-in-a-dead-networks-folder.md) | A recovered dev network kept its history in the dead network's folder | fixed |
 | [242](bug-242-weft-up-loses-a-removed-node.md) | `weft up` could not stop a removed node once its machine had the new file | fixed |
 | [243](bug-243-admitted-before-the-teams-were-read.md) | A starting gateway admitted wallets' transactions before it had read the teams | fixed |
-| [244](bug-244-a-lane-that-keeps-stopping.md) | A lane that kept stopping stayed named | [known issue](../docs/known-issues.md) |
+| [244](bug-244-a-lane-that-keeps-stopping.md) | A lane that kept stopping stayed named | fixed |
 | [245](bug-245-a-trace-stops-indexers.md) | One cheap transaction stops indexers of call traces | [known issue](../docs/known-issues.md) |
 | [246](bug-246-a-system-transaction-waited-for-history.md) | A recent system transaction's lookup waited for history | fixed |
 | [247](bug-247-a-price-that-foundry-cannot-read.md) | One signed price kept Foundry from reading its block | fixed |
@@ -432,12 +432,14 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [472](bug-472-a-recovery-ended-a-quarantine.md) | A recovery let a node out of quarantine | fixed |
 | [473](bug-473-an-innocent-gateway-was-stopped.md) | Objections of two faulty hosts stopped a gateway that was right | fixed |
 | [474](bug-474-verify-could-not-judge-two-replicas.md) | `weft verify` could not say which of two replicas was wrong | fixed |
-| [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed, but for a lane that never ends its offers: [known issue](../docs/known-issues.md) |
+| [475](bug-475-code-had-a-fixed-deadline.md) | Code that took over 100 ms to come was never taken | fixed |
 | [476](bug-476-orphans-filled-the-line.md) | Saved transactions that waited for a group were sent to their gateway again and again | fixed |
 | [477](bug-477-a-damaged-ledger-after-a-drop.md) | One flipped bit in the backup's ledger stopped a recovery, though every folder had survived | fixed |
 | [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
 | [479](bug-479-a-relay-on-a-narrow-line.md) | A relay on a narrow line never caught up | fixed |
 | [480](bug-480-a-roles-token-went-to-any-store.md) | A cloud role's token went to any store | fixed |
+| [491](bug-491-a-page-of-results-had-a-fixed-deadline.md) | A page of results had a fixed deadline | fixed |
+| [492](bug-492-a-host-kept-leaving-the-log.md) | A host that was slow to warm up kept leaving the log | fixed |
 | [493](bug-493-copies-fill-a-slow-link.md) | Copies of one large record filled a slow link, and the log stopped | fixed |
 | [496](bug-496-a-backlog-holds-up-its-clients-other-calls.md) | A client's backlog in the lane holds up its calls of other contracts | open |
 | [481](bug-481-one-transaction-stopped-a-filter.md) | One transaction's logs stopped a filter for good | fixed |

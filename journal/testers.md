@@ -30,8 +30,8 @@ Seen, but not traced:
 
 Only read:
 - An edit of a node may be lost if it is made while a `weft node` command waits for a leader.
-- A host's copying of results has a fixed deadline, as in bugs 475 and 479.
-- One watermark of pruning serves all groups, so a rebuilt host may send recent reads to history.
+
+Ruled out by reading: that a rebuilt host makes gateways send recent reads to history. A copy keeps its source's old results, and hosts prune only what history has sealed.
 
 Not tried: Foundry, go-ethereum's client and indexers under faults; loss of power during a restore; kills in the middle of a drop; quarantine or a recovery in the middle of an upgrade; slow syncs and full disks with the relays' journal.
 
@@ -43,5 +43,5 @@ These limits and residues are on their bugs' pages, but have no marked test yet.
 |---|---|
 | Order, losses and wrong answers | 147; what 177 never exposes; 414 (a recovery only warns if damage cost at most eight records); what 414 can't protect of earlier releases' files |
 | Security | 174, 311, 343 (a client may learn a future `PREVRANDAO`), 196 and 256 (a few addresses use up what all share) |
-| Stops | 60, 168, 435 (an only sequencer exits at a bad sector), and a wiped group that keeps leaving the log |
+| Stops | 60, 168, 435 (an only sequencer exits at a bad sector) |
 | Waits and errors | 32, 57, 171, 172, 185, 228, 254, 318, 330, 346 |

@@ -100,7 +100,7 @@ func (r *replayer) next(ctx context.Context, env *node.Env, after entry.Position
 	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.source }), 0)
 	var refusals []string
 	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {
-		call, cancel := context.WithTimeout(ctx, replayTimeout)
+		call, cancel := m.Peer.WhileArriving(ctx, replayTimeout)
 		page, err := protocol.Replay.Call(call, m.Peer, request)
 		dropped = dropped && rpc.CodeOf(err) == rpc.Pruned
 		if cancel(); err == nil && page.Through > request.After {

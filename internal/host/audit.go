@@ -83,9 +83,7 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	case against > with:
 		r.store.Condemn(fmt.Errorf("%d replicas agree on another history up to position %d", against, at))
 	case against == with && against > 0:
-		if !r.disputed.Swap(true) {
-			r.env.Log.Error("the host stops answering", "why", errDisputed, "position", at)
-		}
+		r.dispute(at)
 	case with > 1:
 		if p := r.refuted.Load(); p == nil || entry.Position(*p) <= at {
 			r.refuted.Store(nil)

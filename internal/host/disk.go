@@ -69,14 +69,14 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	} else if err != nil {
 		return err
 	}
-	if err := h.claim(s); err != nil {
+	if err := h.claim(ctx, s); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	if _, started := s.Position(); !started {
 		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
 	}
 	s.NoteKeeper(entry.NodeIDOf(h.env.Self.Name))
-	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied}
+	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied, alarm: make(signal, 1)}
 	if err == nil {
 		err = r.run(ctx)
 	}

@@ -69,6 +69,34 @@ func TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage(t *testing.T) {
 	expectUndamaged(t, r, replicas...)
 }
 
+func TestTheLastStoreOfAGroupOutlivesAMissingBlobFile(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	before, err := r.FS(first).List(stateDir)
+	noError(t, err)
+	plantDamageAt(t, r, first, append([]byte("c"), make([]byte, 32)...))
+	after, err := r.FS(first).List(stateDir)
+	noError(t, err)
+	isNewBlob := func(name string) bool { return strings.HasSuffix(name, ".blob") && !slices.Contains(before, name) }
+	noError(t, r.FS(first).Remove(stateDir+"/"+after[slices.IndexFunc(after, isNewBlob)]))
+	r.StartHost(first)
+	goal := r.Last() + 100
+	r.Until("it serves on", func() bool {
+		if _, err := r.FS(first).Stat(nodetest.Dir + "/" + host.AsideFolder); err == nil {
+			t.Fatal("it has set its group's last store aside")
+		}
+		_, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: goal, Keys: r.Counters[:1]})
+		return err == nil
+	})
+	if why := r.Env(first).NotReady(); why == "" {
+		t.Error("it is ready")
+	}
+}
+
 func readDamageOfTheLastStore(t *testing.T, r *hosttest.Rig) {
 	for _, name := range replicas {
 		r.Stop(name)

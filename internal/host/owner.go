@@ -1,21 +1,25 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 // claim refuses another's store. A snapshot has no mark of its log, and an earlier release's store has none at all, so it also goes by the content.
-func (h *host) claim(s *store.Store) error {
+func (h *host) claim(ctx context.Context, s *store.Store) error {
 	roster, _ := h.env.Roster()
 	log := s.Reached().Log
 	continued := slices.ContainsFunc(roster.Past, func(past protocol.PastLog) bool { return past.Log == log }) // a restore leaves the proof as it was
-	if log != 0 && log != roster.Log && !continued {
+	if log != 0 && log != roster.Log && (!continued || !h.env.HasLogMark(StateFolder) && h.passesRecovery(ctx, s)) {
 		return node.NotOwn(h.path(StateFolder), "log", fmt.Sprintf("%016x", log), fmt.Sprintf("%016x", roster.Log))
 	}
 	if !h.env.HasOwnerMarks(StateFolder) {
@@ -25,8 +29,54 @@ func (h *host) claim(s *store.Store) error {
 				return node.NotOwn(h.path(StateFolder), "group", changes[0].Group, h.env.Self.Group)
 			}
 		}
+		if len(results) == 0 {
+			if g := h.groupByKeys(ctx, s); g != h.env.Self.Group {
+				return node.NotOwn(h.path(StateFolder), "group", g, h.env.Self.Group)
+			}
+		}
+	}
+	if err := ctx.Err(); err != nil { // so the checks may have been cut short
+		return err
 	}
 	return h.env.ClaimStore(StateFolder)
+}
+
+// claimPatience bounds the wait for the network's word on a store that has no marks. Without that word the store is taken, since it is usually right.
+const claimPatience = 10 * time.Second
+
+// passesRecovery reports whether an earlier log's store has a position that the recovery has lost. The new log lacks that one, or has made it later.
+func (h *host) passesRecovery(ctx context.Context, s *store.Store) bool {
+	end, _ := s.Position()
+	if end == 0 || end > s.Reached().Position { // a restore has replayed history onto it
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
+	if head, err := h.env.Network.Latest(ctx); err != nil || head.Position < end {
+		return err == nil
+	}
+	block, _, err := peers.AskLog(ctx, h.env.Network, protocol.Block, &protocol.BlockRequest{At: end, Open: true}, peers.Patience)
+	return err == nil && s.Reached().Time != 0 && block.Time > s.Reached().Time
+}
+
+// groupByKeys returns the host's own group, unless the store's first keys all belong to others.
+func (h *host) groupByKeys(ctx context.Context, s *store.Store) entry.Group {
+	own := h.env.Self.Group
+	end, _ := s.Position()
+	isOwn := func(k entry.Key) bool { return h.checkHosted(h.env.Network.Placement(), k.Address, end) == nil }
+	page, err := s.Scan(&protocol.ScanRequest{At: end})
+	if err != nil || len(page.Keys) == 0 || slices.ContainsFunc(page.Keys, isOwn) {
+		return own
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
+	moves, err := h.env.Network.Moves(ctx) // which also brings the placement up to date
+	placed, address := h.env.Network.Placement(), page.Keys[0].Address
+	hasMoved := slices.ContainsFunc(placed.Placements(), func(p entry.Placement) bool { return p.Range.Contains(address) })
+	if err != nil || hasMoved || slices.ContainsFunc(moves, func(m protocol.MoveState) bool { return m.Range.Contains(address) }) {
+		return own
+	}
+	return placed.GroupOf(address)
 }
 
 // LogOfData is a node.Config's.

@@ -108,9 +108,8 @@ func (r *replica) heed(err error) {
 		r.voting.Lock()
 		defer r.voting.Unlock()
 		if entry.Position(p) > r.store.Checks().Through {
-			r.env.Log.Error("the host stops answering", "why", p)
 			r.refuted.Store(&p)
-			r.disputed.Store(true)
+			r.dispute(entry.Position(p))
 		}
 	}
 }

@@ -119,6 +119,24 @@ func TestARunningHostThatFallsBehindTakesResults(t *testing.T) {
 	r.Check()
 }
 
+// Each new engine takes seconds to get its first inputs, and meanwhile its replicas get seconds ahead.
+func TestAHostThatIsSlowToWarmUpStaysWithTheLog(t *testing.T) {
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	censor := r.Censor(third)
+	r.CutOff(third, 1)
+	censor.WarmUpSlowly()
+	adopted, from := -1.0, 0.0
+	r.Until("it runs a stretch of the log by itself", func() bool {
+		stored := r.Metric(third, "weft_host_stored")
+		if now := r.Metric(third, "weft_host_adopted_total"); now != adopted {
+			adopted, from = now, float64(r.Last())
+		}
+		return stored > from+100
+	})
+	r.Check()
+}
+
 func TestADiskOlderThanTheRetentionIsReplaced(t *testing.T) {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)

@@ -24,6 +24,9 @@ import (
 // watchEvery is how often a host looks at its lag, and so about how much it puts up with.
 const watchEvery = time.Second
 
+// An engine may take seconds to warm up. So each that follows one which never caught up may lag for twice as many looks, up to these.
+const mostLaggingLooks = 16
+
 // After outrunLooks in a row at which a host has not gained on the log, it copies even unchecked results.
 const outrunLooks = 3
 
@@ -47,8 +50,10 @@ type replica struct {
 	lent     atomic.Bool                // results have gone to someone who needs more
 	outrun   atomic.Bool                // the last engine did not gain on the log
 	refuted  atomic.Pointer[refutation] // why it is disputed, unless by a tie
+	alarm    signal                     // follows each setting of disputed
 	voting   sync.Mutex
 
+	mayLagFor    int   // looks, before the engine is left for a peer's results
 	historyLacks error // why the last replay of history failed
 	history      replayer
 }
@@ -122,6 +127,14 @@ func (r *replica) advance(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// dispute has the host stop answering at once.
+func (r *replica) dispute(at entry.Position) {
+	if !r.disputed.Swap(true) {
+		r.env.Log.Error("the host stops answering", "why", r.whyDisputed(), "position", at)
+		r.alarm.raise()
+	}
+}
+
 func (r *replica) whyDisputed() string {
 	if p := r.refuted.Load(); p != nil {
 		return p.Error() + ", and no majority says which is right"
@@ -165,6 +178,16 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.follow(ctx, r.store) })
 	tasks.Go(func() error { return r.watch(ctx) })
+	tasks.Go(func() error {
+		for !r.disputed.Load() {
+			select {
+			case <-r.alarm:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return errDisputed
+	})
 	return tasks.Wait()
 }
 
@@ -173,10 +196,8 @@ func (r *replica) watch(ctx context.Context) error {
 	var due entry.Position // the log's end at the previous look
 	var lag entry.Position // behind that
 	var losing int         // the looks since the lag last shrank
+	var lagging int        // and since there was none
 	for wait.For(ctx, watchEvery) {
-		if r.disputed.Load() {
-			return errDisputed
-		}
 		e := r.engine.Load()
 		if e == nil {
 			continue
@@ -191,7 +212,14 @@ func (r *replica) watch(ctx context.Context) error {
 		if losing++; lag == 0 || lag < before {
 			losing = 0
 		}
-		if r.outrun.Store(losing >= outrunLooks); lag > 0 && r.canCopy(ctx, due) {
+		if lagging++; lag == 0 {
+			lagging = 0
+		}
+		if lag == 0 && due > e.settlements.began {
+			r.mayLagFor = 0
+		}
+		if r.outrun.Store(losing >= outrunLooks); lagging > r.mayLagFor && r.canCopy(ctx, due) {
+			r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
 			return errBehind
 		}
 		due = entry.Position(e.follower.last.Load())

@@ -81,7 +81,7 @@ func fetchResults(ctx context.Context, tasks *errgroup.Group, p peer, after entr
 
 func fetchSpan(ctx context.Context, link *rpc.Peer, request protocol.OutcomesRequest, pages chan<- *protocol.OutcomesReply) error {
 	for {
-		call, cancel := context.WithTimeout(ctx, pageTimeout)
+		call, cancel := link.WhileArriving(ctx, pageTimeout)
 		page, err := protocol.Outcomes.Call(call, link, &request)
 		cancel()
 		if err != nil {

@@ -2,7 +2,9 @@ package host
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,5 +57,38 @@ func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
 				t.Errorf("it reached %d: %v", through, err)
 			}
 		})
+	}
+}
+
+// A narrowConn takes longer than pageTimeout over its first 70 kB.
+type narrowConn struct {
+	net.Conn
+	until time.Time
+}
+
+func (c narrowConn) Read(b []byte) (int, error) {
+	if time.Now().Before(c.until) {
+		time.Sleep(100 * time.Millisecond)
+		b = b[:min(len(b), 1000)]
+	}
+	return c.Conn.Read(b)
+}
+
+// It changes every connection that the process makes, so it must not be parallel.
+func TestAPageOfResultsMayTakeAsLongAsItsLineNeeds(t *testing.T) {
+	dial := rpc.Dial
+	t.Cleanup(func() { rpc.Dial = dial })
+	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		return narrowConn{conn, time.Now().Add(pageTimeout + 2*time.Second)}, err
+	}
+	c, output := nodetest.New(t, cluster.Shape{}), make([]byte, 200_000)
+	cryptorand.Read(output)
+	env := c.Start("host-0-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	protocol.Outcomes.Handle(env.Server, func(context.Context, *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
+		return &protocol.OutcomesReply{Results: []protocol.Result{{Outcome: &entry.Outcome{Output: output}}}, Through: 1, Stored: 1}, nil
+	})
+	if err := fetchSpan(t.Context(), c.Dial(certs.Operator).Member("host-0-0").Peer, protocol.OutcomesRequest{}, make(chan *protocol.OutcomesReply, 1)); err != nil {
+		t.Error(err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
@@ -21,9 +22,13 @@ type Censor struct {
 	Entries     atomic.Bool // refuse the look-ups that recomputation needs
 	// The log seems to begin after this position.
 	PrunedThrough entry.Position
+	coldSince     atomic.Pointer[time.Time]
 	// Spoil has one new entry arrive with too little gas. So the host computes it wrongly.
 	Spoil atomic.Bool
 }
+
+// WarmUpSlowly sets Settlements and Entries for 4 s: now, and whenever the host begins to follow the log.
+func (c *Censor) WarmUpSlowly() { c.coldSince.Store(new(time.Now())) }
 
 // Censor restarts a host behind one, and waits until it follows the log.
 func (r *Rig) Censor(name string) *Censor { return r.StartBehind(name, new(Censor)) }
@@ -33,6 +38,13 @@ func (r *Rig) StartBehind(name string, c *Censor) *Censor {
 	r.t.Helper()
 	server, relay := new(rpc.Server), r.Operator.Relays()[0]
 	protocol.Follow.Handle(server, func(ctx context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
+		if c.coldSince.Load() != nil {
+			if request.Need == request.After {
+				c.WarmUpSlowly()
+			}
+			c.Settlements.Store(time.Since(*c.coldSince.Load()) < 4*time.Second)
+			c.Entries.Store(c.Settlements.Load())
+		}
 		if request.After < c.PrunedThrough {
 			return nil, rpc.Errorf(rpc.Pruned, "not today")
 		}

@@ -14,7 +14,6 @@ import (
 // The records. An epoch is a stretch of positions, named by the one before it;
 // "last" is the highest position that a record speaks of.
 //
-//	a                         who has computed the results: see Checks
 //	c hash                    code
 //	h epoch l address last    the packs in which the address logged, in one spill
 //	h epoch v key last        the key's changes in one spill: position and value before
@@ -25,6 +24,7 @@ import (
 //	r last                    a pack: the tally so far, then a few results
 //	s                         the head
 //	t                         the proof of a batch that covers the head
+//	t c                       who has computed the results: see Checks
 //	u contract                its usual owner, and whether a key has had another
 //
 // Results and the proof begin with their version: see package stored. The other records have had
@@ -47,7 +47,7 @@ const (
 )
 
 var (
-	checksKey    = []byte{'a'}
+	checksKey    = []byte{'t', 'c'} // beside the head, so that a spill's table spans no more keys
 	headKey      = []byte{'s'}
 	proofKey     = []byte{'t'}
 	zero         common.Hash

@@ -98,7 +98,12 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		return nil, err
 	}
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
-	tuned := tune(fs, options, func(err error) { s.corrupt(err) })
+	var isOpen atomic.Bool
+	tuned := tune(fs, options, func(err error) {
+		if isOpen.Load() || !options.Uncompacted { // a blob file that is missing need not keep the rest from being read
+			s.corrupt(err)
+		}
+	})
 	defer tuned.Cache.Unref()
 	compactionEnd := tuned.EventListener.CompactionEnd
 	tuned.EventListener.CompactionEnd = func(info pebble.CompactionInfo) {
@@ -115,6 +120,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, classify(database.ConfirmBadSector(fs, dir, err))
 	}
+	isOpen.Store(true)
 	s.db, s.buffer.filter.full = db, options.Unfiltered
 	h := &head{epochs: []entry.Position{0}}
 	err = s.loadHead(h)

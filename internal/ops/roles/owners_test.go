@@ -2,6 +2,7 @@ package roles_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -14,7 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
@@ -200,6 +203,26 @@ func TestAnEarlierReleasesStoreShowsItsGroupByItsResults(t *testing.T) {
 	r.SetFS("host-1-0", disks["host-1-0"])
 	r.StartHost("host-1-0")
 	r.Ready("host-1-0")
+}
+
+func TestAnEarlierReleasesStoreWithoutResultsShowsItsGroupByItsKeys(t *testing.T) {
+	r := hosttest.NewWithEmpty(t, 2, 1, 600)
+	r.Move(0, 2) // so that group has only keys of another's
+	r.Check()
+	l, alone := &lineage{Cluster: r.Cluster, t: t}, vfs.NewMem()
+	disks := l.stop("host-0-0", "host-1-0", "host-2-0")
+	for _, disk := range disks {
+		s, err := store.Open(disk, nodetest.Dir+"/state", store.Options{})
+		l.must(err)
+		l.must(errors.Join(s.Prune(entry.Forever), s.Close()))
+		l.unmark(disk, "state")
+	}
+	l.layOver(disks["host-1-0"], alone, "state")
+	l.refuses("host-0-0", alone, "another group")
+
+	r.SetFS("host-2-0", disks["host-2-0"])
+	r.StartHost("host-2-0")
+	r.Ready("host-2-0")
 }
 
 func TestAnEarlierReleasesArchiveOfAnotherLogIsRefused(t *testing.T) {

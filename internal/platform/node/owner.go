@@ -68,6 +68,12 @@ func (e *Env) HasOwnerMarks(store string) bool {
 	return len(marks) > 0
 }
 
+// HasLogMark reports whether one of them names a log.
+func (e *Env) HasLogMark(store string) bool {
+	marks, _ := marksIn(e.FS, e.FS.PathJoin(e.Dir, store))
+	return slices.ContainsFunc(marks, func(m ownerMark) bool { return m.kind == logKind })
+}
+
 // NotOwn is the refusal of a store that is of another group, say, than the node's own.
 func NotOwn(dir, kind string, found, own any) error {
 	return fmt.Errorf("%s is not this node's, and was left as it is: it has data of another %s, %v and not %v. Give the node its own, or move that away", dir, kind, found, own)
