@@ -32,4 +32,10 @@ A reader of the journal listed the last point as a bug. Still no such input is k
 
 `TestATransactionThatCrashesTheEVMIsRefused` and `TestALaneReturnsATransactionThatCrashesTheEVM`, in `internal/gateway/txpool`, panic without the fix. The client gets the panic's message, and no node logs its stack. Runs without compiled traces now record their inputs too, at a cost that was not measured.
 
-**Still open:** a transaction that panics only on the state at its position is saved, and ends each node that runs it. No node may invent its outcome, but a host could stay up and serve older reads. That was not tried. `TestACrashThatNoPredictionForesawEndsNoNode` is marked.
+## Residue: saved entries
+
+A transaction that panics only on the state at its position is saved, and ended each node that ran it. The executor now gives no outcome for it instead.
+A finisher then asks the hosts, and history reports an error. A host logs the stack, names the position on `/readyz`, and goes on answering for what does not need that entry.
+`TestAHostOutlivesAnEntryThatCrashesTheEVM` and `TestACrashThatNoPredictionForesawEndsNoNode` fail without that. History's and the relay's part have no test.
+
+**Still open:** no node may invent the outcome, so its groups store nothing further until a release mends the EVM. `TestASavedTransactionThatCrashesTheEVMEnds` is marked.

@@ -3,12 +3,13 @@ package evm
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 )
 
-// ErrCrashed is no outcome: a transaction whose prediction has it must be kept out of the log, where it would end every node that ran it.
+// ErrCrashed is no outcome: a transaction whose prediction has it must be kept out of the log, where it would stop every group that ran it.
 var ErrCrashed = errors.New("the EVM crashed on this transaction, which is a bug in Weft")
 
-// Predict is Run for a transaction that is not ordered yet. If the EVM panics, the result has ErrCrashed,
+// Predict is Run for a caller that must outlive a panic of the EVM. The result then has ErrCrashed,
 // and the keys that led there, as reads. A panic of state is the caller's own, and goes on.
 func (m *Machine) Predict(env Env, msg *Message, state State) (result *Result) {
 	defer func() {
@@ -16,6 +17,7 @@ func (m *Machine) Predict(env Env, msg *Message, state State) (result *Result) {
 			return
 		}
 		result = &Result{Err: fmt.Errorf("%w: %v", ErrCrashed, recover()), GasUsed: msg.Gas, PeakGas: msg.Gas, Accesses: m.world.copyAccesses()}
+		result.Stack = debug.Stack()
 		for i := range result.Accesses {
 			result.Accesses[i].After = result.Accesses[i].Before
 		}

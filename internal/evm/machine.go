@@ -92,6 +92,7 @@ type Result struct {
 	// Accesses is in order of first use, and includes those of reverted frames.
 	Accesses []Access
 	Code     [][]byte // deployed, and still there at the end
+	Stack    []byte   // where it has crashed, if it has
 }
 
 // A Machine runs messages one at a time, and reuses its memory between them.

@@ -95,6 +95,9 @@ func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error)
 		failure = errors.Join(failure, err)
 		return code, err == nil
 	})
+	if crash := r.executor.Crash; crash != nil {
+		failure = crash.Err
+	}
 	if outcome == nil {
 		return nil, fmt.Errorf("running position %d: %w", w.Entry.Position, failure)
 	}

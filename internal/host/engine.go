@@ -186,7 +186,14 @@ func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
 		reader.begin(t.Entry, heavy(t))
 		outcome := e.longRuns.run(x, t, reader)
 		reader.end()
-		if outcome == nil {
+		if x.Crash != nil {
+			e.leaveCrashed(t, x.Crash)
+			for _, t := range later {
+				chores = append(chores, chore{task: t})
+			}
+			e.do(chores)
+			return
+		} else if outcome == nil {
 			return // the engine has stopped
 		}
 		for _, code := range outcome.Code {

@@ -162,7 +162,9 @@ func (e *engine) pruned(p entry.Position, needs []schedule.Need, why error) {
 		e.refuse(later, rpc.Errorf(rpc.NotReady, "position %d can't be recomputed: %v", later, why))
 	}
 	if stuck != 0 {
-		e.stuckAt(stuck, fmt.Errorf("%v; %v", why, err))
+		if why := fmt.Errorf("lacks an input: %v; %v", why, err); e.stuckAt(stuck, why) {
+			e.env.Log.Warn("an input can be neither asked for nor recomputed", "entry", stuck, "err", why)
+		}
 		if _, due := e.fetcher.retries.LoadOrStore(p, true); !due {
 			time.AfterFunc(maxWait, func() {
 				e.fetcher.retries.Delete(p)

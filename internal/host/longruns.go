@@ -18,7 +18,7 @@ const (
 // a time, so if there could be any number of those, every other entry would wait for them all.
 type longRuns chan struct{}
 
-// run returns nil if the library gave up.
+// run returns nil if the library gave up, or the EVM crashed.
 func (l longRuns) run(x *execute.Executor, t *schedule.Task, reader *codeReader) *entry.Outcome {
 	msg, library, running := t.Data.(*evm.Message), reader.code, &reader.engine.stalls.running
 	running.Add(1)

@@ -2,7 +2,9 @@ package host
 
 import (
 	"container/heap"
+	"fmt"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -72,6 +74,13 @@ func (q *runQueue) begun(taken entry.Position) entry.Position {
 func (e *engine) finish(t *schedule.Task, outcome *entry.Outcome) {
 	e.queueOf(t).running--
 	e.graph.Finish(t, outcome)
+}
+
+// leaveCrashed is finish for a task that has no outcome under this release. Whatever does not need it goes on.
+func (e *engine) leaveCrashed(t *schedule.Task, crash *evm.Result) {
+	e.env.Log.Error("an entry can't be run", "position", t.Entry.Position, "why", crash.Err, "stack", string(crash.Stack))
+	e.stuckAt(t.Entry.Position, fmt.Errorf("can't be run: %w", crash.Err))
+	e.change(func() { e.queueOf(t).running-- })
 }
 
 // A taskHeap gives the earliest in the log first.

@@ -19,7 +19,7 @@ type readiness struct {
 	lag     node.Lag
 
 	// The engine's lock guards these.
-	stuck entry.Position // an entry for which an input was nowhere to be had
+	stuck entry.Position // an entry that crashes, or for which an input was nowhere to be had
 	why   error
 }
 
@@ -45,15 +45,16 @@ func (e *engine) watchLag() error {
 	return e.ctx.Err()
 }
 
-// stuckAt notes that one of the group's entries lacks an input that neither hosts, relays nor history have given.
-func (e *engine) stuckAt(p entry.Position, why error) {
+// stuckAt notes that one of the group's entries can't be finished, and reports whether it is the first. why completes a sentence about it.
+func (e *engine) stuckAt(p entry.Position, why error) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if _, executed := e.graph.Prefix(); e.readiness.stuck <= executed || p < e.readiness.stuck {
 		e.readiness.stuck, e.readiness.why = p, why
 		e.readiness.changed.raise()
-		e.env.Log.Warn("an input can be neither asked for nor recomputed", "entry", p, "err", why)
+		return true
 	}
+	return false
 }
 
 // showReadiness is the only one to tell the operator whether a running engine is ready.
@@ -86,7 +87,7 @@ func (e *engine) showReadiness() error {
 		}
 		reason, show := "", func(string) { e.env.SetReady() }
 		if stuck > executed {
-			reason, show = fmt.Sprintf("down: its entry at position %d lacks an input: %v", stuck, why), e.env.SetBroken
+			reason, show = fmt.Sprintf("down: its entry at position %d %v", stuck, why), e.env.SetBroken
 		} else if still >= stillAfter {
 			reason, show = fmt.Sprintf("stuck at position %d, with entries waiting: %s", stored, cause), e.env.SetBroken
 		} else if !current || goal > executed {

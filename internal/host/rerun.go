@@ -75,7 +75,7 @@ func (r *replica) matchRuns(e *engine, after entry.Position) (same entry.Positio
 		if same = through; same >= e.watermark() {
 			return same, nil
 		} else if stuck > same {
-			return same, rpc.Errorf(rpc.Pruned, "the entry at position %d lacks an input: %v", stuck, why)
+			return same, rpc.Errorf(rpc.Pruned, "the entry at position %d %v", stuck, why)
 		}
 		select {
 		case <-e.unstored:

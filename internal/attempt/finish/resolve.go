@@ -85,7 +85,7 @@ type question struct {
 
 // A Run is an ordered entry with its inputs.
 type Run struct {
-	// Outcome is nil until it has been run, and if its code was not at hand.
+	// Outcome is nil until it has been run, and if its code was not at hand or the EVM crashed.
 	Outcome *entry.Outcome
 
 	attempt *Attempt

@@ -21,6 +21,9 @@ type Library func(common.Hash) ([]byte, bool)
 
 // An Executor runs one entry at a time.
 type Executor struct {
+	// Crash is the result of the last run if the EVM panicked in it, and otherwise nil.
+	Crash *evm.Result
+
 	machine *evm.Machine
 	state   state
 	encoded []byte
@@ -29,7 +32,7 @@ type Executor struct {
 // New returns an executor.
 func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
 
-// Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up.
+// Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up or the EVM crashed.
 // msg is the entry's transaction; an entry that holds none is void.
 func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.Outcome {
 	o, _ := x.RunWithin(0, t, msg, library)
@@ -43,6 +46,7 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	s.reset(t, library)
 	o := &entry.Outcome{Position: e.Position, Verdict: entry.Void}
 	after := t.Inputs
+	x.Crash = nil
 	if !t.Doomed && msg != nil {
 		env := evm.EnvOf(&e.Place)
 		env.Budget = budget
@@ -50,7 +54,11 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		if claimBinds {
 			env.Budget = e.GasClaim
 		}
-		r := x.machine.Run(env, msg, s)
+		r := x.machine.Predict(env, msg, s)
+		if r.Crashed() {
+			x.Crash = r
+			return nil, false
+		}
 		if r.OverBudget && !claimBinds {
 			return nil, true
 		}

@@ -67,21 +67,36 @@ func TestALaneReturnsATransactionThatCrashesTheEVM(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-// A call is predicted as the second, and ordered as the third.
-func TestACrashThatNoPredictionForesawEndsNoNode(t *testing.T) {
-	known.Bug(t, 75).FailsWith("a saved entry's run panics: planted")
+// saveFatalCall has a call predicted as the second, and ordered as the third.
+func saveFatalCall(t *testing.T) *submission {
 	n, counter := startFragileCounter(t)
 	n.pass(promptly)
 	g := n.gateways[0]
-	g.take(n.newAccount().call(0, counter, nil))
+	fatal := g.take(n.newAccount().call(0, counter, nil))
 	g.holdsAttempts = true
 	n.until("it is submitted", time.Second, func() bool { return g.Status().InState["log"] == 1 })
 	n.gateways[1].take(n.newAccount().call(0, counter, nil)).runs(time.Second)
 	defer func() {
 		if crash := recover(); crash != nil {
-			t.Errorf("a saved entry's run panics: %v", crash)
+			t.Fatalf("a saved entry's run panics: %v", crash)
 		}
 	}()
 	g.holdsAttempts = false
-	n.pass(time.Second)
+	if n.pass(time.Second); len(fatal.attempts()) == 0 {
+		t.Fatal("the test is wrong: the call is not saved")
+	}
+	return fatal
+}
+
+func TestACrashThatNoPredictionForesawEndsNoNode(t *testing.T) {
+	if saveFatalCall(t).answered {
+		t.Error("somebody has invented an outcome")
+	}
+}
+
+func TestASavedTransactionThatCrashesTheEVMEnds(t *testing.T) {
+	known.Bug(t, 75).FailsWith("it has no outcome")
+	if !saveFatalCall(t).answered {
+		t.Error("it has no outcome")
+	}
 }

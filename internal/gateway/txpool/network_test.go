@@ -235,7 +235,11 @@ func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitR
 
 func (n *network) execute(work entry.Work) *entry.Outcome {
 	tx, _ := evm.Decode(work.Entry.Raw, work.Entry.Sender)
-	return n.executor.Run(&work, &tx.Message, func(hash common.Hash) ([]byte, bool) { return n.code[hash], true })
+	outcome := n.executor.Run(&work, &tx.Message, func(hash common.Hash) ([]byte, bool) { return n.code[hash], true })
+	if n.executor.Crash != nil { // the hosts get no further
+		n.hostsFreeAt, outcome = n.now+time.Hour, &entry.Outcome{Position: work.Entry.Position}
+	}
+	return outcome
 }
 
 func (n *network) store(o *entry.Outcome) {
