@@ -21,3 +21,6 @@ That limit is by reckoning, and was not measured.
 ## Review
 A tester moved 70 contracts on real processes while eight clients wrote to them. After a second, one host of the old group was killed and one of the new was paused.
 With round trips of 320, 400 and 600 ms from the leader the move ended after 6, 8 and 27 s, and each contract's count was that of its receipts. So the limit above is on the safe side.
+
+## Still open
+A page still has 5 s, and its witnesses two. No fix was tried. `TestAMoveEndsHoweverFarItsHostsAre` is expected to fail.

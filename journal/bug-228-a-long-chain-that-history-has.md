@@ -22,3 +22,6 @@ A tester ran the first case again on separate processes. The four groups came ba
 A second tester paused the history node before the groups returned. Three came back with the right values in 21, 49 and 76 s, which is 45 ms a link at a round trip of 20 ms.
 The fourth had 2,325 links, so 105 s at that rate, and was still at work when the case gave up after 100 s.
 The fix at first went by an entry's age, and so could take an input from a fork's wrong side: that is [bug 250](bug-250-a-host-took-an-input-from-a-forks-wrong-side.md).
+
+## Still open
+Without history, a chain is still followed link by link. No fix was tried. `TestALongChainIsFetchedInPagesWhileHistoryIsAway` is expected to fail.

@@ -24,3 +24,6 @@ The sequencers' rules take requests that they refused before, and a move has one
 A reviewer read the rules for requests that overlap a cancelled move, and gave the lost group new, empty hosts after the retention, when it had an outdated copy and its move was superseded.
 They replayed history, dropped the copy and ended the move, and the range could be moved there again: `TestNewHostsEndTheCancelledMoveOfALostGroup`, in `internal/host`. So that is how to get such a move off the list.
 The golden test itself is unchanged. Only its recording is new, as the rules are.
+
+## Still open
+The limit of 256 moves stays. No fix was tried. `TestCancelledMovesToALostGroupStopNoOthers` is expected to fail.

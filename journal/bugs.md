@@ -62,7 +62,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [54](bug-54-parked-rivals.md) | Sixteen parked rivals kept out the one that avoids the group | fixed |
 | [55](bug-55-latest-is-not-pruned.md) | A call at `latest` was told "pruned" | fixed |
 | [56](bug-56-an-interrupted-node-add.md) | An interrupted `weft node add` could not be run again | fixed |
-| [57](bug-57-a-move-to-a-group-that-is-lost.md) | A move could not be cancelled if its new group was lost for good | fixed |
+| [57](bug-57-a-move-to-a-group-that-is-lost.md) | A move could not be cancelled if its new group was lost for good | fixed in part: [known issue](../docs/known-issues.md) |
 | [58](bug-58-upgrades-and-history.md) | Upgrades and history | fixed |
 | [59](bug-59-one-transaction-freezes-the-lane.md) | One saved transaction froze the lane, and never ran | [known issue](../docs/known-issues.md) |
 | [60](bug-60-late-runs-stop-the-lane.md) | A burst of dear calls that read `block.number` stopped the lane | fixed |
@@ -172,7 +172,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [164](bug-164-dev-after-a-change-of-nodes.md) | After `weft node add`, the same `weft dev` command left the network unable to start | fixed |
 | [166](bug-166-calls-that-revert-with-much-data.md) | Cheap calls that reverted with much data held up other clients | fixed |
 | [167](bug-167-the-end-of-a-quiet-log.md) | On a quiet network, a read at the log's last position needed history | fixed |
-| [168](bug-168-a-move-to-distant-hosts.md) | A move never ended if its hosts were far from the leader | fixed |
+| [168](bug-168-a-move-to-distant-hosts.md) | A move never ended if its hosts were far from the leader | fixed in part: [known issue](../docs/known-issues.md) |
 | [169](bug-169-a-new-groups-lost-snapshot.md) | A recovery left a new group's lost snapshot in use | fixed |
 | [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
@@ -232,7 +232,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [225](bug-225-a-dispute-was-left-behind.md) | A copy of history gave a receipt that was known to be disputed | fixed |
 | [226](bug-226-an-empty-mount-point.md) | A recovery took an empty mount point for a lost disk | fixed |
 | [227](bug-227-a-flipped-group-in-a-backup.md) | A recovery believed a flipped group in the backup's own cluster file | fixed |
-| [228](bug-228-a-long-chain-that-history-has.md) | A group that returned recomputed a long chain whose end history had | fixed |
+| [228](bug-228-a-long-chain-that-history-has.md) | A group that returned recomputed a long chain whose end history had | fixed in part: [known issue](../docs/known-issues.md) |
 | [229](bug-229-a-repeated-move-picks-other-ports.md) | `weft node replace NAME NAME --machine M` could not be run again | fixed |
 | [230](bug-230-giving-up-a-sequencer-that-no-file-has.md) | A sequencer that the cluster file lacked could not be given up | fixed |
 | [231](bug-231-keys-were-not-synced.md) | Keys were not synced, so a loss of power could empty them | fixed |

@@ -43,5 +43,5 @@ These limits and residues are on their bugs' pages, but have no marked test yet.
 |---|---|
 | Order, losses and wrong answers | 147; what 177 never exposes; 414 (a recovery only warns if damage cost at most eight records); what 414 can't protect of earlier releases' files |
 | Security | 174, 311, 343 (a client may learn a future `PREVRANDAO`), 196 and 256 (a few addresses use up what all share) |
-| Stops | 60, 168, 435 (an only sequencer exits at a bad sector) |
-| Waits and errors | 32, 57, 171, 172, 185, 228, 254, 318, 330, 346 |
+| Stops | 60, 435 (an only sequencer exits at a bad sector) |
+| Waits and errors | 32, 171, 172, 185, 254, 318, 330, 346 |

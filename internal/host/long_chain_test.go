@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 // The relay has spared a whole chain, of which group 0 needs only the end.
@@ -42,5 +43,18 @@ func TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned(t *testing.T) {
 				t.Error("the host has taken history's word")
 			}
 		})
+	}
+}
+
+func TestALongChainIsFetchedInPagesWhileHistoryIsAway(t *testing.T) {
+	known.Bug(t, 228).MayFailWith("link by link")
+	const links = 50
+	log := []*entry.Entry{link(1, 0, 1)}
+	for p := entry.Position(2); p < links; p++ {
+		log = append(log, link(p, p-1, 1))
+	}
+	s := new(stage).start(t, append(log, link(links, links-1, 0))...)
+	if s.expectRight(links, false); s.asked.Load() > links/2 {
+		t.Errorf("the host has followed the chain link by link, with %d questions", s.asked.Load())
 	}
 }

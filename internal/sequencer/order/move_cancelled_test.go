@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/lab/known"
 )
 
 func TestACancelledMoveHoldsUpOnlyMovesToItsGroup(t *testing.T) {
@@ -52,4 +53,17 @@ func TestACancelledMoveHoldsUpOnlyMovesToItsGroup(t *testing.T) {
 	ask(true, protocol.MoveRequest{Range: r, Cancel: true})
 	finishPhase(r, lost)
 	ask(true, protocol.MoveRequest{Range: r, To: lost})
+}
+
+func TestCancelledMovesToALostGroupStopNoOthers(t *testing.T) {
+	known.Bug(t, 57).FailsWith("bring back the groups")
+	m := order.New(&cluster.File{Groups: 2})
+	for n := range 300 {
+		address := common.Address{byte(n), byte(n >> 8)}
+		r := entry.Range{First: address, Last: address}
+		requests := []*protocol.SubmitRequest{{Move: &protocol.MoveRequest{Range: r, To: 3}}, {Move: &protocol.MoveRequest{Range: r, Cancel: true}}}
+		if _, replies := m.Apply(&protocol.Proposal{WallMs: 1.7e12, Requests: requests}); replies[0].Move.Refusal != "" {
+			t.Fatal(replies[0].Move.Refusal)
+		}
+	}
 }
