@@ -329,6 +329,10 @@ func (o *owners) spilled() {
 
 // LastOwner returns the highest number of a team that owns a key or has credits, in a store that has just been opened.
 func (s *Store) LastOwner() (last uint16, err error) {
+	if err := s.enter(); err != nil {
+		return 0, err
+	}
+	defer s.leave()
 	for who := range s.owners.credits {
 		last = max(last, who.team)
 	}
