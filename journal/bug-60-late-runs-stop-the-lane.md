@@ -52,3 +52,6 @@ names no block (`freeOfBlock`, in `lane/serial/chain.go`), and takes two runs. `
 
 Another tester tried `freeOfBlock` on real processes. Six clients sent 300 dear calls through two gateways to the lane. Each call checked a signature, read a slot that changes with every eighth block, stored the block's number,
 and logged that and the last one stored. All ended, with one void, and every receipt's log agreed with its block and with the receipt before it.
+
+## Still open on few cores
+On three cores, `TestCallsThatReadTheBlockDoNotStopARealLane` failed 3 times of 5: the lane had not recovered after 45 s. That was not traced, and no fix was tried.
