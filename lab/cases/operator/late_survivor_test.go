@@ -93,6 +93,7 @@ func depose(t *testing.T, whileDown func(n *network, others []string)) deposal {
 	counter, backup := n.deployCounter(), n.newBackup()
 	deposed := n.Leading()
 	others := slices.DeleteFunc([]string{"sequencer-0", "sequencer-1", "sequencer-2"}, func(name string) bool { return name == deposed })
+	mend := n.Links.Part(others[:1], others[1:]) // so that they can't elect another if it is held up
 	n.Do(launch.Kill, "history-0")
 	// Followers that still answer keep it in the lead for as long as it needs. Without any, it would resign within a second.
 	n.SetCondition(fault.Condition{WritesHang: true}, others...)
@@ -117,6 +118,7 @@ func depose(t *testing.T, whileDown func(n *network, others []string)) deposal {
 	})
 	n.Do(launch.Kill, others...)
 	n.SetCondition(fault.Condition{}, others...)
+	mend()
 	n.Do(launch.Kill, deposed+",role:gateway")
 	senders.Wait()
 	whileDown(n, others)
