@@ -43,7 +43,7 @@ Thirty-nine heavier tests ran once, two at a time on four cores beside other wor
 | `TestAMajorityThatForgetsWaitsForThePausedOther` | It had 300 ms between pausing the leader and wiping the others. After that they had saved records that nobody kept, and the log rightly stopped | It pauses them first |
 | `TestOrphansEndThoughAGatewayIsCutOffFromTheHosts` | A gateway that had just been held up had nothing under way when it was killed | It is killed once the log shows many |
 | `TestStatusFailsWhileNoTransactionGetsThrough` | It waited until a gateway that reaches no host was ready, which was bug 263 | It waits until that hears the log |
-| `TestAKillAmidReplacingRecords` | Once, under stalls of 0.7 s, the write that it waits for never came. Probably the new leader lost its term within that second | **Left** |
+| `TestAKillAmidReplacingRecords` | In two of three runs with stalls, the write that it waits for never came. Probably the other two began a new term while the leader was held up | Those two are cut apart meanwhile. It then passed eight such runs of eight |
 | `TestBlockFiltersShareTheRoomOfABatchOfPolls` | Once in over 1,000 runs of tests, a sequencer found its port in use at its first start, though the port's block was reserved. Other networks ran on the machine | **Not traced.** It could strike any test |
 | `TestHandshakesDoNotHoldUpOtherClients` | Its control failed beside 18 other networks on five cores | Left: in CI it has four cores to itself |
 | `TestALoneEntry` | On crowded cores, a heavy transaction took 1.58 s of an allowed 1.5. Its record was not kept | It has eight cores. **Not traced** |

@@ -59,11 +59,18 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 				third = others[1]
 			}
 			mends[third]() // or else the sync that hangs would be that of the new term
-			n.awaitMemo(former, "the new term", func(m *consensus.Memo) bool { return m.Term > m.End.Term })
+			n.awaitMemo(former, "the new term", func(m *consensus.Memo) bool {
+				if m.Term <= m.End.Term {
+					return false
+				}
+				mends[third] = n.Links.Part([]string{former}, []string{third}) // or the two would begin another, if the holder is held up
+				return true
+			})
 			n.SetCondition(fault.Condition{SyncsHang: true}, former)
 			time.Sleep(500 * time.Millisecond)
 			mends[holder]()
 			n.awaitMemo(former, "a write that replaces records", func(m *consensus.Memo) bool { return len(m.Instead) > 0 })
+			mends[third]()
 
 			mend := func() {}
 			switch disk {
