@@ -36,4 +36,8 @@ Gateways hear of each other's gas twice a second. So by arithmetic, backlogs at 
 ## A backlog of many wallets
 A tester had 500 wallets call a sponsored contract at 46% of its quota, and paused the group for 10 s. About 55 were refused, and so was the team's own back end. Each wallet is a client of its own, but all draw on one bucket.
 Backlogs together now get only half of it. While one waits at a gateway, the payer's other clients there wait for gas too, in place of being refused. `TestTheBacklogOfAPayersOtherClientsGetsNoWalletRefused` fails without that.
-If other clients keep the bucket over half full, a backlog now waits for them.
+
+## A regression: a short pause froze a wallet
+A tester of that fix had a back end keep its sponsor's bucket full. A wallet that had met a pause of 6 s then got no gas for a minute, even for new transactions.
+New ones no longer wait for spare gas, and ten of a payer's backlog ask the quota each second in any case. `TestAClientThatIsCatchingUpGetsGasWhileOthersKeepTheBucketFull` fails without that.
+So, by reading, a backlog can still fill the bucket for other gateways if each of its transactions takes about a tenth of a second's quota, or if it lay in a paused gateway's sockets.

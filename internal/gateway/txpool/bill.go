@@ -79,8 +79,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 	if j.exposure == unsent {
 		j.settle(nil)
 	}
-	if p.noteDelay(j); p.isCatchingUp(j.client) && p.config.HasSpareGas != nil && j.charge == nil && !p.config.HasSpareGas(j.client.name, j.tx) {
-		p.backlogSeenAt.Add(p.payerOf(j), p.clock.Now())
+	if p.noteDelay(j); p.awaitsSpareGas(j) {
 		return nil, protocol.Postponed
 	}
 	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
@@ -128,6 +127,23 @@ func (p *Pool) noteCaughtUp(c *client) {
 func (p *Pool) isCatchingUp(c *client) bool {
 	until, _ := p.catchesUpUntil.Peek(c.name)
 	return p.clock.Now() < until
+}
+
+// Others may keep a payer's bucket full, so one of its backlog asks the quota every backlogTurn even without spare gas.
+const backlogTurn = 100 * time.Millisecond
+
+// awaitsSpareGas reports whether a job is part of a backlog, and must leave the gas to new transactions for now.
+func (p *Pool) awaitsSpareGas(j *job) bool {
+	now := p.clock.Now()
+	isNew := !j.wasPostponed && now-j.timeline.Arrived <= protocol.BurstSeconds*time.Second
+	if isNew || j.charge != nil || !p.isCatchingUp(j.client) || p.config.HasSpareGas == nil || p.config.HasSpareGas(j.client.name, j.tx) {
+		return false
+	}
+	if at, seen := p.backlogSeenAt.Peek(p.payerOf(j)); seen && now-at < backlogTurn {
+		return true
+	}
+	p.backlogSeenAt.Add(p.payerOf(j), now)
+	return false
 }
 
 // sharesGasWithBacklog reports whether another client's backlog may have taken the room that the job's payer would have had.

@@ -152,3 +152,24 @@ func TestTheBacklogOfAPayersOtherClientsGetsNoWalletRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientThatIsCatchingUpGetsGasWhileOthersKeepTheBucketFull(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { // the meter's clock stands still, so nothing drains
+		n := startAlone(t, setup{})
+		g := n.gateways[0]
+		g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: 1_000_000, StateBytes: cluster.Unlimited})
+		send := func(client string) *submission {
+			return g.takeFrom(client, n.newAccount().withGas(21_000, new(addressIn(1, n.newName())), nil))
+		}
+		for i := range 60 {
+			send(fmt.Sprint("10.0.0.", i)).runs(promptly)
+		}
+		n.down[1] = true
+		heldUp := send(keyless)
+		n.pass(6 * time.Second)
+		n.down[1] = false
+		heldUp.runs(time.Second)
+		send(keyless).runs(promptly)
+	})
+}

@@ -139,7 +139,7 @@ type Pool struct {
 	signers lru.BasicLRU[common.Hash, common.Address]
 	// catchesUpUntil goes by a client's name, since its debt of gas outlasts its last job. See catchUpTimes.
 	catchesUpUntil lru.BasicLRU[string, time.Duration]
-	// backlogSeenAt says, by payer, when a client that is catching up last waited for gas.
+	// backlogSeenAt says, by payer, when a backlog last had its turn without spare gas.
 	backlogSeenAt lru.BasicLRU[string, time.Duration]
 
 	// resubmittedBytes is the sum over the jobs that are submitted.
