@@ -243,7 +243,6 @@ func (c *coalescer) drain() {
 		}
 		time.Sleep(flushInterval - time.Since(c.lastWrite))
 		leaving := c.next()
-		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.stall)) // if it fails, so does the write
 		err := c.send(*leaving)
 		c.lastWrite = time.Now()
 		c.left(leaving, err)
@@ -257,6 +256,7 @@ func (c *coalescer) send(b []byte) error {
 		if g != nil && !g.mayPass() {
 			return errStopped
 		}
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.stall)) // if it fails, so does the write
 		n, err := c.Conn.Write(b[:length])
 		c.mu.Lock()
 		c.written += int64(n)

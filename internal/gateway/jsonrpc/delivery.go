@@ -37,8 +37,10 @@ func (e *exchange) awaitDelivery(ctx context.Context) bool {
 	if heard := c.deliveredAt.Load(); heard != nil && heard.After(e.pledges.arrived) && out.bytes <= sharedDeliveryBytes {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, e.stall)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	stalled := time.AfterFunc(e.stall, cancel)
+	defer stalled.Stop()
 	var longestSilence time.Duration
 	for pause, movedAt := deliveryCheckEvery/64, time.Now(); out.bytes > 0; pause = min(2*pause, deliveryCheckEvery) {
 		if hasHungUp(c.TCPConn) || e.pledges.isLate(e.pledges.waited+longestSilence) || !wait.For(ctx, pause) {
@@ -46,6 +48,9 @@ func (e *exchange) awaitDelivery(ctx context.Context) bool {
 		}
 		before := out
 		out, longestSilence = outgoingOf(c.TCPConn), max(longestSilence, time.Since(movedAt))
+		if out.bytes < before.bytes {
+			stalled.Reset(e.stall)
+		}
 		if out.bytes < before.bytes || !out.isInFlight {
 			movedAt = time.Now()
 		}

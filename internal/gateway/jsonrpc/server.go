@@ -264,7 +264,11 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 			return
 		}
 		// Afterwards the client may hang up because it has the reply.
-		e.pledges.settle(respondIf(w, reply, func() bool { return e.mayFinish(r.Context()) }))
+		e.pledges.settle(respondIf(w, reply, func() bool {
+			setDeadline(w, time.Time{}) // that wait has its own
+			defer func() { setDeadline(w, time.Now().Add(s.stall)) }()
+			return e.mayFinish(r.Context())
+		}))
 	})
 }
 
