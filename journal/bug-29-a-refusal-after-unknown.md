@@ -95,3 +95,6 @@ That covers a WebSocket or a proxy that stays open. Both only turn an answer int
 Such a refusal takes a round trip longer, and refusals that come together share one request. A gateway keeps 10 MiB more.
 
 Still open: a copy that a proxy or the network holds back, one in the pool of a gateway that does not answer, and refusals that waiting will not change, as for funds. The first is the argument above. For the second, no other node can learn what that pool has.
+
+A tester found a gap: the other gateway's copy could end between the question to the log and that to the gateways. A gateway now also names what has ended in the last ten seconds without its client (`TestAPoolOwnsUpToACopyThatHasJustRunWithoutItsClient`).
+The gap stays if that client gave up without a sign. A reviewer found that the two slow tests tried until they passed. They now try once, and skip only if a gateway has logged that the other did not answer.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/time/rate"
 
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
@@ -31,6 +33,8 @@ var errRefusedElsewhere = errors.New("it lay unread at this gateway, and another
 // It only ever answers "unknown" in place of something else, so it can make no answer wrong. It knows nothing of a silent gateway.
 type copies struct {
 	network *peers.Network
+	log     *slog.Logger
+	logging rate.Sometimes
 	refused *lru.Cache[common.Hash, struct{}]
 	// owing has the names of the gateways that have yet to answer a request. They are sent no other, so a silent one holds up only one round.
 	owing sync.Map
@@ -133,11 +137,13 @@ func (c *copies) askOthers(round []copyQuestion) map[common.Hash]elsewhere {
 	replies, asked := make(chan protocol.CopiesReply, len(others)), 0
 	for _, other := range others {
 		if _, owes := c.owing.LoadOrStore(other.Name, true); owes {
+			c.noteSilence()
 			continue
 		}
 		asked++
 		protocol.Copies.Go(other.Peer, request, func(reply *protocol.CopiesReply, err error) {
 			if c.owing.Delete(other.Name); err != nil {
+				c.noteSilence()
 				reply = new(protocol.CopiesReply)
 			}
 			replies <- *reply
@@ -154,8 +160,13 @@ func (c *copies) askOthers(round []copyQuestion) map[common.Hash]elsewhere {
 				known[hash] = elsewhere{known[hash].isHeld, true}
 			}
 		case <-timeout:
+			c.noteSilence()
 			return known
 		}
 	}
 	return known
+}
+
+func (c *copies) noteSilence() {
+	c.logging.Do(func() { c.log.Info("another gateway has not said whether it has copies of some transactions") })
 }

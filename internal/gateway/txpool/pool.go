@@ -256,9 +256,9 @@ func (p *Pool) Pending(hash common.Hash) *evm.Tx {
 	return nil
 }
 
-// MayRun reports whether a transaction may yet reach the log through this gateway.
+// MayRun reports whether a transaction may yet reach the log through this gateway, or has just done so without its client.
 func (p *Pool) MayRun(hash common.Hash) bool {
-	return p.find(hash) != nil || p.unanswered.Contains(hash)
+	return p.find(hash) != nil || p.unanswered.Contains(hash) || p.late.find(hash, p.clock.Now()) != nil
 }
 
 // Counts returns the totals so far.

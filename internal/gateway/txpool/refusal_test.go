@@ -2,6 +2,7 @@ package txpool_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -245,4 +246,16 @@ func TestAttemptsThatAreTurnedDownDoNotProlongTheWaitAtANonceGap(t *testing.T) {
 		g.take(sender.into(0, 99-nonce))
 	}
 	oldest.isRefused(0, "nonce too high")
+}
+
+// Another gateway may have asked the log just before this copy was saved.
+func TestAPoolOwnsUpToACopyThatHasJustRunWithoutItsClient(t *testing.T) {
+	n := start(t, setup{})
+	g, tx := n.gateways[0], n.newAccount().into(0, 0)
+	s := g.take(tx)
+	n.step()
+	g.Abandon(&s.request, context.DeadlineExceeded)
+	if n.pass(time.Second); len(s.attempts()) != 1 || g.Status().Jobs > 0 || !g.MayRun(tx.Hash) {
+		t.Errorf("after %d attempts, the pool knows of it: %v", len(s.attempts()), g.MayRun(tx.Hash))
+	}
 }
