@@ -57,3 +57,4 @@ A reviewer of the open limits listed three, and a developer showed each in a tes
 
 **Left.** With both copies of `end` gone, or in a file that an earlier release wrote last, a log that has lost only its tail is byte for byte one that a crash has torn.
 `TestDamageToAnEarlierReleasesLastRecordIsNoticed` is expected to fail.
+It flips one bit, which a torn write would hardly do. A reviewer noted that a search for the one bit that makes the checksum fit would catch that. It was not tried.

@@ -171,7 +171,7 @@ func TestAPageThatTheSnapshotCoversLosesNothing(t *testing.T) {
 	}
 }
 
-// An earlier release wrote no watermark, so this is byte for byte a write that a crash has torn.
+// An earlier release wrote no watermark, so this is taken for a write that a crash has torn.
 func TestDamageToAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
 	known.Bug(t, 414).FailsWith("passes for whole")
 	m, fs := steady(t, 10)
