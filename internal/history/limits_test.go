@@ -116,7 +116,8 @@ func TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer(t *testing.T) {
 		if err == nil {
 			t.Fatalf("it gives %+v", block)
 		}
-		return strings.Contains(err.Error(), entry.ErrFork.Error())
+		health, unasked := protocol.Health.Call(t.Context(), n.operator.History()[0].Peer, &protocol.None{})
+		return strings.Contains(err.Error(), entry.ErrFork.Error()) || unasked == nil && health.Forked // it soon answers nothing else
 	})
 }
 

@@ -112,11 +112,13 @@ func TestASnapshotOfALoneWrongHostIsNoSecondVote(t *testing.T) {
 		}
 		return err == nil && vote.At == wrong.At
 	})
+	r.Until("the third finds a tie", func() bool { return strings.Contains(r.Env(third).NotReady(), "no majority") })
 	r.StartHost(second)
 	expectCounted(r, first, "diverged")
+	r.Ready(first)
 	r.Check()
-	if r.Metric(second, "weft_host_diverged_total") > 0 {
-		t.Error("the right host gave up its state")
+	if r.Metric(second, "weft_host_diverged_total") > 0 || r.Metric(third, "weft_host_diverged_total") > 1 { // the third drops its copy
+		t.Error("a host gave up a right state")
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *Rig) StartBehind(name string, c *Censor) *Censor {
 	nodes := slices.Clone(r.File.Nodes)
 	nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Name == relay.Name })].Addr = listener.Addr().String()
 	r.Stop(name)
-	r.envs[name] = r.Start(name, func(ctx context.Context, env *node.Env) error {
+	r.startAs(name, func(ctx context.Context, env *node.Env) error {
 		env.Network.SetNodes(nodes)
 		return host.Run(ctx, env)
 	})

@@ -241,7 +241,17 @@ func (r *Rig) Senders() []common.Address {
 }
 
 // StartHost starts a host on the disk that it has.
-func (r *Rig) StartHost(name string) { r.envs[name] = r.Start(name, host.Run) }
+func (r *Rig) StartHost(name string) { r.startAs(name, host.Run) }
+
+// startAs runs a role once its node knows the log's name, as the program does.
+func (r *Rig) startAs(name string, role func(context.Context, *node.Env) error) {
+	r.envs[name] = r.Start(name, func(ctx context.Context, env *node.Env) error {
+		if err := env.AwaitLog(ctx); err != nil {
+			return err
+		}
+		return role(ctx, env)
+	})
+}
 
 // Env returns the surroundings of a host's or the sequencer's latest start.
 func (r *Rig) Env(name string) *node.Env { return r.envs[name] }
