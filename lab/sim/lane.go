@@ -30,7 +30,7 @@ func newLane(p *predictor) *lane {
 		config.Cores = &laneCores{loop: l.predicting, worked: make([]time.Duration, p.w.cores)}
 	}
 	l.serial = serial.New(config, &l.predicting.clock, laneWorld{remote{p, l.predicting}})
-	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes, Untimed: true}
+	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes}
 	l.finisher = finish.New(finishing, &l.finishing.clock, remote{p, l.finishing})
 	p.every(inspectEvery, l.inspect)
 	return l

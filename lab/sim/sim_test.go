@@ -142,21 +142,27 @@ func TestCheckFindsPlantedErrors(t *testing.T) {
 	}
 }
 
-// Each block gives these calls another slot, and a witness takes longer than a block. Hardly any seed keeps that up for long enough.
+// Each block gives these calls another slot, and a witness takes longer than a block. A few seeds don't keep that up for long enough.
 func TestLaneReturnsATransactionWhoseKeysItCannotCatch(t *testing.T) {
 	t.Parallel()
-	w := scripted(1, storm)
-	w.gasTime, w.waiting = 10*time.Nanosecond, 100_000
-	w.script = func() {
-		w.weather.slowGroup, w.weather.witnessDelay = w.log.placement().GroupOf(theCast().knots[0]), 3*entry.BlockInterval/2
-		w.clients.planSteady(0, 200*ms, 20*ms, func(tx *types.LegacyTx) { tx.Data = theCast().knot.Call("drop") })
+	returned := 0
+	for seed := range uint64(40) {
+		w := scripted(1+seed, storm)
+		w.gasTime, w.waiting = 10*time.Nanosecond, 100_000
+		w.script = func() {
+			w.weather.slowGroup, w.weather.witnessDelay = w.log.placement().GroupOf(theCast().knots[0]), 3*entry.BlockInterval/2
+			w.clients.planSteady(0, 200*ms, 20*ms, func(tx *types.LegacyTx) { tx.Data = theCast().knot.Call("drop") })
+		}
+		report := w.run()
+		if report.Err != nil {
+			t.Fatal(report.Err)
+		}
+		if report.Marks["lane returns a transaction "+reasonMarks[protocol.KeysMove]] > 0 {
+			returned++
+		}
 	}
-	report := w.run()
-	if report.Err != nil {
-		t.Fatal(report.Err)
-	}
-	if report.Marks["lane returns a transaction "+reasonMarks[protocol.KeysMove]] == 0 {
-		t.Errorf("the lane returned none: %v", report.Marks)
+	if returned < 30 {
+		t.Errorf("the lane returned one in only %d of 40 runs", returned)
 	}
 }
 

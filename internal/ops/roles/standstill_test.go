@@ -213,6 +213,23 @@ func TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers(t *testing.T) {
 	}
 }
 
+func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {
+	known.Bug(t, 96).FailsWith("given out a second time")
+	const holder, stale = "host-0-0", "host-1-0"
+	l := newLineage(t, cluster.Shape{Groups: 2})
+	l.start(l.sequencers...)
+	l.meet(holder, stale)
+	l.save()
+	old := l.stop("sequencer-0", stale)
+	l.start(l.sequencers...)
+	l.show(holder)
+	l.stop(holder, "sequencer-0")
+	l.putBack(old)
+	if head, err := l.try(time.Minute); err == nil {
+		t.Errorf("position %d was given out a second time", head.Position)
+	}
+}
+
 // The sequencer that is wiped meets none of the others before the next reboot.
 func TestAWipedSequencerWaitsForMostListedNodes(t *testing.T) {
 	l, keepers := newLineage(t, cluster.Shape{Sequencers: 3, Groups: 2}), []string{"host-0-0", "host-1-0"}
