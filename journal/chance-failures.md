@@ -44,9 +44,23 @@ Thirty-nine heavier tests ran once, two at a time on four cores beside other wor
 | `TestOrphansEndThoughAGatewayIsCutOffFromTheHosts` | A gateway that had just been held up had nothing under way when it was killed | It is killed once the log shows many |
 | `TestStatusFailsWhileNoTransactionGetsThrough` | It waited until a gateway that reaches no host was ready, which was bug 263 | It waits until that hears the log |
 | `TestAKillAmidReplacingRecords` | In two of three runs with stalls, the write that it waits for never came. Probably the other two began a new term while the leader was held up | Those two are cut apart meanwhile. It then passed eight such runs of eight |
-| `TestBlockFiltersShareTheRoomOfABatchOfPolls` | Once in over 1,000 runs of tests, a sequencer found its port in use at its first start, though the port's block was reserved. Other networks ran on the machine | **Not traced.** It could strike any test |
+| `TestBlockFiltersShareTheRoomOfABatchOfPolls` | Once in over 1,000 runs of tests, a sequencer found its port in use at its first start, though the port's block was reserved. Other networks ran on the machine | Probably [bug 500](bug-500-an-added-nodes-ports-were-free.md), seen from the other side: it was a block's first port, which an added node takes |
 | `TestHandshakesDoNotHoldUpOtherClients` | Its control failed beside 18 other networks on five cores | Left: in CI it has four cores to itself |
 | `TestALoneEntry` | On crowded cores, a heavy transaction took 1.58 s of an allowed 1.5. Its record was not kept | It has eight cores. **Not traced** |
+
+The quick tests got a like hunt: about 16,000 runs, each of one test in a process of its own on crowded cores. Most were stopped again and again for up to 0.25 to 0.6 s, and 1,340 ran under the race detector.
+Besides what new fixes had just broken, these failed, here or in a full run:
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestAReplacementThatWasInterruptedMayBeRepeated` | [Bug 500](bug-500-an-added-nodes-ports-were-free.md) | Fixed. The test is unchanged |
+| `TestAnOldDiskCatchesUpByResults` | Its host had stored nothing when it was stopped, and so rightly copied a snapshot | Every rig waits until each host has stored a result |
+| `TestAHostWithoutSettlementsAsksTheLead` | The rig ran a host before its node knew the log's name, which the program never does | The rig waits for that too |
+| `TestOnlyWhatWouldHaveTouchedTheGroupIsStuck` | It took two products to be made in the load's first 100 ms. A delay of 400 ms fails it at will | The factory is stuck from its first product |
+| `TestAWipedSequencerWaitsForMostListedNodes` | It wiped a majority before the log had grown | It saves a transaction after each |
+| `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer` | It had half a second to ask, before the forked node answered nothing but its health | The health counts too |
+| `TestNothingIsPrunedWhileTheStoreIsAway` | It demanded an error, but got a receipt, probably from a cache. An earlier read fails it at will | The exact right receipt passes too |
+| `TestFourHundredGroupsFitOnAScreen` | It failed twice under the race detector, on half a core | Left: in CI it has far more |
 
 ## Older failures
 
@@ -69,7 +83,8 @@ With passing switched off, 8 and 0 batches were unanswered, against 26 and 12. S
 ## Cores
 
 To fit CI into fifteen minutes, up to four networks had shared a set of four cores, and the race detector had a quarter of the machine. A network is busiest as it starts, so four that started together could hold each other up for seconds.
-Now the race detector and the slow tests each have the whole machine, in turn. At most two tests share a set, and only if both mostly wait. Tests whose nodes time each other share with nobody.
+Now the race detector and the slow tests each have the whole machine, in turn. At most two tests share a set, and only if both mostly wait. Tests whose nodes time each other share with nobody. The lint runs before the tests, not beside them.
+Five tests that bound waits now have eight cores, not four. A second reader objected that this is looser, since a doubled cost in CPU could pass. That is so, and we kept it: they are not meant to measure speed, and bug 302 has its own marked test.
 
 ## Marked tests guard something again
 
@@ -82,7 +97,7 @@ Six copies on one core passed 7 times of 60. The test now plants a slot that no 
 
 ## Full runs of `.ci/run` since
 
-Each ran on a fresh clone, on 32 cores that other work was using too. Every failure was traced, and came from a new change.
+Each ran on a fresh clone, on 32 cores that other work was using too.
 
 | Commit | Took | Failed | Cause |
 |---|---|---|---|
@@ -93,5 +108,9 @@ Each ran on a fresh clone, on 32 cores that other work was using too. Every fail
 | `87052937` | 25 min | One test of `host`, under the race detector | The fix of bug 361 cut a page of results short while its fetcher still read it |
 | `5540f4a6` | 19 min | None | Go's cache of results spared some packages. Later runs turn it off |
 | `5540f4a6` | 25 min | The marked test of bug 177 | It passed by chance: see above |
+| `39b77465`, `20cf40be` | Seconds | The lint | Generated files were not current |
+| `cc634f9c` | 30 min | `TestEveryMethodMayBeCalledAfterClose` | A new method did not check that its store was open |
+| | | `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer` | See above |
+| | | Four tests of `lab/promises`, for waits of up to 10 s | The load average was over 100, and the judge found the machine too busy for part of each run. On cores of their own, the four passed 25 runs of 25. No cause in the code was shown |
 
-Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised.
+Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised. A fourth read the later changes and rejected five. Four were mended, and the fifth is that of the cores.

@@ -7,7 +7,7 @@ This page is from reading the manual, the code and the names of tests. No case w
 
 | | The first release promised | Today | Verdict |
 |---|---|---|---|
-| 1 | Bugs 29, 33, 86, 96, 107, 147, 174, 175 and 177 count as bugs, and not as limits | 29, 33, 86, 96, 107 and 175 are known issues again. Several were narrowed: see [the list](bugs.md) | **Open** |
+| 1 | Bugs 29, 33, 86, 96, 107, 147, 174, 175 and 177 count as bugs, and not as limits | All are known issues again. Several were narrowed: see [the list](bugs.md) | Back |
 | 2 | A quota never changes an outcome | A saved call that may not deploy fails. So nobody gets around that quota | Step added |
 | 3 | A gateway that is cut off honours keys | For 10 s. So a revoked key ends everywhere | Step added |
 | 4 | As many logs as gas pays for | A client's extra logs in a block are bounded, and it may be refused. No step of its own avoids that | **Open** |
