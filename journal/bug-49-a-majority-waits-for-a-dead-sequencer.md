@@ -184,3 +184,6 @@ With only three machines no fix exists: the two stories then differ only on A's 
 
 A tester met one of the open cases in plain use: `weft node add` was killed, and then the only voter, which waited for the learner until `give-up`.
 To let its memo alone end that wait was considered, and not built. A voter that has grown the network on another machine, and returns to its old one, would then lead a second log where it now waits.
+
+**A pledge does not always work.** A full run of CI failed in `TestSequencersRebootInTurnWhileAMinorityIsDead`: the rebooted sequencer waited for the dead one, though its gauge had said that it had pledged. With 16 copies at once, 6 of 85 runs failed so.
+The test is right, and shows this bug, so it is marked and otherwise unchanged. **The cause is not traced.** By reading, the gauge is 1 before the holders have the pledge, and while it still names a holder's earlier life; and a pledge ends whenever one notary answers late.

@@ -38,6 +38,7 @@ Each of the three worked for an hour.
 | History, backups and hosts | None | 33, 129, 361, 458, 483, 484, 486. These were checked with `weft bench` and `weft verify`, not a checker of the tester's own | 108, 125, 145, 327, 409, 480, 487 to 490; 485 with damage |
 | Gateways | 29, and by regression 86 and 463 | 72, 91, 263, 306, 440, 457, 464, 481, 482, 494, 498, 499 | 254, 426, 439 |
 | The log | 96 twice, once by regression; 175 | Pledges (49): none of 46,522 receipts was lost or doubled in 281 rounds with reboots and old disks. Also 107, 413, 451, 478 | 326, 414, 416, 435, 493 |
+| The last fixes | None, but this tester only reran cases | Those that had broken 29, 86, 96, 175 and 463, once each | 35, 75, 244, 415, 475, 491, 492, 493, 500 |
 
 Each bug's page says what became of its break. One stays: amid an upgrade, an empty host of the second release still counts as heard (96).
 
@@ -65,6 +66,7 @@ Seen, but not traced or not mended:
 - A call that records `gasleft()` and caps the gas that it forwards is estimated at 10.1 million gas. The second release gave 26,852.
 - A key that fills its team's quota starves that team's sponsored wallets.
 - A wallet that falls back from a tentative sponsor may not deploy (seen once).
+- After a group's pause, a sponsored wallet's call took 4.1 s on a busy machine, against 0.45 s in the second release (463).
 - Ponder stays behind if it reads state for each event.
 - With seed 75 of the simulation with old disks, a gateway waited 31 s for a predicted block.
 - One restart of a relay in 89 held sends up for 9.5 s.
@@ -78,6 +80,9 @@ Only read:
 - A recovery ignores the survivors' newer list of nodes. A drop misses an archive host that is added while it runs.
 - A host that abstains gives up its store at one opposing vote. A lone host that restarts stays unchecked.
 - A pledge that is made far behind may be useless. A wiped sequencer waits for hosts that never ran.
+- After slow warm-ups a host may lag for 17 s before it copies (492). Other traffic may keep a hung page's call alive (491).
+- A last store may open despite other damage than a missing blob (35). An old snapshot may be refused after two recoveries (415).
+- An idle node of the second release may count as empty after the upgrade (96).
 - Code is fetched only from the first relay. The lane may keep an old payer for a twin.
 
 Ruled out by reading: that a rebuilt host makes gateways send recent reads to history. A copy keeps its source's old results, and hosts prune only what history has sealed.

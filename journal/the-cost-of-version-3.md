@@ -14,3 +14,15 @@ The figures come from the progress lines of seconds 2 to 8: the median for the w
 
 The first run of `d9dab741` lost too much time to its host to say anything. In the other two pairs, **a receipt takes about 1 ms longer,** and 2 to 4 ms longer at the 99th percentile. The highest rate differs by less than the runs do.
 A disk with slower syncs will pay more for the second one. No fix was measured by itself.
+
+## With the later fixes
+
+`d9dab741` and `3454e00c` ran in the same way. These figures are from the final reports, so they include the first second. Every receipt was checked, and none failed.
+
+| | `d9dab741` | `3454e00c` |
+|---|---|---|
+| At 10,000 tx/s: p50, ms | 19.5; 17.1; 16.9 | 17.8; 18.1; 18.0 |
+| At 10,000 tx/s: p99, ms | 116; 73; 77 | 88; 63; 93 |
+| Offered 30,000: receipts a second | 24,168; 27,864; 25,829 | 26,312; 26,434; 27,371 |
+
+The median receipt still takes about 1 ms longer. The other figures differ by less than the runs do. Polls, pruning and restores also have new costs, which their bugs' pages name, and which were not measured here.
