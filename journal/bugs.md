@@ -457,6 +457,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [498](bug-498-a-credit-before-its-settlement.md) | A wallet got no share back for its own clearing, if its gateway died | fixed |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
 | [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
+| [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |
+| [507](bug-507-a-recoverys-last-block.md) | A recovery vouched for a block that it had cut short | fixed |
 | [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
 
 ## Earlier bugs

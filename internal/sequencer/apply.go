@@ -232,7 +232,7 @@ func (a *applier) apply(record consensus.Record, r *round) error {
 		return err
 	}
 	a.advance()
-	a.needApplied(protocol.MayHaveRequests(record.Data))
+	a.needApplied(protocol.IsIrreplaceable(record.Data))
 	if len(batch.Entries) > 0 || len(batch.Teams) > 0 || a.rosterChanged {
 		a.rosterChanged = false
 		proof := protocol.ProofOf(batch)

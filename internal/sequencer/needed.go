@@ -8,7 +8,7 @@ import (
 )
 
 // A recovery must know whether a damaged Raft log had requests that nothing else has. It compares batches, and not records.
-// So the log is told the last batch that may have a request, before that record is written or heard of.
+// So the log is told the last batch that may have an irreplaceable one, before that record is written or heard of.
 
 // An anchor is a record that has been applied, and the last batch by then.
 type anchor struct{ index, seq uint64 }
@@ -18,16 +18,16 @@ func (s *sequencer) needWrites(writes []*consensus.Write) {
 	from := *s.applier.anchor.Load()
 	for _, w := range writes {
 		for _, e := range w.Entries {
-			if e.GetIndex() > from.index && e.GetType() == pb.EntryNormal && len(e.Data) > 0 && protocol.MayHaveRequests(e.Data) {
+			if e.GetIndex() > from.index && e.GetType() == pb.EntryNormal && len(e.Data) > 0 && protocol.IsIrreplaceable(e.Data) {
 				s.log.Need(from.seq + e.GetIndex() - from.index)
 			}
 		}
 	}
 }
 
-func (a *applier) needApplied(mayHaveRequests bool) {
+func (a *applier) needApplied(isIrreplaceable bool) {
 	seq := a.head().Seq
-	if mayHaveRequests {
+	if isIrreplaceable {
 		a.s.log.Need(seq)
 	}
 	a.anchor.Store(&anchor{a.index, seq})

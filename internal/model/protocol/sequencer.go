@@ -197,16 +197,6 @@ func RulesOf(proposal []byte) (compat.Version, error) {
 	return compat.Version(rules), err
 }
 
-// MayHaveRequests is false for an encoded Proposal that only begins a block.
-func MayHaveRequests(proposal []byte) bool {
-	var p Proposal
-	if len(proposal) > p.Msgsize() {
-		return true
-	}
-	_, err := p.UnmarshalMsg(proposal)
-	return err != nil || len(p.Requests) > 0
-}
-
 // A Checkpoint is a batch's Seq and Hash.
 type Checkpoint struct {
 	Seq, Hash uint64

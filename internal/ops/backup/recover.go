@@ -40,6 +40,8 @@ type Recovery struct {
 	// Block if the end comes from a sequencer's last records, which a later leader may have replaced, or if an earlier recovery's log may have run.
 	SavedPosition entry.Position
 	SavedBlock    uint64
+	// WholeBlock is the last that is known to have all that it had in the old log. The next may have gone on there, under the same hash.
+	WholeBlock uint64
 	// Unfinished counts the transactions up to Position that had only been void. They will still run.
 	Unfinished int
 	// TeamsTime is when the teams were as the recovery has them.
@@ -370,6 +372,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if r.SavedPosition, r.SavedBlock, err = p.named(former, tries); err != nil {
 		return nil, err
 	}
+	r.WholeBlock = min(r.SavedBlock, p.certain.LastBlock)
 	for _, unfinished := range p.ledger.Unfinished {
 		r.Unfinished += len(unfinished)
 	}
