@@ -48,12 +48,12 @@ func (v *View) Do(ctx context.Context, env evm.Env, run Run) (*evm.Result, error
 			return nil, c.err
 		}
 		switch {
-		case !guessedWell:
+		case !guessedWell, len(v.wantCode) > 0:
 		case overBudget: // on true values: a wrong guess may lead into any loop
 			v.slow = true
 		case v.allowed < 0:
 			v.bolder++
-		case len(v.wantCode) == 0 && result != nil:
+		case result != nil:
 			return result, nil
 		}
 	}
@@ -182,7 +182,7 @@ func (c *call) Get(k entry.Key) (common.Hash, bool) {
 	if c.err != nil {
 		return common.Hash{}, false
 	}
-	if c.waits == 0 {
+	if c.waits == 0 || len(v.wantCode) > 0 {
 		return v.value(k)
 	}
 	value, ok := v.certain(k)

@@ -3,6 +3,7 @@ package dryrun
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,6 +20,8 @@ const (
 	firstGuesses = 64
 	// From this round on, a call that still meets new keys is taken to be chasing pointers.
 	steeredRounds = 3
+	// After a call has run again for singleCodes codes, each of its runs may ask for codesAtOnce.
+	singleCodes, codesAtOnce = 8, 64
 	// keyBytes is about what a view keeps of a key, and guessBytes what more that takes until it has been confirmed.
 	keyBytes, guessBytes = 128, 512
 )
@@ -30,12 +33,13 @@ type View struct {
 	known  map[entry.Key]common.Hash
 	bolder int  // rounds that were cut short though every guess was right
 	slow   bool // its runs are in the slow class
+	lacked int  // rounds that fetched code
 
 	// Of the round in progress:
 	guesses  []guess // in the order of their first use
 	guessed  map[entry.Key]int
-	wantCode []codeRef
-	allowed  int // how many more guesses the current run may make
+	wantCode []codeRef // only the first is sure to be needed
+	allowed  int       // how many more guesses the current run may make
 	steered  bool
 	unseen   []common.Address
 }
@@ -116,6 +120,9 @@ func (v *View) value(k entry.Key) (common.Hash, bool) {
 	if i, ok := v.guessed[k]; ok {
 		return v.guesses[i].value, true
 	}
+	if len(v.wantCode) > 0 { // the run has gone on without that code, so it may not need this key
+		return common.Hash{}, false
+	}
 	if v.allowed--; v.allowed < 0 {
 		return common.Hash{}, false
 	}
@@ -170,13 +177,36 @@ func (v *View) confirm(ctx context.Context) (guessedWell bool, err error) {
 	if !guessedWell { // it may have led to code that the truth does not
 		return false, nil
 	}
-	for _, ref := range v.wantCode {
-		v.runner.guide.Load(identity.Of(ctx), ref.address)
-		if _, err := v.awaitCode(ctx, ref.address, ref.hash); err != nil {
-			return false, err
+	if len(v.wantCode) > 0 {
+		err = v.fetchCode(ctx)
+	}
+	return err == nil, err
+}
+
+// fetchCode waits for the first code that the run lacked, and only briefly for the others.
+func (v *View) fetchCode(ctx context.Context) error {
+	v.lacked++
+	needed, others := v.wantCode[0], v.wantCode[1:]
+	ended := make(chan struct{}, len(others))
+	for _, ref := range others {
+		go func() {
+			_, _ = v.runner.Code(ctx, ref.address, ref.hash) // a later run asks again, if it needs it
+			ended <- struct{}{}
+		}()
+	}
+	v.runner.guide.Load(identity.Of(ctx), needed.address)
+	if _, err := v.awaitCode(ctx, needed.address, needed.hash); err != nil {
+		return err
+	}
+	late := time.After(stragglers)
+	for range others {
+		select {
+		case <-ended:
+		case <-late:
+			return nil
 		}
 	}
-	return true, nil
+	return nil
 }
 
 func (v *View) fetch(ctx context.Context) ([]Answer, error) {
@@ -198,10 +228,12 @@ func (v *View) learn(g guess, value common.Hash) {
 	v.known[g.key] = value
 }
 
+// codeAtHand cuts a run short at code that the gateway lacks. If that has happened often, the run goes on
+// as if the code were empty, only to find more code that it lacks. Its result does not count.
 func (v *View) codeAtHand(address common.Address, hash common.Hash) ([]byte, bool) {
-	code, ok := v.runner.code.Get(hash)
-	if !ok {
-		v.wantCode = append(v.wantCode, codeRef{address, hash})
+	if code, ok := v.runner.code.Get(hash); ok {
+		return code, true
 	}
-	return code, ok
+	v.wantCode = append(v.wantCode, codeRef{address, hash})
+	return nil, v.lacked >= singleCodes && len(v.wantCode) < codesAtOnce
 }
