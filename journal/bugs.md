@@ -460,6 +460,10 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |
 | [507](bug-507-a-recoverys-last-block.md) | A recovery vouched for a block that it had cut short | fixed |
 | [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
+| [501](bug-501-a-call-fetched-codes-one-by-one.md) | A call ran again for each code that its gateway lacked | fixed |
+| [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | open |
+| [504](bug-504-work-left-to-slow-hosts.md) | Nothing bounds the light work that one client leaves to slow hosts | open |
+| [505](bug-505-a-heavy-call-races-the-lane.md) | A heavy call of a busy contract races the lane | open |
 
 ## Earlier bugs
 

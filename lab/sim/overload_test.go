@@ -84,12 +84,6 @@ func TestBacklogShrinksWhileTheLoadGoesOn(t *testing.T) {
 			t.Parallel()
 			w := scripted(seed, outage)
 			w.cores, w.gasTime, w.waiting = 4, cost/stirGas, 100_000
-			backlog := func() (jobs int) {
-				for _, g := range w.gateways {
-					jobs += g.pool.Status().Jobs
-				}
-				return jobs
-			}
 			var atResume, atEnd int
 			w.script = func() {
 				w.clients.planSteady(0, goneBy+200*ms, every, w.clients.mix.stir)
@@ -97,8 +91,8 @@ func TestBacklogShrinksWhileTheLoadGoesOn(t *testing.T) {
 					w.schedule(pauseAt, func() { h.paused = true })
 					w.schedule(resumeAt, h.resume)
 				}
-				w.schedule(resumeAt, func() { atResume = backlog() })
-				w.schedule(goneBy, func() { atEnd = backlog() })
+				w.schedule(resumeAt, func() { atResume = w.backlog() })
+				w.schedule(goneBy, func() { atEnd = w.backlog() })
 			}
 			if err := w.run().Err; err != nil {
 				t.Fatal(err)
@@ -108,6 +102,13 @@ func TestBacklogShrinksWhileTheLoadGoesOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (w *world) backlog() (jobs int) {
+	for _, g := range w.gateways {
+		jobs += g.pool.Status().Jobs
+	}
+	return jobs
 }
 
 // stirGas is about what a call of stir uses.

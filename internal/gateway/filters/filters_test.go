@@ -84,6 +84,18 @@ func TestAGatewayThatCannotReachTheLogFinishesNoReply(t *testing.T) {
 	}
 }
 
+// The other nodes see the same as in TestALeaseEndsIfItsHolderIsKnownToBeDead.
+func TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite(t *testing.T) {
+	known.Bug(t, 86).FailsWith("want a lease from 20")
+	_, a, b := apart(t)
+	written := poll(t, a, 20, 10)
+	if err := written.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	written.stopRenewing()
+	poll(t, b, 30, 20).Settle(true)
+}
+
 // The other nodes can't know whether the reply was written. They give its events again, and so skip none.
 func TestOnlyTheLastReplyComesAgainIfItsGatewayDiesJustAfterItsWrite(t *testing.T) {
 	_, a, b := apart(t)

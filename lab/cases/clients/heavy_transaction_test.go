@@ -67,9 +67,6 @@ func TestOneHeavyTransactionDoesNotStopTheLane(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	control, words := swaps.Take()
 	t.Logf("before the attack, in 5 s: %s", words)
-	if control > allowed/2 {
-		t.Skip("the machine is too busy to tell")
-	}
 
 	light := n.ClientAt(0, attackerHost, "") // at the other gateway these don't queue behind the heavy one's runs
 	go func() {

@@ -68,9 +68,6 @@ func gatherWaits(t *testing.T, n *testnet.Net, chain testnet.Chain, lasts time.D
 	}
 	control, words := others.Take()
 	t.Logf("while %d calls gathered, of which %d were answered: %s", sent, timedOut.Load()+otherwise.Load(), words)
-	if control > allowed/2 && chain == testnet.Private { // at the other rate, the calls themselves take time
-		t.Skip("the machine is too busy to tell")
-	}
 
 	time.Sleep(time.Until(end) + 2*time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
