@@ -51,6 +51,7 @@ func (s *sequencer) seekNotaries() error {
 		}
 		calls.Wait()
 		cancel()
+		notaries = append(notaries, protocol.Notary{ID: idOf(s.env.Self.Name), Life: s.env.Spend(protocol.SpendRequest{}).Life})
 		s.post(func() {
 			s.raft.Notaries = slices.DeleteFunc(notaries, func(n protocol.Notary) bool { return n.ID == 0 })
 		})

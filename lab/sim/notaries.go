@@ -8,7 +8,7 @@ import (
 
 // A notary's id is its place among the nodes, from 1. The sequencers come first.
 
-// seekNotaries asks the other sequencers and two hosts.
+// seekNotaries asks the sequencers and two hosts.
 func (s *sequencer) seekNotaries() {
 	found := map[uint64]uint64{}
 	count := uint64(len(s.w.sequencers) + 2)
@@ -18,7 +18,8 @@ func (s *sequencer) seekNotaries() {
 	s.after(100*ms, func() {
 		s.raft.Notaries = nil
 		for id := uint64(1); id <= count; id++ {
-			if life, ok := found[id]; ok && id != s.id {
+			late := id != s.id && s.w.notariesLate > 0 && s.w.chance(s.w.notariesLate)
+			if life, ok := found[id]; ok && !late {
 				s.raft.Notaries = append(s.raft.Notaries, protocol.Notary{ID: id, Life: life, Machine: id})
 			}
 		}

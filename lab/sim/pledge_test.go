@@ -9,10 +9,14 @@ import (
 	"time"
 )
 
-var pledgeSeeds = flag.Uint64("pledge-seeds", 6, "how many runs TestABareQuorumOutlivesRebootsAndOldDisks makes")
+var pledgeSeeds = flag.Uint64("pledge-seeds", 6, "how many runs each test of a bare quorum makes")
 
 // A minority of the sequencers is always cut off, and which one keeps changing. The others reboot, often on old disks, and notaries crash.
-func TestABareQuorumOutlivesRebootsAndOldDisks(t *testing.T) {
+func TestABareQuorumOutlivesRebootsAndOldDisks(t *testing.T) { rebootBareQuorums(t, 0) }
+
+func TestABareQuorumOutlivesOldDisksWhileNotariesAreLate(t *testing.T) { rebootBareQuorums(t, 0.2) }
+
+func rebootBareQuorums(t *testing.T, lateness float64) {
 	t.Parallel()
 	var recovered atomic.Int64
 	t.Cleanup(func() {
@@ -24,7 +28,7 @@ func TestABareQuorumOutlivesRebootsAndOldDisks(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := scripted(seed, storm)
-			w.pledges = true
+			w.pledges, w.notariesLate = true, lateness
 			w.script = func() {
 				w.clients.planTraffic()
 				for w.runUntil(time.Second); w.now < 3*busyTime; {

@@ -78,18 +78,19 @@ type world struct {
 	report      Report
 	fingerprint *xxhash.Digest
 
-	scenario    scenario
-	moves       bool   // an operator moves contracts
-	pledges     bool   // the sequencers have notaries
-	script      func() // if set, it plans the traffic and the faults in place of the seed
-	file        *cluster.File
-	weather     weather
-	severed     map[[2]*node]int // links that lose all that the first sends to the second
-	stopped     *entry.Group     // by an outage
-	inOrder     bool             // a gateway's messages keep their order, unless they are late
-	followEvery time.Duration    // how often hosts read the log
-	hostsLag    bool             // they do not hurry for those who wait, so much is in flight
-	amnesia     float64          // how often a host answers from its disk what it still has in memory
+	scenario     scenario
+	moves        bool    // an operator moves contracts
+	pledges      bool    // the sequencers have notaries
+	notariesLate float64 // the chance that one answers a search too late
+	script       func()  // if set, it plans the traffic and the faults in place of the seed
+	file         *cluster.File
+	weather      weather
+	severed      map[[2]*node]int // links that lose all that the first sends to the second
+	stopped      *entry.Group     // by an outage
+	inOrder      bool             // a gateway's messages keep their order, unless they are late
+	followEvery  time.Duration    // how often hosts read the log
+	hostsLag     bool             // they do not hurry for those who wait, so much is in flight
+	amnesia      float64          // how often a host answers from its disk what it still has in memory
 
 	// Each gateway's, and lane's:
 	cores          int

@@ -35,7 +35,7 @@ type Notary struct {
 // Pledges is what one voter tells another. It is also a sign of life.
 type Pledges struct {
 	Own  *Pledge // the sender's, if the receiver is to hold it
-	Held *Pledge // the receiver's, if it has restarted
+	Held *Pledge // the receiver's, if it has restarted, or if the sender would vouch for that pledge
 }
 
 // A SpendRequest spends a pledge. The zero value only asks for the notary's life.

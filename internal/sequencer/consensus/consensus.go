@@ -43,7 +43,7 @@ type Config struct {
 	Lost   protocol.LogEnd // the last record that such a disk is known to have had, if any
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
-	// Notaries are the other sequencers that are up, and some nodes of other roles. The caller keeps the list up to date.
+	// Notaries are the sequencers that are up, this one included, and some nodes of other roles. The caller keeps the list up to date.
 	// Without any, the node makes no pledge: see pledging.
 	Notaries []protocol.Notary
 
@@ -341,6 +341,6 @@ func (n *Node) Status() Status {
 	return Status{
 		Term: s.GetTerm(), Leader: s.Lead, Commit: s.GetCommit(), Members: n.members, Unheard: n.unheard(), Recovered: n.recovery.done, Owed: n.owed(),
 		Forgot: n.continuity.Forgot, Damaged: n.recovery.damaged, SecondLog: n.hasSecondLog(),
-		TooFewVoters: n.recovery.tooFewVoters, Pledged: n.pledging.own != nil && !n.pledging.ending,
+		TooFewVoters: n.recovery.tooFewVoters, Pledged: n.mayReboot(),
 	}
 }

@@ -28,8 +28,8 @@ type Memo struct {
 	Untried bool
 	// Vouchers, by id, are set once the disk has all that earlier lives promised. No life inherits any.
 	Vouchers map[uint64]Voucher
-	// Pledge is the one that is in force, if any. A life elsewhere that relied on it has surveyed only its holders.
-	Pledge *protocol.Pledge `json:",omitempty"`
+	// These are the pledges that are in force, if any. A life elsewhere that relied on one has surveyed only its holders.
+	Pledge, Replaced *protocol.Pledge `json:",omitempty"`
 }
 
 // A Voucher is a life of a peer, and its count of this node's lives, up to the one that wrote the memo.
@@ -169,7 +169,7 @@ func (n *Node) newMemo() *Memo {
 	if c.settled && !maps.Equal(c.Vouchers, c.vouchers) {
 		c.Vouchers = maps.Clone(c.vouchers) // memos that have been given out stay as they are
 	}
-	c.Term, c.Pledge = n.raft.BasicStatus().GetTerm(), n.pledging.own
+	c.Term, c.Pledge, c.Replaced = n.raft.BasicStatus().GetTerm(), n.pledging.own, n.pledging.replaced
 	m := c.Memo
 	if c.changeAt > n.handed.Index { // a later life elsewhere may survey the present voters, and then see the change committed
 		m.Vouchers = nil
@@ -182,7 +182,7 @@ func (n *Node) newMemo() *Memo {
 	default:
 		m.Untried, m.Term = c.found.Untried, max(m.Term, c.found.Term)
 	}
-	if k := c.kept; k != nil && k.Pledge == m.Pledge && k.Forgot == m.Forgot && k.Untried == m.Untried && k.Term == m.Term && k.End == m.End && slices.Equal(k.Instead, m.Instead) && maps.Equal(k.Vouchers, m.Vouchers) {
+	if k := c.kept; k != nil && k.Pledge == m.Pledge && k.Replaced == m.Replaced && k.Forgot == m.Forgot && k.Untried == m.Untried && k.Term == m.Term && k.End == m.End && slices.Equal(k.Instead, m.Instead) && maps.Equal(k.Vouchers, m.Vouchers) {
 		return nil
 	}
 	c.kept = new(m)

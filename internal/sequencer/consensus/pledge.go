@@ -10,7 +10,9 @@ const (
 	// Voters tell each other of their pledges this often, and one that has said nothing for absentTicks is absent.
 	pledgeTicks = 10
 	absentTicks = 100
-	mostPutOff  = 64
+	// A pledge that seems useless, and can't be replaced, is kept this long. A holder or the notaries may only be late.
+	lapseTicks = 500
+	mostPutOff = 64
 )
 
 // A pledging lets a node recover after a restart of its machine, though only a bare quorum of the voters is up.
@@ -24,16 +26,22 @@ const (
 //     processes who first spent it there. The node is free once it has spent the pledge at any one of them.
 //     The next life relies on the pledge only if it is the first to spend it at all of them.
 //
+// A pledge is useless once a holder or notary has stopped. The node then makes another to the same holders, and spends the first
+// only when they have confirmed the second. So a notary that was merely late leaves no moment without a pledge.
+//
 // Nothing here rests on a disk. See journal/bug-49-a-majority-waits-for-a-dead-sequencer.md.
 type pledging struct {
-	own     *protocol.Pledge // in force; never changed in place
-	shunned []uint64         // the voters that are not its holders
-	ending  bool             // it is being spent
-	putOff  []Message        // from the shunned, until then
-	serial  uint64
+	own      *protocol.Pledge // in force; never changed in place
+	replaced *protocol.Pledge // in force too, with the same holders; nil if own is
+	shunned  []uint64         // the voters that are not their holders
+	ending   bool             // they are being spent
+	putOff   []Message        // from the shunned, until then
+	serial   uint64
+	usefulAt int // the last tick at which own was made, or found up to date and confirmed
 
-	presentTill map[uint64]int              // the tick after which each peer is absent
-	held        map[uint64]*protocol.Pledge // each peer's newest
+	confirmed   map[uint64]protocol.PledgeID // what each peer last said that it would vouch for
+	presentTill map[uint64]int               // the tick after which each peer is absent
+	held        map[uint64]*protocol.Pledge  // each peer's newest
 	earlier     []*spending
 }
 
@@ -50,8 +58,9 @@ type Spend struct {
 }
 
 func (n *Node) beginPledging() {
-	n.pledging = pledging{presentTill: map[uint64]int{}, held: map[uint64]*protocol.Pledge{}}
+	n.pledging = pledging{presentTill: map[uint64]int{}, held: map[uint64]*protocol.Pledge{}, confirmed: map[uint64]protocol.PledgeID{}}
 	n.inherit(n.continuity.last.Pledge)
+	n.inherit(n.continuity.last.Replaced)
 }
 
 func (n *Node) shuns(peer uint64) bool { return slices.Contains(n.pledging.shunned, peer) }
@@ -79,32 +88,104 @@ func (n *Node) tickPledging() {
 		}
 		return
 	}
-	switch next := n.nextPledge(); {
-	case p.ending && due:
-		n.spend(p.own)
-	case p.own != nil && !isStillOfUse(p.own, next, n.votersSince):
-		n.endPledge()
-	case p.own == nil && next != nil:
-		p.own, p.serial, due = next, next.ID.Serial, true
-		p.shunned = slices.DeleteFunc(slices.Clone(n.members.Voters), func(id uint64) bool { return id == n.ID || isHolder(next, id) })
+	if made := n.renewPledge(); !made && !due {
+		return
+	}
+	if p.ending {
+		n.spend(p.own, p.replaced)
 	}
 	for _, peer := range n.members.Voters {
-		if due && peer != n.ID && len(n.Notaries) > 0 {
-			told := new(protocol.Pledges)
-			if p.own != nil && isHolder(p.own, peer) {
-				told.Own = p.own
-			}
-			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Pledges: told})
+		if peer != n.ID && len(n.Notaries) > 0 {
+			n.tellPledges(peer)
 		}
 	}
+}
+
+// renewPledge makes, replaces or ends the node's pledge. It reports whether it has made one.
+func (n *Node) renewPledge() bool {
+	p, next := &n.pledging, n.nextPledge()
+	switch {
+	case p.ending || p.own == nil && next == nil:
+	case p.own == nil:
+		n.makePledge(next)
+		return true
+	case isUpToDate(p.own, next, n.votersSince) && p.isConfirmed():
+		p.usefulAt = n.ticks
+		n.spendReplaced()
+	case n.ticks-p.usefulAt > lapseTicks || next != nil && !haveSameHolders(p.own, next):
+		n.endPledge()
+	case next == nil || isUpToDate(p.own, next, n.votersSince):
+	case p.replaced != nil:
+		n.spendReplaced()
+	default:
+		n.makePledge(next)
+		return true
+	}
+	return false
+}
+
+func (n *Node) makePledge(next *protocol.Pledge) {
+	p := &n.pledging
+	p.own, p.replaced, p.serial, p.usefulAt = next, p.own, next.ID.Serial, n.ticks
+	for _, id := range n.members.Voters {
+		if id != n.ID && !isHolder(next, id) && !n.shuns(id) {
+			p.shunned = append(p.shunned, id)
+		}
+	}
+}
+
+func (n *Node) spendReplaced() {
+	if n.ticks%pledgeTicks == 0 {
+		n.spend(n.pledging.replaced)
+	}
+}
+
+func (p *pledging) isConfirmed() bool {
+	return !slices.ContainsFunc(p.own.Holders, func(h protocol.Holder) bool { return p.confirmed[h.ID] != p.own.ID })
+}
+
+// mayReboot reports whether the node's next life could rely on its pledge, by all that it has heard.
+func (n *Node) mayReboot() bool {
+	p := &n.pledging
+	return p.own != nil && !p.ending && p.usefulAt == n.ticks && p.isConfirmed()
+}
+
+func (n *Node) tellPledges(peer uint64) {
+	p, told := &n.pledging, new(protocol.Pledges)
+	if p.own != nil && isHolder(p.own, peer) {
+		told.Own = p.own
+	}
+	if held := p.held[peer]; held != nil && n.wouldVouchFor(peer, held) {
+		told.Held = held
+	}
+	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Pledges: told})
+}
+
+// wouldVouchFor reports whether this node's answers, as a holder and as a notary, would let the peer's next life rely on a pledge.
+func (n *Node) wouldVouchFor(peer uint64, p *protocol.Pledge) bool {
+	return slices.Contains(p.Holders, protocol.Holder{ID: n.ID, Life: n.recovery.life, Counted: n.recovery.counted[peer]}) &&
+		lifeAmong(p.Notaries, n.ID) == lifeAmong(n.Notaries, n.ID) && n.votersSince <= p.Commit
+}
+
+func lifeAmong(notaries []protocol.Notary, id uint64) uint64 {
+	for _, notary := range notaries {
+		if notary.ID == id {
+			return notary.Life
+		}
+	}
+	return 0
 }
 
 func isHolder(p *protocol.Pledge, id uint64) bool {
 	return slices.ContainsFunc(p.Holders, func(h protocol.Holder) bool { return h.ID == id })
 }
 
-// isStillOfUse compares a pledge with the one that the node would make now, if any.
-func isStillOfUse(own, next *protocol.Pledge, votersSince uint64) bool {
+func haveSameHolders(a, b *protocol.Pledge) bool {
+	return slices.EqualFunc(a.Holders, b.Holders, func(a, b protocol.Holder) bool { return a.ID == b.ID })
+}
+
+// isUpToDate compares a pledge with the one that the node would make now, if any.
+func isUpToDate(own, next *protocol.Pledge, votersSince uint64) bool {
 	return next != nil && votersSince <= own.Commit && slices.Equal(own.Holders, next.Holders) &&
 		!slices.ContainsFunc(own.Notaries, func(notary protocol.Notary) bool { return !slices.Contains(next.Notaries, notary) })
 }
@@ -151,30 +232,41 @@ func (n *Node) nextPledge() *protocol.Pledge {
 func (n *Node) endPledge() {
 	if p := &n.pledging; !p.ending {
 		p.ending = true
-		n.spend(p.own)
+		n.spend(p.own, p.replaced)
 	}
 }
 
 func (n *Node) dropPledge() {
 	p := &n.pledging
 	waiting := p.putOff
-	p.own, p.shunned, p.ending, p.putOff = nil, nil, false, nil
+	p.own, p.replaced, p.shunned, p.ending, p.putOff = nil, nil, nil, false, nil
 	for _, m := range waiting {
 		n.Step(m)
 	}
 }
 
-func (n *Node) spend(p *protocol.Pledge) {
-	for _, notary := range p.Notaries {
-		n.out.Spends = append(n.out.Spends, Spend{notary.ID, protocol.SpendRequest{Pledge: p.ID, By: n.recovery.life}})
+func (n *Node) spend(pledges ...*protocol.Pledge) {
+	for _, p := range pledges {
+		if p == nil {
+			continue
+		}
+		for _, notary := range p.Notaries {
+			n.out.Spends = append(n.out.Spends, Spend{notary.ID, protocol.SpendRequest{Pledge: p.ID, By: n.recovery.life}})
+		}
 	}
 }
 
 // Spent takes a notary's reply.
 func (n *Node) Spent(call Spend, reply protocol.SpendReply) {
 	p := &n.pledging
-	if p.own != nil && p.own.ID == call.Pledge {
-		n.dropPledge() // a notary in another life will never answer in the named one
+	switch { // any reply will do: a notary in another life will never answer in the named one
+	case p.replaced != nil && p.replaced.ID == call.Pledge:
+		p.replaced = nil
+	case p.own == nil || p.own.ID != call.Pledge:
+	case p.replaced != nil:
+		p.own, p.replaced = p.replaced, nil
+	default:
+		n.dropPledge()
 	}
 	isNamed := func(notary protocol.Notary) bool { return notary.ID == call.Notary && notary.Life == reply.Life }
 	for _, s := range p.earlier {
@@ -188,6 +280,9 @@ func (n *Node) hearPledges(peer uint64, told *protocol.Pledges) {
 	held := n.pledging.held
 	if own, last := told.Own, held[peer]; own != nil && (last == nil || own.ID.Life != last.ID.Life || own.ID.Serial > last.ID.Serial) {
 		held[peer] = own
+	}
+	if delete(n.pledging.confirmed, peer); told.Held != nil {
+		n.pledging.confirmed[peer] = told.Held.ID
 	}
 	n.inherit(told.Held)
 }
@@ -233,12 +328,11 @@ func (n *Node) pledged() (term uint64, floor protocol.LogEnd, ok bool) {
 	return 0, protocol.LogEnd{}, false
 }
 
-// mayHaveMissed reports whether a life may have taken part, on the memo's pledge, without surveying a peer.
+// mayHaveMissed reports whether a life may have taken part, on one of the memo's pledges, without surveying a peer.
 func (n *Node) mayHaveMissed(peer uint64) bool {
-	pledge := n.continuity.last.Pledge
-	if pledge == nil || isHolder(pledge, peer) {
-		return false
-	}
-	s := n.pledging.earlier[0]
-	return s.timesFirst(n.recovery.life)+s.timesFirst(pledge.ID.Life) == 0
+	memo := &n.continuity.last
+	return slices.ContainsFunc(n.pledging.earlier, func(s *spending) bool {
+		inMemo := s.Pledge == memo.Pledge || s.Pledge == memo.Replaced
+		return inMemo && !isHolder(s.Pledge, peer) && s.timesFirst(n.recovery.life)+s.timesFirst(s.ID.Life) == 0
+	})
 }

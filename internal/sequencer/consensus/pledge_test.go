@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -33,10 +34,10 @@ func (w *world) notarize() {
 	}
 	up := append(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.Node == nil }), w.outsiders...)
 	for _, m := range w.machines {
-		if m.Node != nil && m.ticks%(2*pledgeTicks) == 0 {
+		if m.Node != nil && m.ticks%cmp.Or(w.seekNotariesTicks, 2*pledgeTicks) == 0 {
 			m.Notaries = nil
 			for _, n := range up {
-				if n != m && !w.cut[[2]uint64{m.id, n.id}] {
+				if late := w.lateness > 0 && w.rand.Float64() < w.lateness; n == m || !late && !w.cut[[2]uint64{m.id, n.id}] {
 					m.Notaries = append(m.Notaries, protocol.Notary{ID: n.id, Life: n.book.Spend(protocol.SpendRequest{}).Life, Machine: n.id})
 				}
 			}
@@ -167,9 +168,54 @@ func TestAPledgeCoversWhatWasPromisedBeforeIt(t *testing.T) {
 	w.progress(w.machines...)
 }
 
+// replacePledge loses what the pledger sends, so that its holder has only the replaced pledge.
+func (w *world) replacePledge(pledger, holder *machine) {
+	w.cut[[2]uint64{pledger.id, w.outsiders[0].id}] = true
+	w.cut[[2]uint64{pledger.id, holder.id}] = true
+	pledger.Notaries = slices.DeleteFunc(slices.Clone(pledger.Notaries), func(n protocol.Notary) bool { return n.ID == w.outsiders[0].id })
+	if w.run(1); pledger.pledging.replaced == nil {
+		w.t.Fatal("it has replaced no pledge")
+	}
+}
+
+func TestAReplacedPledgeBindsUntilItIsSpent(t *testing.T) {
+	w, absent, others := withNotaries(t, 1, 3)
+	pledger, holder := others[0], others[1]
+	w.part(absent)
+	w.awaitPledges(others...)
+	w.replacePledge(pledger, holder)
+	w.part(holder)
+	for _, outsider := range w.outsiders {
+		w.cut[[2]uint64{pledger.id, outsider.id}] = true
+	}
+	w.run(50)
+	pledger.Spent(Spend{SpendRequest: protocol.SpendRequest{Pledge: pledger.pledging.own.ID}}, protocol.SpendReply{})
+	end := w.end
+	if w.run(500); w.end != end {
+		t.Fatal("it has saved records that its next life would not look for")
+	}
+}
+
+func TestAMemoProvesNothingOnceALifeElsewhereHasReliedOnItsReplacedPledge(t *testing.T) {
+	w, absent, others := withNotaries(t, 1, 3)
+	mover, holder := others[0], others[1]
+	w.part(absent)
+	w.awaitPledges(others...)
+	w.replacePledge(mover, holder)
+	w.part(absent)
+	left := w.move(mover)
+	w.part(holder)
+	w.moveBack(mover, left)
+	w.stall(mover)
+}
+
 // Most of the time a bare quorum is together, and which one keeps changing. Nodes reboot, move between two machines, and return to old disks,
 // a minority at a time. Notaries restart and are cut off, messages come again much later, and in every third run voters come and go.
-func TestRandomRebootsOfABareQuorum(t *testing.T) {
+func TestRandomRebootsOfABareQuorum(t *testing.T) { rebootAtRandom(t, 0) }
+
+func TestRandomRebootsWhilePledgesAreReplaced(t *testing.T) { rebootAtRandom(t, 0.2) }
+
+func rebootAtRandom(t *testing.T, lateness float64) {
 	t.Parallel()
 	var relied atomic.Int64
 	t.Cleanup(func() {
@@ -181,6 +227,7 @@ func TestRandomRebootsOfABareQuorum(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, _, _ := withNotaries(t, seed, []int{3, 3, 5, 4}[seed%4])
+			w.lateness = lateness
 			changing, minority := seed%3 == 2, (len(w.machines)-1)/2
 			mayForget := minority
 			if changing {
@@ -297,4 +344,75 @@ func TestALifeThatReliesOnAPledgeOwesWhatTheHoldersHave(t *testing.T) {
 	if floor := pledger.recovery.floor; floor.Index < saved {
 		t.Errorf("it would vote for a log that ends at %+v, though it has helped to save record %d", floor, saved)
 	}
+}
+
+// After a reboot, the others' pledges name lives that have ended. Each reboots in turn, at any moment at which it says that it may.
+func TestASequencerThatSaysItMayRebootMay(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		for ticks := range 4 * pledgeTicks {
+			w, leader, others := withNotaries(t, uint64(ticks), size)
+			all := append([]*machine{leader}, others...)
+			for _, m := range all[:size/2] {
+				m.Node = nil
+			}
+			w.delay, w.seekNotariesTicks = 0.5, 5*pledgeTicks
+			for _, m := range all[size/2:] {
+				w.until("it has pledged", func() bool { return m.Status().Pledged })
+				w.flight = slices.DeleteFunc(w.flight, func(message Message) bool { return message.From == m.id })
+				w.reboot(m, m.disk)
+				w.progress(all[size/2:]...)
+				w.run(ticks)
+			}
+		}
+	}
+}
+
+func TestALateAnswerLeavesNoMomentWithoutAPledge(t *testing.T) {
+	t.Parallel()
+	for _, who := range []string{"a notary", "all notaries", "the holder"} {
+		t.Run(who, func(t *testing.T) {
+			for ticks := range 3 * pledgeTicks {
+				w, dead, others := withNotaries(t, 1, 3)
+				pledger, old := others[0], others[0].disk
+				dead.Node = nil
+				w.awaitPledges(others...)
+				w.delay = 0.5
+				for _, late := range map[string][]*machine{"a notary": w.outsiders[:1], "all notaries": w.outsiders, "the holder": others[1:]}[who] {
+					w.cut[[2]uint64{pledger.id, late.id}], w.cut[[2]uint64{late.id, pledger.id}] = true, true
+				}
+				if w.run(ticks); who == "the holder" {
+					w.run(absentTicks)
+				}
+				w.heal()
+				w.flight = nil
+				w.reboot(pledger, old)
+				w.progress(others...)
+			}
+		})
+	}
+}
+
+// The holder has started from a snapshot, which may hide a change of voters. So it vouches for no pledge from before that.
+func TestAPledgeThatWasMadeFarBehindIsRenewed(t *testing.T) {
+	w, dead, others := withNotaries(t, 1, 3)
+	pledger, holder := others[0], others[1]
+	dead.Node = nil
+	w.awaitPledges(others...)
+	holder.votersSince = pledger.pledging.own.Commit + 1
+	w.run(2 * pledgeTicks)
+	w.until("it has pledged", func() bool { return pledger.Status().Pledged })
+	w.reboot(pledger, pledger.disk)
+	w.progress(others...)
+}
+
+// Otherwise it could not go on with the absent voter, should that return once the holder has gone too.
+func TestAPledgeEndsIfOnlyItsHoldersAreLeftAsNotaries(t *testing.T) {
+	w, absent, others := withNotaries(t, 1, 3)
+	w.part(absent)
+	w.awaitPledges(others...)
+	w.outsiders = w.outsiders[:0]
+	w.run(lapseTicks + absentTicks)
+	w.part(others[1])
+	w.progress(absent, others[0])
 }

@@ -39,8 +39,10 @@ type world struct {
 	foundersDiffer bool
 
 	// If there are outsiders, they and the machines are notaries.
-	outsiders []*machine
-	spends    []spendCall
+	outsiders         []*machine
+	spends            []spendCall
+	seekNotariesTicks int
+	lateness          float64 // the chance that a notary answers a search too late
 }
 
 type machine struct {

@@ -8,11 +8,9 @@ import (
 
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 func TestSequencersRebootInTurnWhileAMinorityIsDead(t *testing.T) {
-	known.Bug(t, 49).MayFailWith("waiting to hear from")
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(size)})
