@@ -22,6 +22,7 @@ const (
 )
 
 func (s *sequencer) servePledges() {
+	s.notarySearch = notarySearch{lives: map[uint64]uint64{}, endRound: func() {}}
 	protocol.TellPledges.HandleInline(s.env.Server, func(ctx context.Context, told *protocol.Pledges, reply func(*protocol.None, error)) {
 		m := consensus.Message{From: idOf(rpc.CallerName(ctx)), Pledges: told}
 		reply(&protocol.None{}, s.offer(func() {
@@ -34,29 +35,49 @@ func (s *sequencer) servePledges() {
 
 // seekNotaries tells Raft which notaries are up. It names none while a sequencer can go back to a release that would ignore its pledge.
 func (s *sequencer) seekNotaries() error {
-	for range wait.Every(s.ctx, seekNotariesEvery) {
-		if !s.applier.mayPledge.Load() {
-			continue
+	for s.ctx.Err() == nil {
+		round, end := context.WithCancel(s.ctx)
+		s.post(func() { s.notarySearch.endRound = end })
+		if s.applier.mayPledge.Load() {
+			if notaries := s.askNotaries(round); round.Err() == nil {
+				s.post(func() { s.raft.Notaries = notaries })
+			}
 		}
-		candidates, machineOf := chooseNotaries(s.env.Self, s.env.Network.Others(s.env.Network.Members()))
-		notaries := make([]protocol.Notary, len(candidates))
-		ctx, cancel := context.WithTimeout(s.ctx, canvassTime)
-		var calls sync.WaitGroup
-		for i, m := range candidates {
-			calls.Go(func() {
-				if reply, err := protocol.Spend.Call(ctx, m.Peer, new(protocol.SpendRequest)); err == nil {
-					notaries[i] = protocol.Notary{ID: idOf(m.Name), Life: reply.Life, Machine: idOf(machineOf(m.Node))}
-				}
-			})
-		}
-		calls.Wait()
-		cancel()
-		notaries = append(notaries, protocol.Notary{ID: idOf(s.env.Self.Name), Life: s.env.Spend(protocol.SpendRequest{}).Life})
-		s.post(func() {
-			s.raft.Notaries = slices.DeleteFunc(notaries, func(n protocol.Notary) bool { return n.ID == 0 })
-		})
+		wait.For(round, seekNotariesEvery)
+		end()
 	}
 	return nil
+}
+
+// A notarySearch begins anew when a peer has restarted, so that a pledge names its new life by the time that it is ready. It belongs to the loop.
+type notarySearch struct {
+	lives    map[uint64]uint64
+	endRound func()
+}
+
+func (n *notarySearch) noteReport(peer uint64, report *protocol.Report) {
+	if report != nil && n.lives[peer] != report.OwnLife {
+		n.lives[peer] = report.OwnLife
+		n.endRound()
+	}
+}
+
+func (s *sequencer) askNotaries(ctx context.Context) []protocol.Notary {
+	candidates, machineOf := chooseNotaries(s.env.Self, s.env.Network.Others(s.env.Network.Members()))
+	notaries := make([]protocol.Notary, len(candidates))
+	ctx, cancel := context.WithTimeout(ctx, canvassTime)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i, m := range candidates {
+		calls.Go(func() {
+			if reply, err := protocol.Spend.Call(ctx, m.Peer, new(protocol.SpendRequest)); err == nil {
+				notaries[i] = protocol.Notary{ID: idOf(m.Name), Life: reply.Life, Machine: idOf(machineOf(m.Node))}
+			}
+		})
+	}
+	calls.Wait()
+	notaries = slices.DeleteFunc(notaries, func(n protocol.Notary) bool { return n.ID == 0 })
+	return append(notaries, protocol.Notary{ID: idOf(s.env.Self.Name), Life: s.env.Spend(protocol.SpendRequest{}).Life})
 }
 
 // chooseNotaries returns the sequencers, and some nodes that a reboot of this one's machine leaves running.

@@ -72,6 +72,7 @@ type sequencer struct {
 	readToken      uint64        // the last given to Raft, in any term
 	transport      transport
 	standstill     standstill
+	notarySearch   notarySearch
 	memo           *node.Memo
 	memoFailure    error
 	relayedSeq     uint64 // the end of the relay's log at the start

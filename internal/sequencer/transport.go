@@ -185,6 +185,7 @@ func (s *sequencer) receive(connection context.Context, m consensus.Message, clo
 		return
 	}
 	s.noteSurvey(m.From, m.Survey)
+	s.notarySearch.noteReport(m.From, m.Report)
 	s.raft.Step(m)
 }
 

@@ -202,6 +202,7 @@ func TestAMemoProvesNothingOnceALifeElsewhereHasReliedOnItsReplacedPledge(t *tes
 	w.part(absent)
 	w.awaitPledges(others...)
 	w.replacePledge(mover, holder)
+	w.heal()
 	w.part(absent)
 	left := w.move(mover)
 	w.part(holder)
