@@ -56,5 +56,21 @@ A reviewer of the open limits listed three, and a developer showed each in a tes
 **Cost.** One more small write, without a sync, for each write of the log; not measured. Calldata can imitate records, so at a start without `end` it could make a whole log pass for damaged. That is a wait, and no loss.
 
 **Left.** With both copies of `end` gone, or in a file that an earlier release wrote last, a log that has lost only its tail is byte for byte one that a crash has torn.
-`TestDamageToAnEarlierReleasesLastRecordIsNoticed` is expected to fail.
-It flips one bit, which a torn write would hardly do. A reviewer noted that a search for the one bit that makes the checksum fit would catch that. It was not tried.
+
+## One flipped bit
+A reviewer noted that a torn write would hardly be wrong by just one bit.
+
+**Fix** (`raftlog/flipped.go`). Without a true `end`, the record at which the chain breaks counts as damaged if flipping one bit of its length, checksum or body makes it fit. One pass over the record finds that bit.
+The same holds if an earlier release has run since `end` was written. `TestDamageToAnEarlierReleasesLastRecordIsNoticed` has lost its mark.
+`TestAnyFlippedBitOfAnEarlierReleasesLastRecordIsNoticed` tries every bit, and `TestAnEarlierReleasesTornWriteIsNoDamage` every length of a torn write. It was not run on real processes.
+
+| Option | |
+|---|---|
+| Mend the bit, and go on | By reckoning, one torn record of 1 MiB in 500 fits by chance, and would be applied |
+| Search for a wrong byte | One such record in 16 would pass for damage |
+| Take any sound record after the break as proof | Earlier releases synced several records at once, and a disk may store only the later ones |
+
+**Cost.** A torn write that fits by chance makes a lone sequencer wait, at its first start after the upgrade.
+
+**No fix for the rest.** A last sector that reads as zeros is, byte for byte, one that a crash kept from being written. To call that damage would stop a lone sequencer after an ordinary loss of power.
+`TestTheLossOfAnEarlierReleasesLastSectorIsNoticed` is expected to fail. Damage between those two sizes is not searched for, at the odds in the table.

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -171,14 +172,67 @@ func TestAPageThatTheSnapshotCoversLosesNothing(t *testing.T) {
 	}
 }
 
-// An earlier release wrote no watermark, so this is taken for a write that a crash has torn.
+// An earlier release wrote no watermark.
 func TestDamageToAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
-	known.Bug(t, 414).FailsWith("passes for whole")
 	m, fs := steady(t, 10)
 	m.must(errors.Join(fs.Remove(dir+"/"+watermarkFile), fs.Remove(dir+"/"+spareWatermarkFile)))
 	data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
 	data[len(data)-1] ^= 1
 	if m.open(fs); !m.log.forgot {
+		t.Error("the log lacks its last entry, and passes for whole")
+	}
+}
+
+// leftByEarlierRelease returns a log without a true watermark, and where its last record begins. With goneBack, this release has run on it before.
+func leftByEarlierRelease(t *testing.T, goneBack bool, lastBytes int) (m *model, fs *vfs.MemFS, segment string, last int) {
+	m, fs = steady(t, 3)
+	before := fs.CrashClone(vfs.CrashCloneCfg{})
+	m.must(m.log.rotate(false))
+	w, last := m.grow(), m.log.size
+	w.Entries[0].Data = bytes.Repeat([]byte{0xa5}, lastBytes)
+	m.must(m.log.Write([]*consensus.Write{w}))
+	m.must(errors.Join(fs.Remove(dir+"/"+watermarkFile), fs.Remove(dir+"/"+spareWatermarkFile)))
+	if goneBack {
+		m.must(vfs.CopyAcrossFS(before, dir+"/"+watermarkFile, fs, dir+"/"+watermarkFile))
+	}
+	return m, fs, dir + "/" + m.log.segments[1].name(), last
+}
+
+func (m *model) wouldLose(fs vfs.FS) bool {
+	loses, err := WouldLose(fs, dir, func(*pb.Snapshot) error { return nil })
+	m.must(err)
+	return loses
+}
+
+func TestAnyFlippedBitOfAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
+	for _, goneBack := range []bool{false, true} {
+		m, fs, segment, last := leftByEarlierRelease(t, goneBack, 100)
+		data, _ := fs.UnsafeGetFileDataBuffer(segment)
+		for bit := 8 * last; bit < 8*len(data); bit++ {
+			if data[bit/8] ^= 1 << (bit % 8); !m.wouldLose(fs) {
+				t.Fatalf("bit %d of the record is wrong, and the log passes for whole", bit-8*last)
+			}
+			data[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+func TestAnEarlierReleasesTornWriteIsNoDamage(t *testing.T) {
+	m, fs, segment, last := leftByEarlierRelease(t, false, 2000)
+	data, _ := fs.UnsafeGetFileDataBuffer(segment)
+	for end := len(data); end >= last; end-- {
+		if clear(data[end:]); m.wouldLose(fs) {
+			t.Fatalf("a write that was torn after %d bytes passes for damage", end-last)
+		}
+	}
+}
+
+// These are the very bytes of a torn write.
+func TestTheLossOfAnEarlierReleasesLastSectorIsNoticed(t *testing.T) {
+	known.Bug(t, 414).FailsWith("passes for whole")
+	m, fs, segment, _ := leftByEarlierRelease(t, false, 2000)
+	data, _ := fs.UnsafeGetFileDataBuffer(segment)
+	if clear(data[len(data)&^511:]); !m.wouldLose(fs) {
 		t.Error("the log lacks its last entry, and passes for whole")
 	}
 }

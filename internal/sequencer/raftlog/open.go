@@ -200,6 +200,9 @@ func (l *Log) replay(stored *consensus.Stored, synced watermark) (broken []strin
 		entries = l.replaySegment(data, entries)
 	}
 	goOnWhile(func() bool { at := l.reached(); return at.segment == synced.segment && at.offset < synced.offset })
+	if synced.offset == 0 || synced.segment < l.reached().segment { // each start of an earlier release begins a segment, and leaves the watermark
+		l.noteFlipped(newest)
+	}
 	if n := len(entries); n > 0 && entries[0].GetIndex() > l.covered+1 { // a segment or a snapshot before them is gone
 		l.noteLost(protocol.LogEnd{Term: entries[n-1].GetTerm(), Index: entries[n-1].GetIndex()})
 	}
