@@ -25,5 +25,11 @@ A reviewer read the rules for requests that overlap a cancelled move, and gave t
 They replayed history, dropped the copy and ended the move, and the range could be moved there again: `TestNewHostsEndTheCancelledMoveOfALostGroup`, in `internal/host`. So that is how to get such a move off the list.
 The golden test itself is unchanged. Only its recording is new, as the rules are.
 
-## Still open
-The limit of 256 moves stays. No fix was tried. `TestCancelledMovesToALostGroupStopNoOthers` is expected to fail.
+## One lost group took all 256 places
+**Fix.** The leader proposes no new move to a group whose cancelled moves outnumber the free places (`Machine.CheckRoom`). So one lost group takes about half of the places, the next half of the rest, and a group without cancelled moves is never refused for that.
+To raise the limit would have changed what old records give, and each listed move has a driver that asks the leader for the whole list.
+
+**Tests.** `TestMovesGoOnAfterManyToALostGroupWereCancelled` fails without the fix. The marked test wanted all 300 moves to the lost group itself to be taken.
+`TestCancelledMovesToALostGroupStopNoOthers` now demands what its name says, with up to nine groups lost before.
+
+**Cost.** To begin a move takes one more round trip to a quorum. A log that has 256 such moves already still needs new hosts for the lost group, and so would one with over twenty lost groups.

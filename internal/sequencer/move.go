@@ -35,13 +35,29 @@ func (s *sequencer) serveMoves() {
 			reply(&protocol.MoveReply{Refusal: "the log is full: " + why}, nil)
 			return
 		}
-		s.submit(&protocol.SubmitRequest{Move: request}, func(applied *protocol.SubmitReply, err error) {
+		if request.Page != nil || request.Cancel {
+			s.submitMove(request, reply)
+			return
+		}
+		s.inbox.addRead(func(m *order.Machine, err error) {
 			if err != nil {
 				reply(nil, err)
+			} else if err := m.CheckRoom(request); err != nil {
+				reply(&protocol.MoveReply{Refusal: err.Error()}, nil)
 			} else {
-				reply(applied.Move, nil)
+				s.submitMove(request, reply)
 			}
 		})
+	})
+}
+
+func (s *sequencer) submitMove(request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
+	s.submit(&protocol.SubmitRequest{Move: request}, func(applied *protocol.SubmitReply, err error) {
+		if err != nil {
+			reply(nil, err)
+		} else {
+			reply(applied.Move, nil)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
 )
 
 const (
@@ -18,6 +19,21 @@ const (
 
 // Moving reports whether a move is under way.
 func (m *Machine) Moving() bool { return len(m.moves) > 0 }
+
+// CheckRoom is for a leader to ask before it proposes a new move, and is none of the log's rules.
+// It keeps the cancelled moves to one group, which may be lost, from taking the places of all others.
+func (m *Machine) CheckRoom(request *protocol.MoveRequest) error {
+	waiting := 0
+	for _, s := range m.moves {
+		if s.To == request.To && s.IsCancelled() {
+			waiting++
+		}
+	}
+	if m.moveFor(request) < 0 && waiting > 0 && !fair.HasRoom(waiting, maxMovesKept-maxMoves-len(m.moves)) {
+		return fmt.Errorf("group %d has yet to undo %d cancelled moves: bring it back, or give it new hosts, before you move more there", request.To, waiting)
+	}
+	return nil
+}
 
 // Moves returns the placements that the caller lacks, and the moves under way.
 func (m *Machine) Moves(request *protocol.MovesRequest) *protocol.MovesReply {

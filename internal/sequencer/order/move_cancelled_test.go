@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
-	"weft.dev/weft/lab/known"
 )
 
 func TestACancelledMoveHoldsUpOnlyMovesToItsGroup(t *testing.T) {
@@ -56,14 +55,21 @@ func TestACancelledMoveHoldsUpOnlyMovesToItsGroup(t *testing.T) {
 }
 
 func TestCancelledMovesToALostGroupStopNoOthers(t *testing.T) {
-	known.Bug(t, 57).FailsWith("bring back the groups")
 	m := order.New(&cluster.File{Groups: 2})
-	for n := range 300 {
-		address := common.Address{byte(n), byte(n >> 8)}
-		r := entry.Range{First: address, Last: address}
-		requests := []*protocol.SubmitRequest{{Move: &protocol.MoveRequest{Range: r, To: 3}}, {Move: &protocol.MoveRequest{Range: r, Cancel: true}}}
-		if _, replies := m.Apply(&protocol.Proposal{WallMs: 1.7e12, Requests: requests}); replies[0].Move.Refusal != "" {
-			t.Fatal(replies[0].Move.Refusal)
+	for lost := range entry.Group(10) {
+		for n := range 300 {
+			address := common.Address{byte(n), byte(n >> 8)}
+			r := entry.Range{First: address, Last: address}
+			begin := &protocol.MoveRequest{Range: r, To: 3 + lost}
+			if err := m.CheckRoom(begin); err != nil && n == 0 {
+				t.Fatalf("with %d groups lost, a move to another is refused: %v", lost, err)
+			} else if err != nil {
+				continue
+			}
+			requests := []*protocol.SubmitRequest{{Move: begin}, {Move: &protocol.MoveRequest{Range: r, Cancel: true}}}
+			if _, replies := m.Apply(&protocol.Proposal{WallMs: 1.7e12, Requests: requests}); replies[0].Move.Refusal != "" {
+				t.Fatal(replies[0].Move.Refusal)
+			}
 		}
 	}
 }
