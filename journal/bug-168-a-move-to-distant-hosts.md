@@ -22,5 +22,11 @@ That limit is by reckoning, and was not measured.
 A tester moved 70 contracts on real processes while eight clients wrote to them. After a second, one host of the old group was killed and one of the new was paused.
 With round trips of 320, 400 and 600 ms from the leader the move ended after 6, 8 and 27 s, and each contract's count was that of its receipts. So the limit above is on the safe side.
 
-## Still open
-A page still has 5 s, and its witnesses two. No fix was tried. `TestAMoveEndsHoweverFarItsHostsAre` is expected to fail.
+## Hosts that are a second away
+All of a page's calls shared 5 s, and its witnesses were as of a position from before the wait for the new group.
+
+**Fix.** Each call has its own 5 s. The position is taken after that wait, and a page that took over a second with its code is read again, so its witnesses are about one round trip old.
+
+**Tests.** `TestAMoveEndsHoweverFarItsHostsAre` has lost its mark. It now waits for the move's end, where it slept for 10 s. On real processes, one contract was moved under load with a round trip of 1.2 s, in one run of 61 s with the network's start.
+
+**Still open.** The rules take no witness that is over 2 to 4 s old, which bounds the round trip. And one sequencer must reach both groups: `TestAMoveEndsThoughNoSequencerReachesBothGroups` is expected to fail. No fix was tried for these.

@@ -13,12 +13,10 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/mover"
-	"weft.dev/weft/lab/known"
 )
 
 // The new group's hosts keep up with the log, but each of their answers takes 3 s.
 func TestAMoveEndsHoweverFarItsHostsAre(t *testing.T) {
-	known.Bug(t, 168).MayFailWith("the move has not ended")
 	if testing.Short() {
 		t.Skip("it waits for seconds")
 	}
@@ -35,9 +33,11 @@ func TestAMoveEndsHoweverFarItsHostsAre(t *testing.T) {
 	}
 	var r entry.Range
 	must(t, mover.Request(ctx, n, &protocol.MoveRequest{Range: r, To: 1 - n.Placement().GroupOf(r.First)}))
-	wait.For(ctx, 10*time.Second)
-	move, err := mover.Find(ctx, n, r)
-	if must(t, err); move != nil {
-		t.Error("the move has not ended")
+	for began := time.Now(); wait.For(ctx, 100*time.Millisecond); {
+		if move, err := mover.Find(ctx, n, r); err == nil && move == nil {
+			return
+		} else if time.Since(began) > 2*time.Minute {
+			t.Fatal("the move has not ended")
+		}
 	}
 }

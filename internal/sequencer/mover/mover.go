@@ -8,6 +8,7 @@ package mover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -26,7 +27,9 @@ import (
 
 const (
 	lookInterval = 100 * time.Millisecond
-	pageTimeout  = 5 * time.Second
+	stepTimeout  = 5 * time.Second // for each call that a page takes
+	// A page's witnesses are good for only two seconds. One that has taken longer than this is read again, now that its code is at hand.
+	freshFor = time.Second
 	// A host needs a moment to store its newest entries and to read a page.
 	hostPatience = 250 * time.Millisecond
 	// maxLag is how long the new group may take to reach the log's end, besides the round trips. After the
@@ -70,11 +73,11 @@ type name struct {
 func drive(ctx context.Context, n *peers.Network, log *slog.Logger, id name, onDuty, leads func() bool) {
 	turn := turn{isMine: leads()}
 	for onDuty() && ctx.Err() == nil {
-		try, cancel := context.WithTimeout(ctx, pageTimeout)
+		try, cancel := context.WithTimeout(ctx, stepTimeout)
 		move, err := find(try, n, func(move *protocol.MoveState) bool { return id == name{move.Range, move.To} })
 		pause := standbyInterval
 		if move != nil && turn.hasCome(move, leads(), time.Now()) {
-			err = advance(try, n, move)
+			err = advance(ctx, n, move)
 			turn.tried(err == nil, leads(), time.Now())
 			if pause = 0; err != nil {
 				pause = lookInterval
@@ -115,51 +118,74 @@ func Request(ctx context.Context, n *peers.Network, request *protocol.MoveReques
 
 // advance takes a move one page further.
 func advance(ctx context.Context, n *peers.Network, move *protocol.MoveState) error {
-	at, err := keepPace(ctx, n, move)
+	if err := keepPace(ctx, n, move); err != nil {
+		return err
+	}
+	began, code := time.Now(), map[common.Hash][]byte{}
+	page, err := scan(ctx, n, move, code)
+	if err == nil && len(code) > 0 && time.Since(began) > freshFor {
+		page, err = scan(ctx, n, move, code)
+	}
 	if err != nil {
 		return err
 	}
-	page, err := scan(ctx, n, move, at)
-	if err != nil {
-		return err
-	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	return Request(ctx, n, &protocol.MoveRequest{Range: move.Range, To: move.To, Page: page})
 }
 
-// keepPace returns a recent position. While copying, it first waits until the
-// new group keeps up with the log: any page may be the last, and bring the switch.
-func keepPace(ctx context.Context, n *peers.Network, move *protocol.MoveState) (entry.Position, error) {
-	for {
-		head, err := n.Latest(ctx)
+func latest(ctx context.Context, n *peers.Network) (entry.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	head, err := n.Latest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return head.Position, nil
+}
+
+// keepPace waits, while copying, until the new group keeps up with the log: any page may be the last, and bring the switch.
+func keepPace(ctx context.Context, n *peers.Network, move *protocol.MoveState) error {
+	if move.Phase != protocol.Copying {
+		return nil
+	}
+	for began := time.Now(); time.Since(began) < stepTimeout; {
+		at, err := latest(ctx, n)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		if move.Phase != protocol.Copying {
-			return head.Position, nil
-		}
-		took, err := awaitStored(ctx, n, move.To, head.Position)
+		took, err := awaitStored(ctx, n, move.To, at)
 		if err != nil || took < maxLag {
-			return head.Position, err
+			return err
 		}
 		// Now the answer is at hand, so it takes only a round trip. The host had needed another, to its relay.
-		roundTrip, err := awaitStored(ctx, n, move.To, head.Position)
+		roundTrip, err := awaitStored(ctx, n, move.To, at)
 		if err != nil || took < maxLag+2*roundTrip {
-			return head.Position, err
+			return err
 		}
 	}
+	return fmt.Errorf("group %d does not keep up with the log", move.To)
 }
 
 // awaitStored returns how long it took to hear that a group has stored a position.
 func awaitStored(ctx context.Context, n *peers.Network, g entry.Group, p entry.Position) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	asked := time.Now()
 	_, err := peers.Ask(ctx, n.Hosts(g), protocol.Digest, &protocol.DigestRequest{At: p}, peers.Patience)
 	return time.Since(asked), err
 }
 
-// scan reads the page at the move's cursor. The values are as of a position, and so are witnesses.
-func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at entry.Position) (*protocol.MovePage, error) {
+// scan reads the page at the move's cursor. The values are as of the log's end, and so are witnesses. It adds the page's code to what is known.
+func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, known map[common.Hash][]byte) (*protocol.MovePage, error) {
+	at, err := latest(ctx, n)
+	if err != nil {
+		return nil, err
+	}
+	call, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	group, copying := move.Groups[move.Scanned], move.Phase == protocol.Copying
-	found, err := peers.Ask(ctx, n.Hosts(group), protocol.Scan, &protocol.ScanRequest{At: at, Start: move.Next, Owners: copying}, hostPatience)
+	found, err := peers.Ask(call, n.Hosts(group), protocol.Scan, &protocol.ScanRequest{At: at, Start: move.Next, Owners: copying}, hostPatience)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +210,7 @@ func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at en
 	if page.Next != nil && !move.Range.Contains(page.Next.Address) {
 		page.Next = nil
 	}
-	page.Code, err = fetchCode(ctx, n, group, hashes)
+	page.Code, err = fetchCode(ctx, n, group, hashes, known)
 	cutAtCodeBytes(page)
 	return page, err
 }
@@ -213,11 +239,16 @@ func CheckGenesis(genesis map[common.Address]cluster.Account, r entry.Range) err
 	return nil
 }
 
-// fetchCode asks for all at once, because the page's witnesses are good for only two seconds.
-func fetchCode(ctx context.Context, n *peers.Network, g entry.Group, hashes []common.Hash) ([][]byte, error) {
+// fetchCode asks for all that is not known at once.
+func fetchCode(ctx context.Context, n *peers.Network, g entry.Group, hashes []common.Hash, known map[common.Hash][]byte) ([][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	code := make([][]byte, len(hashes))
 	var calls errgroup.Group
 	for i, hash := range hashes {
+		if code[i] = known[hash]; code[i] != nil {
+			continue
+		}
 		calls.Go(func() error {
 			reply, err := peers.Ask(ctx, n.Hosts(g), protocol.Code, &protocol.CodeRequest{Hash: hash}, hostPatience)
 			if err == nil {
@@ -226,5 +257,9 @@ func fetchCode(ctx context.Context, n *peers.Network, g entry.Group, hashes []co
 			return err
 		})
 	}
-	return code, calls.Wait()
+	err := calls.Wait()
+	for i, hash := range hashes {
+		known[hash] = code[i]
+	}
+	return code, err
 }

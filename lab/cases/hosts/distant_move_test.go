@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/sequencer/mover"
+	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -54,5 +55,21 @@ func TestAMoveEndsThoughItsHostsAreFarFromTheLeader(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAMoveEndsThoughNoSequencerReachesBothGroups(t *testing.T) {
+	known.Bug(t, 168).FailsWith("the move has not ended")
+	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 1, Gateways: 1}}, testnet.WithLinks)
+	sequencers := n.Role(cluster.Sequencer)
+	n.Links.Part(sequencers[:1], n.Hosts(0))
+	n.Links.Part(sequencers[1:], n.Hosts(1))
+	var r entry.Range
+	n.Must(mover.Request(t.Context(), n.Operator, &protocol.MoveRequest{Range: r, To: 1 - n.Operator.Placement().GroupOf(r.First)}))
+	if !testnet.Within(10*time.Second, func() bool {
+		move, err := mover.Find(t.Context(), n.Operator, r)
+		return move == nil && err == nil
+	}) {
+		t.Error("the move has not ended")
 	}
 }
