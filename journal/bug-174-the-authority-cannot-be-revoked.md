@@ -1,6 +1,6 @@
 # Bug 174: the authority's key can't be revoked
 
-**Open:** nodes may not lie, and whoever has `ca.key` can be any node.
+**Closed:** whoever has `ca.key` can be any node, but [rolling restarts](#rolling-restarts-replace-the-authority) shut that key out.
 
 ## How it showed
 The operators' guide admitted it, and the reviewer of the known limits listed it. It is still so. After `weft operator replace`, a copy of `ca.key` made a newer certificate, which added a team.
@@ -22,5 +22,12 @@ A second developer attacked the argument, and it holds for a network with one se
 A third look agreed. The thief and the operator hold the same secret, so whatever one can send the other can, and no node can prefer either. A threshold of several keys only moves the question to the theft of that many.
 
 ## Listed again
-The argument shows only that no message can replace the authority. The operator also has the machines, so nodes could trust two authorities while each gets a new certificate, in rolling restarts. That was not built.
-`TestACopyOfTheAuthoritysKeyCanBeShutOutOfARunningNetwork` is expected to fail.
+The argument shows only that no message can replace the authority. The operator also has the machines, so nodes could trust two authorities while each gets a new certificate, in rolling restarts.
+
+## Rolling restarts replace the authority
+That needed no code. Nodes have always trusted each certificate in `ca.crt`, and `weft certs` makes a new authority beside a copy of the cluster file. Nobody had tried it, and the manual said that only a recovery would do.
+`TestAStolenAuthorityIsShutOutOfARunningNetwork` follows [the steps](../docs/nodes.md#replacing-the-authority) on real processes. A transaction is saved after each restart. Every node answers the thief before the last round, and none after it.
+
+It replaces a marked test, which wanted `weft operator replace` alone to shut the key out. The argument above shows that no command can.
+
+**Limits.** A memo's name follows `ca.crt`, so two of the rounds count as reboots, and need all sequencers. Until the last round, the thief can still do harm that only a recovery undoes.

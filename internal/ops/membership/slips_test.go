@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/lab/known"
 )
 
 func TestAListedNodeIsNoHeir(t *testing.T) {
@@ -91,14 +90,4 @@ func (w onWords) Write(text []byte) (int, error) {
 		w.act()
 	}
 	return len(text), nil
-}
-
-func TestACopyOfTheAuthoritysKeyCanBeShutOutOfARunningNetwork(t *testing.T) {
-	known.Bug(t, 174).MayFailWith("the copy has made")
-	o := newOperator(t, cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1})
-	copied := o.copyFiles(t.TempDir())
-	o.must(ReplaceOperator(o.ctx, o.path, t.Output()))
-	if ReplaceOperator(o.ctx, copied, t.Output()) == nil {
-		t.Error("the copy has made a certificate that the network takes for its operator's")
-	}
 }
