@@ -110,4 +110,14 @@ A second tester made each sync take 20 s, so that heads were new but old, and th
 ## Why the rest has no fix
 In one story all nodes stop for a second, and start with clocks 30 minutes ahead. In the other they stop for 30 minutes, and start with right clocks. Every disk, memory and clock is the same in both, so the log does the same.
 To take the clocks is wrong in the first, and to go on from the old time is wrong in the second. To wait for the operator would keep every network from coming back by itself after a short loss of power, which both releases promise.
-Only a source of time outside the network could tell them apart. Where only the processes stopped, their machines' uptimes could measure the outage; that was not built.
+Only a source of time outside the network could tell them apart.
+
+## Machines measure an outage of all processes
+A reader of that argument noted that it holds only if the machines restart.
+
+**Fix.** A sequencer's memo now has its reckoning, as an offset from the machine's uptime. If no sequencer and no node that keeps data kept running, what most of those memos say bounds the jump.
+Memos come last because one may be of any age. One that is behind the log's last block is ignored, since its sequencer has missed a jump.
+
+**Test.** `TestMachinesThatKeptRunningMeasureAnOutageOfAllProcesses` fails without the fix. The marked test has no memos, and stays.
+
+**Cost.** To restart all processes no longer brings a log that is behind up to the clocks. `weft time confirm` does, and the status asks for it. That includes virtual machines whose uptime did not count a freeze.

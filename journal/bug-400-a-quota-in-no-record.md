@@ -30,9 +30,19 @@ It stops as forked, and undoing the edit mends that. Only its last batch could c
 `TestAnEditOfTheAnonymousQuotaChangesNoBatch` fails without the fix. `TestNoSettingButTheGenesisDecidesABatch` edits every other field of the file, so it will catch a new input.
 `TestASequencerThatDerivesARecordInAnotherWayThanBeforeStops` covers the memo. The fix costs one small request for each leader.
 
-## Still open
+## An earlier release's first 20 s
 The fix does not cover an earlier release's first 20 s. `TestAnEditOfTheAnonymousQuotaChangesNoBatchOfAnEarlierRelease` shows that, and is expected to fail.
 
 That test can't pass under any rule. An earlier release wrote the same record whether its file allowed deployments or not, and gave two different batches. Old batches must not change, so the new binary must give both from that record too.
-To keep the quota in the folder from the first start on does not help, as the edit comes before that start. The relay's archive has the old batches, and is what stops the log as forked. To try both quotas against it would spare the operator undoing the edit,
-but not mend the last batch, which after a reboot is in no file of any sequencer.
+To keep the quota in the folder from the first start on does not help, as the edit comes before that start. The relay's archive has the old batches, and is what stops the log as forked.
+
+## Both quotas are tried
+**Fix** (`sequencer/anonymous.go`). Entries show only whether the quota allows deployments, and under rules 1 not even that. Each record has the hash of an earlier batch.
+So a sequencer without a snapshot first derives its stored records with the file's answer. If that contradicts a record, its memo or its archive's end, and the other answer contradicts none, it takes the other. `weft recover` does the same, by the records.
+
+**Tests.** `TestFaultsAsTheLastReleaseIsLeft` begins a log with the second release's binary, and stops as forked without the fix. `TestAnEarlierReleasesQuotaIsToldByItsHashes` has both edits and both kinds of evidence.
+
+**Cost.** Such a log's records are derived up to three times at a start.
+
+**No fix at the start for the rest.** If the first transaction without a key is in the very last batch, and power was lost before the archive had it, every file of the sequencers is the same under both quotas. The marked test shows that, and stays.
+Two cases still stop as forked, which undoing the edit mends: a sequencer that gets those records only from the leader, and an edit of the other limits after `weft team set anonymous` in those 20 s. Both were only read.

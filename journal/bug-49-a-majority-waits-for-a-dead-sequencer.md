@@ -185,5 +185,27 @@ With only three machines no fix exists: the two stories then differ only on A's 
 A tester met one of the open cases in plain use: `weft node add` was killed, and then the only voter, which waited for the learner until `give-up`.
 To let its memo alone end that wait was considered, and not built. A voter that has grown the network on another machine, and returns to its old one, would then lead a second log where it now waits.
 
-**A pledge does not always work.** A full run of CI failed in `TestSequencersRebootInTurnWhileAMinorityIsDead`: the rebooted sequencer waited for the dead one, though its gauge had said that it had pledged. With 16 copies at once, 6 of 85 runs failed so.
-The test is right, and shows this bug, so it is marked and otherwise unchanged. **The cause is not traced.** By reading, the gauge is 1 before the holders have the pledge, and while it still names a holder's earlier life; and a pledge ends whenever one notary answers late.
+## A pledge did not always work
+A full run of CI failed in `TestSequencersRebootInTurnWhileAMinorityIsDead`: the rebooted sequencer waited for the dead one, though its gauge had said that it had pledged. With 16 copies at once, 6 of 85 runs failed so.
+
+**Cause.** On four busy cores none of 192 runs failed. With the history node paused, so that each search for notaries took a second, one of 12 did, and a build that logs its pledges showed why.
+After B's reboot, C's new pledge named B's new life as a holder, but B's *old* life as a notary, since the list of notaries was up to half a second old. C rebooted before the next search, and that notary never answered.
+
+The simulation of consensus showed two more causes:
+- A pledge ended whenever one notary or holder was late, and the next was made only afterwards. A reboot in between had none.
+- A pledge from before the holder's snapshot was never vouched for, and never renewed.
+
+**Fix.**
+- Each holder says ten times a second which pledge it would vouch for, by its own lives, count and snapshot. The gauge is 1 only while all holders confirm the present pledge.
+- A sequencer seeks notaries at once when a peer's new life answers it.
+- A pledge that is out of date stays in force until the holders have confirmed the next. One that can't be replaced, or is not confirmed, ends after 5 s.
+
+**Why that is safe.** Two pledges are in force at most, with the same holders. The pledger shuns the absent voters from the first until it has spent both, so the argument above holds for each.
+The memo names both, and a voter that is no holder vouches only if neither can have been relied on. Confirmations decide only the gauge, and when a pledge is spent.
+
+**Tests.** These fail without the fix: `TestASequencerThatSaysItMayRebootMay`, `TestALateAnswerLeavesNoMomentWithoutAPledge` and `TestAPledgeThatWasMadeFarBehindIsRenewed`.
+`TestAReplacedPledgeBindsUntilItIsSpent` and `TestAMemoProvesNothingOnceALifeElsewhereHasReliedOnItsReplacedPledge` each fail without their half of the new rule.
+`TestRandomRebootsWhilePledgesAreReplaced` and `TestABareQuorumOutlivesOldDisksWhileNotariesAreLate` add late notaries to the random runs with old disks.
+The test with real processes has lost its mark, and passed 100 runs of both sizes, five at a time.
+
+**Cost.** Each message between holders carries one more pledge. A pledge whose notaries have all gone binds 5 s longer. Beside a holder that runs `c2f7ea0e` the gauge stays 0.

@@ -62,7 +62,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [54](bug-54-parked-rivals.md) | Sixteen parked rivals kept out the one that avoids the group | fixed |
 | [55](bug-55-latest-is-not-pruned.md) | A call at `latest` was told "pruned" | fixed |
 | [56](bug-56-an-interrupted-node-add.md) | An interrupted `weft node add` could not be run again | fixed |
-| [57](bug-57-a-move-to-a-group-that-is-lost.md) | A move could not be cancelled if its new group was lost for good | fixed in part: [known issue](../docs/known-issues.md) |
+| [57](bug-57-a-move-to-a-group-that-is-lost.md) | A move could not be cancelled if its new group was lost for good | fixed |
 | [58](bug-58-upgrades-and-history.md) | Upgrades and history | fixed |
 | [59](bug-59-one-transaction-freezes-the-lane.md) | One saved transaction froze the lane, and never ran | [known issue](../docs/known-issues.md) |
 | [60](bug-60-late-runs-stop-the-lane.md) | A burst of dear calls that read `block.number` stopped the lane | fixed |
@@ -178,7 +178,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
 | [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed, but for a gateway that reaches only followers: [known issue](../docs/known-issues.md) |
 | [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed, but for an old certificate at a node that hears nobody |
-| [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | open: [known issue](../docs/known-issues.md) |
+| [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | closed without a change of code: rolling restarts replace the authority |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
 | [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | open |

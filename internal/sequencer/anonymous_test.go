@@ -4,10 +4,16 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/table"
 )
 
 // Sequencers that have no snapshot yet derive every batch again at a start.
@@ -48,4 +54,41 @@ func TestASequencerThatDerivesARecordInAnotherWayThanBeforeStops(t *testing.T) {
 	if err := errors.Join(w.check(before), w.check(otherLeader), w.check(otherLog)); err != nil {
 		t.Error(err)
 	}
+}
+
+// A sequencer without a snapshot derives its batches again at each start. An earlier release put the anonymous quota in no record.
+func TestAnEarlierReleasesQuotaIsToldByItsHashes(t *testing.T) {
+	nonces, err := table.Open(vfs.NewMem(), "/table")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer nonces.Close()
+	fileWith := func(deploy bool) *cluster.File {
+		return &cluster.File{Groups: 1, Anonymous: &cluster.Quota{Deploy: deploy}}
+	}
+	for _, deploy := range []bool{false, true} {
+		d := &deriver{file: fileWith(deploy), table: nonces}
+		_, err := d.load(nil)
+		first := keylessRecord(0, protocol.Checkpoint{})
+		_, batch, _, errDerive := d.derive(consensus.Record{Data: first.Data}, nil)
+		if err := errors.Join(err, errDerive); err != nil {
+			t.Fatal(err)
+		}
+		second := keylessRecord(1, protocol.Checkpoint{Seq: batch.Seq, Hash: batch.Hash})
+		for _, now := range []*cluster.File{fileWith(deploy), fileWith(!deploy)} {
+			byRecord := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first, second}})
+			byProof := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first}}, protocol.ProofOf(batch))
+			if byRecord.Anonymous.Deploy != deploy || byProof.Anonymous.Deploy != deploy {
+				t.Errorf("the log began with %t, but the next record shows %t, and a proof %t", deploy, byRecord.Anonymous.Deploy, byProof.Anonymous.Deploy)
+			}
+		}
+	}
+}
+
+func keylessRecord(nonce uint64, derived protocol.Checkpoint) *pb.Entry {
+	keyless := protocol.Submission{Attempt: entry.Attempt{Nonce: nonce}, Payer: protocol.Payer{Team: cluster.Anonymous}}
+	data, _ := (&protocol.Proposal{
+		Rules: compat.Version2, WallMs: 1.8e12, Derived: derived, Requests: []*protocol.SubmitRequest{{Submissions: []protocol.Submission{keyless}}},
+	}).MarshalMsg(nil)
+	return &pb.Entry{Data: data}
 }

@@ -1,8 +1,10 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
@@ -12,7 +14,8 @@ import (
 // A memo is what a sequencer keeps in its machine's memory. Terms and indexes say nothing of another log's.
 type memo struct {
 	Log       uint64
-	SawGrowth bool // see witness
+	SawGrowth bool          // see witness
+	Reckoning time.Duration `json:",omitempty"` // see clock.Reckoning
 	*consensus.Memo
 }
 
@@ -23,6 +26,7 @@ func (s *sequencer) recall() *consensus.Memo {
 		return nil
 	}
 	s.witness.sawGrowth.Store(last.SawGrowth)
+	s.recalledReckoning = last.Reckoning
 	return last.Memo
 }
 
@@ -30,7 +34,7 @@ func (s *sequencer) recall() *consensus.Memo {
 func (s *sequencer) output() consensus.Output {
 	out := s.raft.Output()
 	if out.Memo != nil && s.memoFailure == nil {
-		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), s.witness.sawGrowth.Load(), out.Memo})
+		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), s.witness.sawGrowth.Load(), cmp.Or(s.clock.Reckoning(), s.recalledReckoning), out.Memo})
 	}
 	if s.memoFailure != nil {
 		s.env.Stop(s.memoFailure)

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	machine "weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/order"
 )
@@ -48,6 +49,7 @@ func (s *sequencer) serveProofs() {
 	protocol.AskProof.Handle(s.env.Server, func(_ context.Context, question *protocol.Testimony) (*protocol.Testimony, error) {
 		t := s.env.Testify(question, s.reached())
 		t.Recalled, t.SawGrowth = *s.witness.proof.Load(), s.witness.sawGrowth.Load()
+		t.ReckonedMs = s.recalledTime(machine.Now()).Milliseconds()
 		return t, nil
 	})
 	protocol.ShowProof.Handle(s.env.Server, s.hearTestimony)

@@ -62,6 +62,8 @@ type sequencer struct {
 	fitness  fitness
 	lag      node.Lag
 
+	recalledReckoning time.Duration // that of the last life on this machine that had one, or 0. It is set at the start
+
 	// The rest belongs to the loop.
 	raft           *consensus.Node
 	clock          *clock.Clock
@@ -127,6 +129,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.status, s.relayedSeq = s.raft.Status(), embedded.Durable()
 	s.clock = clock.New(s.moment())
 	s.applier = newApplier(s, embedded, c)
+	s.applier.file = fileAsBegun(env.Cluster, table, stored, *s.witness.proof.Load(), embedded.Reached())
 	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
 	env.ReadyUnless(s.lag.NotReady)

@@ -196,7 +196,7 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 			time.AfterFunc(listenTime, func() { s.post(func() { l.checking = false }) })
 			return
 		}
-		s.hearReckonings(answers)
+		s.hearReckonings(answers, end)
 		l.checking, l.canvassed, l.waitsFor = false, err == nil, ""
 	})
 }

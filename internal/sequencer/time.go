@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
@@ -49,14 +51,32 @@ func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
 }
 
 // hearReckonings lets the nodes that kept running say how long the log has stood still. Those that clients reach have no say.
-func (s *sequencer) hearReckonings(answers []answer) {
-	var reckonings []clock.Moment
+// If there are none, the sequencers whose machines kept running say it.
+func (s *sequencer) hearReckonings(answers []answer, end protocol.Proof) {
+	var running []clock.Moment
+	now := machine.Now()
+	recalled := []clock.Moment{{Uptime: now, Wall: s.recalledTime(now)}}
 	for _, a := range answers {
-		if keepsData(a.from) && a.ReckonedMs != 0 {
-			reckonings = append(reckonings, clock.Moment{Uptime: a.at, Wall: milliseconds(a.ReckonedMs)})
+		switch said := (clock.Moment{Uptime: a.at, Wall: milliseconds(a.ReckonedMs)}); {
+		case a.from.Role == cluster.Sequencer:
+			recalled = append(recalled, said)
+		case keepsData(a.from) && said.Wall != 0:
+			running = append(running, said)
 		}
 	}
-	s.clock.HearOthers(reckonings)
+	if running == nil {
+		// One that is behind the log has been away during a jump of its time, or has nothing to recall.
+		running = slices.DeleteFunc(recalled, func(m clock.Moment) bool { return m.Wall <= time.Duration(end.Time)*time.Second })
+	}
+	s.clock.HearOthers(running)
+}
+
+// recalledTime returns the log's time at an uptime, by the machine's memo, or 0.
+func (s *sequencer) recalledTime(uptime time.Duration) time.Duration {
+	if s.recalledReckoning == 0 {
+		return 0
+	}
+	return uptime + s.recalledReckoning
 }
 
 // noteGap keeps what the leader waits for. Followers report it too, since the operator may look at any machine.

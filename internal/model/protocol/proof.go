@@ -48,6 +48,7 @@ type Testimony struct {
 	// SawGrowth says that the sequencer's machine has not restarted since the log last grew there, so no old disk has set Recalled back.
 	SawGrowth bool `msg:",omitempty"`
 	// ReckonedMs is the log's time as the node last had it from a leader, plus its uptime since; or 0 if it has had none since it started.
+	// A sequencer gives that of its machine's last process.
 	ReckonedMs int64 `msg:",omitempty"`
 	// Blank says that no leader has answered the node since its disk was empty. Any Proof is then only a copy, of a log that stands still.
 	Blank bool `msg:",omitempty"`

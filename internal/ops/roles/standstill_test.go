@@ -171,6 +171,16 @@ func TestAHostThatKeptRunningMeasuresAnOutageOfTheSequencers(t *testing.T) {
 	}
 }
 
+func TestMachinesThatKeptRunningMeasureAnOutageOfAllProcesses(t *testing.T) {
+	l := withMemos(t)
+	for _, wrong := range []time.Duration{30 * time.Minute, 24 * time.Hour} {
+		l.saveOnAll()
+		if ahead := l.restartWithClocks(wrong); ahead.Abs() > 5*time.Minute {
+			t.Fatalf("with clocks %v ahead, the log's time is %v ahead", wrong, ahead)
+		}
+	}
+}
+
 func TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped(t *testing.T) {
 	known.Bug(t, 175).FailsWith("the log.s time is .* ahead")
 	l := newLineage(t, cluster.Shape{Sequencers: 3})
@@ -211,6 +221,19 @@ func TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers(t *testing.T) {
 			l.save()
 		})
 	}
+}
+
+// The second release noted no proof until it had seen a transaction.
+func TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty(t *testing.T) {
+	const idle, dead = "host-0-0", "host-1-0"
+	l := newLineage(t, cluster.Shape{Groups: 2})
+	l.start(l.sequencers...)
+	l.meet(idle, dead)
+	l.stop(dead)
+	disks := l.stop("sequencer-0", idle)
+	l.must(disks[idle].Remove(nodetest.Dir + "/reached"))
+	l.putBack(disks)
+	l.save()
 }
 
 func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {

@@ -1,9 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,11 +49,7 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	if e.trustsSenders() {
 		e.Network.ReachHeads()
 	}
-	var found *proofNote
-	if err := e.LoadNote(proofFile, &found); err != nil {
-		e.Log.Warn("can't read how far this node had seen the log", "err", err)
-	}
-	saved := *cmp.Or(found, &proofNote{Blank: true})
+	saved := e.loadProof()
 	e.Network.Reach(saved.Proof)
 	beganBlank := saved.Blank
 	current := func() proofNote {
@@ -78,6 +75,25 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 			}
 		}
 	})
+}
+
+// loadProof marks a new folder as blank, before that can name a log. The second release noted nothing until it had seen a transaction.
+func (e *Env) loadProof() proofNote {
+	var found *proofNote
+	if err := e.LoadNote(proofFile, &found); err != nil {
+		e.Log.Warn("can't read how far this node had seen the log", "err", err)
+	}
+	if found != nil {
+		return *found
+	}
+	if _, err := e.FS.Stat(e.FS.PathJoin(e.Dir, proofFile)); errors.Is(err, fs.ErrNotExist) && e.Server.Log.Load() != 0 {
+		return proofNote{}
+	}
+	blank := proofNote{Blank: true}
+	if !e.trustsSenders() {
+		_ = e.SaveNote(proofFile, blank) // or else with the first transaction that the node copies
+	}
+	return blank
 }
 
 // A proofNote is what proofFile holds.

@@ -15,6 +15,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 )
 
 const (
@@ -138,6 +139,11 @@ func CallerRole(ctx context.Context) cluster.Role { return callerOf(ctx).role }
 
 // CallerLog tells a handler the log that its caller follows, or 0.
 func CallerLog(ctx context.Context) uint64 { return callerOf(ctx).log.Load() }
+
+// CallerKnows tells a handler whether its caller's binary has come as far as a version of the log's rules.
+func CallerKnows(ctx context.Context, rules compat.Version) bool {
+	return callerOf(ctx).hello.rules.Newest >= rules
+}
 
 // CallerProof returns what the caller's Peer.Proof held when it made its latest call. In an inline handler, that is this one.
 func CallerProof(ctx context.Context) []byte {

@@ -5,7 +5,8 @@
 //  2. Sequencers tell each other that time in every message. The stamps run by the leader's monotonic clock, and are
 //     corrected only if a majority of the voters says that they are behind, or that they are ahead.
 //  3. The stamps jump forward only if the monotonic clocks of most sequencers that kept running confirm that so much time has passed.
-//     If none kept running, other nodes that did take their place. Without those, a gap of up to longestGap is believed. Any other jump needs the operator's word.
+//     If none kept running, other nodes that did take their place, or else the sequencers' machines.
+//     Without those, a gap of up to longestGap is believed. Any other jump needs the operator's word.
 //  4. Stamps that are ahead step back. Blocks then go on at their usual pace, and block.timestamp stands still until it is right.
 //
 // The package reads no clock itself, and none of this is among the log's rules: followers take the stamps as they are.
@@ -106,6 +107,14 @@ func (c *Clock) Read(now Moment) Reading {
 		reading.Stamp = now.Uptime + c.log.by
 	}
 	return reading
+}
+
+// Reckoning returns by how much the reckoned time is ahead of the uptime, or 0. That holds until the machine restarts.
+func (c *Clock) Reckoning() time.Duration {
+	if c.reckoned == nil {
+		return 0
+	}
+	return *c.reckoned
 }
 
 // isMended reports whether a step of the wall clock needs no time to be believed. One that returns to the reckoned time is confirmed.

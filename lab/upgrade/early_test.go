@@ -1,0 +1,94 @@
+//go:build slow
+
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/lab/testnet"
+)
+
+func TestFaultsAsTheLastReleaseIsLeft(t *testing.T) {
+	old := buildRelease(t, lastRelease)
+	t.Run("an edit of the anonymous quota forks no young log", func(t *testing.T) { editAYoungLogsQuota(t, old) })
+	t.Run("an empty relay vouches for no log", func(t *testing.T) { rebootBesideAnEmptyRelay(t, old) })
+}
+
+// startSmall runs a network with one sequencer.
+func startSmall(t *testing.T, old string, groups int) *rehearsal {
+	this, err := devnet.Build(t.Context(), t.TempDir())
+	r := &rehearsal{old: old, new: this, link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
+	must(t, errors.Join(err, os.Symlink(r.old, r.link)))
+	r.Net = testnet.Start(t, devnet.Config{Binary: r.link, Shape: cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 1, Groups: groups, Replicas: 1}})
+	return r
+}
+
+// The last release makes its first snapshot after 20 s. Until then, only the cluster file has the anonymous quota.
+func editAYoungLogsQuota(t *testing.T, old string) {
+	r := startSmall(t, old, 1)
+	before := r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
+	saved := r.head().Seq
+	r.Until("a record follows", func() bool { return r.head().Seq > saved+10 })
+	r.Do(launch.Kill, launch.All)
+	r.EditFile(func(f *cluster.File) {
+		f.Anonymous = new(f.AnonymousQuota())
+		f.Anonymous.Deploy = false
+	})
+	for _, n := range r.File.Nodes {
+		r.run(r.new, n.Name)
+	}
+	r.Until("the sequencer is ready, or has stopped", func() bool {
+		why := r.NotReady("sequencer-0")
+		if strings.Contains(why, "fork") {
+			t.Fatal(why)
+		}
+		return why == ""
+	})
+	r.AwaitReady(launch.All)
+	if after := r.Client(0).Call("eth_getTransactionReceipt", before.Get("transactionHash").Str); after.Get("status").Str != "0x1" {
+		t.Errorf("the receipt was %s, and is %s", before, after)
+	}
+}
+
+func rebootBesideAnEmptyRelay(t *testing.T, old string) {
+	const sequencer, empty = "sequencer-0", "relay-0"
+	r := startSmall(t, old, 2)
+	r.run(r.new, sequencer)
+	r.AwaitReady(launch.All)
+	r.Client(0).MustSend(testnet.Call(common.Address{1}, nil))
+	r.Until("history has noted that", func() bool {
+		_, err := os.Stat(filepath.Join(r.Process("history-0").Dir, "reached"))
+		return err == nil
+	})
+	r.Do(launch.Kill, launch.All)
+	r.Must(node.DropMemos(node.MemoPath(certs.Beside(r.ClusterFile), sequencer)))
+	r.Do(launch.Wipe, empty)
+	r.run(r.old, empty)
+	r.run(r.new, "history-0") // with which it would be most of the nodes that keep data
+	r.run(r.new, sequencer)
+	r.Until("the sequencer is ready, or waits", func() bool {
+		why := r.NotReady(sequencer)
+		return why == "" || strings.Contains(why, "nodes that keep data")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := r.Operator.Latest(ctx); err == nil {
+		t.Fatal("the log goes on, though most nodes that could know better are silent or empty")
+	}
+	r.Do(launch.Start, "role:host")
+	r.AwaitReady(sequencer)
+	r.AwaitReady(empty)
+}
