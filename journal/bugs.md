@@ -459,6 +459,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
 | [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |
 | [507](bug-507-a-recoverys-last-block.md) | A recovery vouched for a block that it had cut short | fixed |
+| [502](bug-502-code-was-asked-of-only-one-relay.md) | Code was asked of only the first relay | fixed |
 | [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
 | [501](bug-501-a-call-fetched-codes-one-by-one.md) | A call ran again for each code that its gateway lacked | fixed |
 | [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | open |

@@ -48,8 +48,7 @@ func (n *Network) Code(ctx context.Context, address common.Address, hash common.
 // OldCode returns code among an old entry's inputs, for which history has lost or dropped the block.
 // Relays have it if it was ever witnessed, and the contract's hosts in any case.
 func (n *Network) OldCode(ctx context.Context, w *entry.Work, hash common.Hash) ([]byte, error) {
-	relays := n.Relays()
-	members := slices.Clone(relays[:min(len(relays), maxAsked/2)])
+	members := slices.Clone(n.relaysForCode())
 	for i := range w.Entry.Claims {
 		if c := &w.Entry.Claims[i]; c.Kind == entry.Code && w.Inputs[i] == hash {
 			members = append(members, n.Hosts(n.Placement().GroupOf(c.Address))...)
@@ -122,6 +121,11 @@ func (n *Network) askForCode(q *codeQuestion, address common.Address, hash commo
 }
 
 func (n *Network) holdersOfCode(address common.Address) []*Member {
+	return slices.Concat(n.Hosts(n.Placement().GroupOf(address)), n.relaysForCode())
+}
+
+// relaysForCode leaves room for hosts among the members of one question.
+func (n *Network) relaysForCode() []*Member {
 	relays := n.Relays() // none once the network is closed
-	return slices.Concat(n.Hosts(n.Placement().GroupOf(address)), relays[:min(len(relays), 1)])
+	return relays[:min(len(relays), maxAsked/2)]
 }

@@ -40,3 +40,21 @@ func TestCodeThatComesLateIsTakenAndNotAskedForAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestCodeComesFromAnotherRelayWhileItsGroupAndTheFirstAreDown(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, Sequencers: 3})
+	network := c.Dial("gateway-0")
+	last := c.Start(network.Relays()[2].Name, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	protocol.Code.Handle(last.Server, func(context.Context, *protocol.CodeRequest) (*protocol.CodeReply, error) {
+		return &protocol.CodeReply{Code: []byte{1}}, nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	err := peers.ErrNoCode
+	for errors.Is(err, peers.ErrNoCode) {
+		_, err = network.Code(ctx, common.Address{}, common.Hash{1})
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
