@@ -14,3 +14,7 @@ Both calls now go on for as long as bytes arrive, as a snapshot's chunks do.
 
 ## Cost
 A source that stops in the middle of a page is left after up to twice the time.
+
+## A hung call that other answers kept alive
+A tester read that the call to history counted every byte from that node. So a host that also fetched outcomes or code there never left a replay that hung. The call now has a connection of its own, as a replica's pages have, which costs a handshake for each page.
+`TestOtherAnswersDoNotKeepAHungReplayAlive` fails without that. It was not tried on real processes.

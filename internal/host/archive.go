@@ -100,10 +100,9 @@ func (r *replayer) next(ctx context.Context, env *node.Env, after entry.Position
 	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.source }), 0)
 	var refusals []string
 	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {
-		call, cancel := m.Peer.WhileArriving(ctx, replayTimeout)
-		page, err := protocol.Replay.Call(call, m.Peer, request)
+		page, err := askForReplay(ctx, m, request)
 		dropped = dropped && rpc.CodeOf(err) == rpc.Pruned
-		if cancel(); err == nil && page.Through > request.After {
+		if err == nil && page.Through > request.After {
 			r.source = m.Name
 			return page, nil
 		} else if err == nil {
@@ -112,4 +111,13 @@ func (r *replayer) next(ctx context.Context, env *node.Env, after entry.Position
 		refusals = append(refusals, fmt.Sprintf("%v (%s)", err, m.Name))
 	}
 	return nil, errors.New(strings.Join(refusals, "; "))
+}
+
+// askForReplay uses a connection of its own, so that no other answer passes for a part of this one.
+func askForReplay(ctx context.Context, historian *peers.Member, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
+	link := historian.Peer.Apart()
+	defer link.Close()
+	ctx, cancel := link.WhileArriving(ctx, replayTimeout)
+	defer cancel()
+	return protocol.Replay.Call(ctx, link, request)
 }
