@@ -61,6 +61,17 @@ If the second run differs, the host stops answering at once. It rebuilds if the 
 
 **Cost.** A host that no replica confirms starts later by those runs, 10 s at most. If a faulty gateway has put a wrong input in the log, the second run may take that where the first did not, and a sound host then rebuilds.
 
+## Two faults of the vote
+Testers left both as leads, and each now has a test in `internal/host` that fails without its fix.
+
+- **A tie stopped two hosts until the third came,** though a second run would have shown the wrong one its fault. Tied hosts now run their unconfirmed results again. One that differs rebuilds from the log or history, and its new vote ends the tie (`TestATieEndsWithoutTheThirdIfTheWrongHostsSecondRunDiffers`).
+  The two older tests of a tie now keep the planted entry from the wrong host, which is then like one that repeats its fault.
+- **A host that abstained gave up a right copy at one wrong vote.** The copy stands for its source, so that is one against one. The host now stops answering until its own run has decided (`TestOneVoteDoesNotCondemnTheStoreOfAHostThatAbstains`). So a wrong copy is dropped later, by the time of that run.
+
+Two more leads were only read, and give no wrong answer.
+- A lone host that restarts counts no later result as checked, until a replica agrees. That errs on the safe side: replicas and restores run those results again.
+- `weft verify` judges the stores in use. A host that has set its store aside has no wrong value left, and has named itself in its log and in `weft_host_diverged_total`.
+
 ## An attempt to prevent wrong receipts
 We built a binary whose finishers leave every outcome to the hosts, which is the first half of waiting for two results. At 500 swaps a second on one pool, with round trips of 2 ms, the median wait rose from 14 ms to between 25 and 250 ms (one run each, on three busy cores).
 That price buys too little. The wrong witness that one host gives is an input of every run, so all of them agree on the wrong receipt. Witnesses and reads would have to come from two replicas too, and a group must go on with one. We left it out.

@@ -80,9 +80,9 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 		with--
 	}
 	switch {
-	case against > with:
+	case against > with && (against > 1 || r.refuted.Load() != nil): // a copy that abstains still stands for its source
 		r.store.Condemn(fmt.Errorf("%d replicas agree on another history up to position %d", against, at))
-	case against == with && against > 0:
+	case against >= with && against > 0:
 		r.dispute(at)
 	case with > 1:
 		if p := r.refuted.Load(); p == nil || entry.Position(*p) <= at {

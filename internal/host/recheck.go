@@ -11,7 +11,7 @@ import (
 )
 
 // Where no replica has confirmed a stored result, a host runs the entry again. It does so for all that it has copied,
-// for its newest as it starts, and for one whose settlement differs.
+// for its newest as it starts, for one whose settlement differs, and for all after a tied vote.
 
 // newestResults are about those whose settlements a busy host had yet to compare when it stopped.
 const newestResults = 1000
@@ -62,6 +62,25 @@ func (r *replica) recheckCopies(ctx context.Context) error {
 			r.store.NoteChecked(same)
 			if r.heed(err); same == checks.Through {
 				wait.For(ctx, watchEvery)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// recheckTied lets the wrong one of two tied hosts find its own fault, so that they need no third.
+func (r *replica) recheckTied(ctx context.Context) error {
+	var same entry.Position // up to here, a second run has agreed
+	for wait.For(ctx, watchEvery) {
+		for r.disputed.Load() && r.refuted.Load() == nil && !r.abstains(entry.Forever) {
+			after, last := max(same, r.store.Checks().Through, r.store.Oldest()), r.position()
+			if after >= last {
+				break
+			}
+			var err error
+			same, err = r.recheckSome(ctx, after, last)
+			if r.heed(err); err != nil {
+				break
 			}
 		}
 	}

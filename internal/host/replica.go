@@ -64,7 +64,7 @@ func (r *replica) run(ctx context.Context) error {
 	r.replica.Store(r)
 	defer r.replica.Store(nil)
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend, r.reportCredits, r.recheckCopies, r.recheckDiffering} {
+	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend, r.reportCredits, r.recheckCopies, r.recheckDiffering, r.recheckTied} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	tasks.Go(func() error {

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -42,7 +44,7 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 	r.Run(100)
 	r.Stop(third)
 	plant(t, r, first)
-	r.StartHost(first)
+	r.LaunchBehind(first, &hosttest.Censor{PrunedThrough: storedEnd(t, r, first)}) // so no second run shows its fault
 	for _, name := range replicas[:2] {
 		r.Until(name+" stops answering", func() bool { return strings.Contains(r.Env(name).NotReady(), "no majority") })
 	}
@@ -173,4 +175,48 @@ func TestALoneHostThatRepeatsItsFaultGivesNoWrongValue(t *testing.T) {
 	expectNoWrongValueAlone(t, func(r *hosttest.Rig, planted entry.Position) {
 		r.StartBehind(first, &hosttest.Censor{PrunedThrough: planted})
 	})
+}
+
+func TestATieEndsWithoutTheThirdIfTheWrongHostsSecondRunDiffers(t *testing.T) {
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	r.Stop(third)
+	plant(t, r, first)
+	r.Rest()
+	stockAt(t, r, second, r.Last())
+	r.StartHost(first)
+	expectCounted(r, first, "diverged")
+	r.Ready(first)
+	r.Ready(second)
+	r.StartHost(third)
+	r.Check()
+	if r.Metric(second, "weft_host_diverged_total") > 0 {
+		t.Error("the right host gave up its state")
+	}
+}
+
+// The second host's results are right, but it has only copied them, and their source is away.
+func TestOneVoteDoesNotCondemnTheStoreOfAHostThatAbstains(t *testing.T) {
+	r := aloneAndWrong(t)
+	copyOfResults, voter := vfs.NewMem(), r.Dial(third).Member(second).Peer
+	inStore(t, r, second, func(s *store.Store) {
+		results, through, err := s.Results(0, 0, 1<<30)
+		noError(t, err)
+		copied, err := store.Open(copyOfResults, stateDir, store.Options{})
+		noError(t, err)
+		copied.NoteCopied(through)
+		noError(t, errors.Join(copied.Apply([]protocol.Result{{Outcome: r.File.GenesisOutcome(0)}}, 0), copied.Apply(results, through), copied.Close()))
+	})
+	r.SetFS(second, copyOfResults)
+	r.StartHost(second)
+	r.Until("the second has earned its vote", func() bool {
+		if r.Metric(second, "weft_host_diverged_total") > 0 {
+			t.Fatal("the right host gave up its state")
+		}
+		vote, err := protocol.Checked.Call(t.Context(), voter, new(protocol.StockRequest))
+		return err == nil && vote.Through >= r.Last() && strings.Contains(r.Env(second).NotReady(), "no majority")
+	})
+	r.StartHost(third)
+	expectCounted(r, first, "diverged")
+	r.Check()
 }

@@ -36,6 +36,14 @@ func (r *Rig) Censor(name string) *Censor { return r.StartBehind(name, new(Censo
 // StartBehind is Censor with one that is at work from the start.
 func (r *Rig) StartBehind(name string, c *Censor) *Censor {
 	r.t.Helper()
+	server := r.LaunchBehind(name, c)
+	r.Until(name+" follows the log through its censor", func() bool { return server.Connections() > 0 && r.envs[name].NotReady() == "" })
+	return c
+}
+
+// LaunchBehind is StartBehind without the wait. It returns the censor's server.
+func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
+	r.t.Helper()
 	server, relay := new(rpc.Server), r.Operator.Relays()[0]
 	protocol.Follow.Handle(server, func(ctx context.Context, request *protocol.FollowRequest) (*protocol.FollowReply, error) {
 		if c.coldSince.Load() != nil {
@@ -98,8 +106,7 @@ func (r *Rig) StartBehind(name string, c *Censor) *Censor {
 		env.Network.SetNodes(nodes)
 		return host.Run(ctx, env)
 	})
-	r.Until(name+" follows the log through its censor", func() bool { return server.Connections() > 0 && r.envs[name].NotReady() == "" })
-	return c
+	return server
 }
 
 // RefuseReplays has history give hosts none of their results, as if it had dropped them.
