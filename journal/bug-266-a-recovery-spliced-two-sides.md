@@ -1,7 +1,7 @@
 # Bug 266: a recovery spliced the two sides of a log that had gone back
 
 **Fixed** by [the fifth fix](#the-fifth-fix-readers-follow-the-hashes), which replaces the seams of the third and most of [what was not compared](#what-is-not-compared).
-For a release's fork, [a host's disk can still pass](#what-is-open).
+For a release's fork, a store can still pass [where nothing is left to compare it with](#why-the-rest-stays).
 
 ## How it showed
 A tester of the fix of [bug 251](bug-251-a-store-in-a-machines-folder.md) let a log [go back unheard](bug-96-a-log-goes-on-unheard.md), on separate processes. One history node kept the first side, and all others had the second.
@@ -271,3 +271,25 @@ The seventh fix refused whatever no hash confirmed, and so refused an honest rec
 `TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock` stays marked. Its snapshots have no results.
 
 A host that no replica confirms now [runs its newest unconfirmed results again](bug-177-a-node-that-computes-wrongly.md#narrowed-a-lone-host-runs-an-entry-a-second-time) as it starts. That needs the relays to have those entries, so it closes none of these cases.
+
+## The ninth fix: all the evidence that is left is used
+A reader found that the eighth fix passed over some evidence.
+
+- **A relay that lacks a pruned batch's hash asks history** (`CompareBatch`), and so does the leader, which then stops that host. That reaches back beyond 16 million batches, and into the second release's log.
+- **History replays nothing onto a host whose proof it contradicts.** A replay replaces the proof, so a host that had passed a relay while history was away was never compared again.
+- **A restore compares every result that an unconfirmed store keeps,** and not only those of its last 262,144 positions. It also compares the writes, notices a result for which history has no entry, and goes on after a segment that it can't read or run.
+  A running backup keeps the bound, since it looks only for a host that has just computed wrongly.
+
+`TestHistoryTellsAHostWithAPrunedProofThatItIsOfAForksOtherSide` and `TestARestoreComparesEveryResultOfAStoreThatNoHashConfirms` fail without it. Their proofs and results are altered by the test: none has a fork between two real binaries.
+
+**Cost.** One new call, which a history node of an earlier release does not serve. While history is away or of such a release, a host whose hash the relays lack comes back a second or two later.
+A restore of an unconfirmed snapshot runs the group's entries of one retention again. For an archive host's store that is kept through a recovery, that is all that history has of the group, which takes about as long as building the archive anew. Neither was measured.
+
+### Why the rest stays
+The sides of a fork differ only in their batches' hashes and their results. In each case below neither can be had, so an honest store and a wrong one give every check the same input. The only other choice is to refuse both.
+
+| The store passes if | To refuse it would |
+|---|---|
+| History lacks both its last batch and the entries whose results differ, or the store has pruned those results | Refuse honest recoveries. The seventh fix built that, and [was taken out](#the-seventh-fix-is-not-in-the-product) for it |
+| The relays lack its batch's hash, and history has dropped that too, or the first release sealed it | Keep every honest host down that was away for as long |
+| The relays lack that hash, history is away, and the host needs nothing else of history | Keep an honest group down for a node that it does not need, on account of a fault that is outside the model |

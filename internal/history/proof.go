@@ -29,6 +29,15 @@ func (h *historian) prove(ctx context.Context, block uint64) error {
 	return err
 }
 
+// contradicts reports whether history's hashes show that a batch of this log's name is of another side.
+func (h *historian) contradicts(ctx context.Context, p protocol.Proof) (bool, error) {
+	if p.Seq == 0 || p.Log != h.env.Server.Log.Load() {
+		return false, nil
+	}
+	side, err := h.catalog.Linked().SideOfHash(ctx, p.Block, p.Hash)
+	return side == segment.OtherSide, err
+}
+
 // checkEnd returns entry.ErrFork if the relays go on from another batch than the last that is sealed. All that the node
 // serves is linked to that batch. If no relay has the next one yet, the node's proof stops a log that has gone back.
 func (h *historian) checkEnd(ctx context.Context) error {

@@ -85,6 +85,10 @@ func (h *historian) serve() {
 		})
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
+	handle(h, protocol.CompareBatch, func(ctx context.Context, p *protocol.Proof) (*protocol.CompareBatchReply, error) {
+		differs, err := h.contradicts(ctx, *p)
+		return &protocol.CompareBatchReply{OtherSide: differs}, err
+	})
 	handle(h, protocol.Entries, h.entries)
 	handle(h, protocol.Replay, inReplayTurn(h.replayGroup))
 	handle(h, protocol.Block, func(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
@@ -208,6 +212,11 @@ func (h *historian) entries(ctx context.Context, request *protocol.EntriesReques
 }
 
 func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
+	// The reply's proof will replace the host's, so nobody can compare that later.
+	shown := peers.CallerProof(ctx)
+	if differs, _ := h.contradicts(ctx, shown); differs { // the host may not need an object that can't be read
+		return nil, rpc.Errorf(rpc.Invalid, "%v: this host has seen another batch %d than history has. Wipe the host", entry.ErrFork, shown.Seq)
+	}
 	reply := &protocol.OutcomesReply{Through: request.After, Stored: h.catalog.End().Last}
 	if request.After >= reply.Stored {
 		return reply, nil

@@ -9,9 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/host/compare"
-	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -90,30 +88,9 @@ func (r *replica) matchRuns(e *engine, after entry.Position) (same entry.Positio
 
 // match fails with a refutation unless the store has just these results after one position, up to another.
 func (r *replica) match(results []protocol.Result, after, last entry.Position) error {
-	for after < last {
-		stored, through, err := r.store.Results(after, last, limits.PageBytes)
-		if err != nil {
-			return err
-		}
-		for _, own := range stored {
-			if len(results) == 0 {
-				return refutation(own.Record.Position)
-			} else if !sameResult(own, results[0]) {
-				return refutation(min(own.Record.Position, results[0].Record.Position))
-			}
-			results = results[1:]
-		}
-		after = through
+	p, err := r.store.FirstDifference(results, after, last)
+	if p != 0 {
+		return refutation(p)
 	}
-	if len(results) > 0 && results[0].Record.Position <= last {
-		return refutation(results[0].Record.Position)
-	}
-	return nil
-}
-
-// sameResult compares what a tally sums up.
-func sameResult(a, b protocol.Result) bool {
-	sameWrite := func(a, b entry.Change) bool { return a.Key == b.Key && a.After == b.After }
-	return a.Record.Position == b.Record.Position && a.Outcome.Digest == b.Outcome.Digest &&
-		slices.EqualFunc(store.Effects(&a), store.Effects(&b), sameWrite)
+	return err
 }

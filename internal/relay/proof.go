@@ -40,16 +40,18 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Pro
 	if rpc.CodeOf(err) != rpc.Pruned {
 		return own, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
 	known := tenure != 0 && p.Tenure != 0
-	if known && tenure == p.Tenure {
-		if hasHash { // the sides of a release's fork have the same tenures
+	if known && tenure == p.Tenure { // the sides of a release's fork differ only in their hashes
+		if hasHash {
 			p.Hash = hash
+		} else if r.historyContradicts(ctx, p) {
+			p.Hash = ^p.Hash
 		}
 		return p, nil
 	}
-	// History keeps no batches. But a log that went back has made each lost block again at a later time.
-	ctx, cancel := context.WithTimeout(ctx, proofPatience)
-	defer cancel()
+	// A log that went back has made each lost block again at a later time.
 	block, failure := peers.AskHistory(ctx, r.env.Network, protocol.Block, &protocol.BlockRequest{Number: p.Block})
 	own = p
 	switch {
@@ -61,6 +63,12 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Pro
 		return protocol.Proof{}, err
 	}
 	return own, nil
+}
+
+// historyContradicts takes silence for no, since a group must be able to come back while history is away.
+func (r *Relay) historyContradicts(ctx context.Context, p protocol.Proof) bool {
+	reply, err := peers.AskHistory(ctx, r.env.Network, protocol.CompareBatch, &p)
+	return err == nil && reply.OtherSide
 }
 
 // proofAt names a batch that is in memory. The lock is held.

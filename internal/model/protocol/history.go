@@ -29,7 +29,14 @@ var (
 	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, host, operator)
 	// DropHistory has the node give up the blocks before one, and delete their segments. The caller repeats it until it is done.
 	DropHistory = rpc.Define[DropRequest, DropReply](138, "DropHistory", operator)
+	// CompareBatch looks up a batch whose hash the relays no longer have.
+	CompareBatch = rpc.Define[Proof, CompareBatchReply](143, "CompareBatch", sequencer, relay)
 )
+
+// A CompareBatchReply says whether history has all hashes of the batch's block, and the batch's is not among them.
+type CompareBatchReply struct {
+	OtherSide bool
+}
 
 // A DropRequest names the first block to keep.
 type DropRequest struct {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
@@ -13,7 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// comparedPositions bounds how far back checkResults runs entries again. A host that leaves the true log is stopped within seconds.
+// comparedPositions bounds how far back a routine check runs entries again. A host that computes wrongly is usually found within seconds.
 const comparedPositions = 1 << 18
 
 // An otherResult is the position at which a store differs from history.
@@ -23,9 +24,14 @@ func (p otherResult) Error() string {
 	return fmt.Sprintf("has another result at position %d than history", entry.Position(p))
 }
 
-// checkResults runs a store's last entries again, and refuses the store if a result differs. It opens a copy, which it may change.
+// checkResults runs a store's entries again, and refuses the store if a result differs. It opens a copy, which it may change.
 // If history's hashes confirm the store's last batch, it runs only those that no second node had confirmed.
-func (p past) checkResults(ctx context.Context, id identity, g entry.Group, original, copied folder) (err error) {
+func (p past) checkResults(ctx context.Context, id identity, g entry.Group, original, copied folder) error {
+	return p.checkLastResults(ctx, id, g, original, copied, entry.Forever)
+}
+
+// checkLastResults is checkResults for only so many positions.
+func (p past) checkLastResults(ctx context.Context, id identity, g entry.Group, original, copied folder, positions entry.Position) (err error) {
 	origin, err := store.OriginOf(copied.fs, copied.path)
 	if err != nil || origin.LastResult == 0 {
 		return err
@@ -44,29 +50,43 @@ func (p past) checkResults(ctx context.Context, id identity, g entry.Group, orig
 	defer func() { err = errors.Join(err, s.Close()) }()
 
 	last := min(origin.LastResult, p.end.Last)
-	after := pastGaps(p.sealed, max(confirmed, s.Oldest(), last-min(last, comparedPositions)))
-	for runners := p.newRunners(p.sealed, p.loadLedger(id)); after < last; {
+	after := pastGaps(p.sealed, max(confirmed, s.Oldest(), last-min(last, positions)))
+	for runners, shown := p.newRunners(p.sealed, p.loadLedger(id)), time.Now(); after < last; {
 		records, through, err := p.sealed.Share(ctx, g, after)
+		records = slices.DeleteFunc(records, func(r *segment.Record) bool { return r.Entry.Position > last })
 		// A record of version 1 may be wrong though the hosts were right.
-		records = slices.DeleteFunc(records, func(r *segment.Record) bool { return r.Entry.Position > last || r.Entry.Rules == compat.Version1 })
+		for ; len(records) > 0 && records[0].Entry.Rules == compat.Version1; records = records[1:] {
+			after = records[0].Entry.Position
+		}
 		results, failure := run(ctx, runners, g, records, entry.Forever)
-		if err := cmp.Or(err, failure); err != nil { // the restore does not need these entries
-			p.Log.Warn("can't compare a store's last results with history", "store", original.path, "error", err)
+		if ctx.Err() != nil {
 			return ctx.Err()
+		} else if err := cmp.Or(err, failure); err != nil { // the restore does not need these entries
+			p.Log.Warn("can't compare some of a store's results with history", "store", original.path, "after", after, "error", err)
+			after = p.endOfSegment(after + 1)
+			continue
 		}
-		for _, want := range results {
-			got, err := s.Result(want.Record.Position)
-			if err != nil {
-				return err
-			}
-			if got == nil || got.Outcome.Digest != want.Outcome.Digest {
-				return fmt.Errorf("%w: %s %w. Move it away, or leave out that side of history",
-					entry.ErrFork, original.path, otherResult(want.Record.Position))
-			}
+		if other, err := s.FirstDifference(results, after, min(through, last)); err != nil {
+			return err
+		} else if other != 0 {
+			return fmt.Errorf("%w: %s %w. Move it away, or leave out that side of history", entry.ErrFork, original.path, otherResult(other))
 		}
-		after = through
+		if after = through; time.Since(shown) > showEvery {
+			p.Log.Info("comparing a store's results with history", "store", original.path, "position", after, "of", last)
+			shown = time.Now()
+		}
 	}
 	return nil
+}
+
+// endOfSegment returns the last position of the first segment that reaches one.
+func (p past) endOfSegment(position entry.Position) entry.Position {
+	for _, ref := range p.sealed.Segments(0) {
+		if ref.Last >= position {
+			return ref.Last
+		}
+	}
+	return entry.Forever
 }
 
 // rejectMiscomputed sets aside the snapshots that are about to be published, and have a result that differs from history's.
@@ -104,5 +124,5 @@ func (k *keeper) compareWaiting(ctx context.Context, g entry.Group, position uin
 	if side, _ := k.sealed.SideOfHash(ctx, origin.Reached.Block, origin.Reached.Hash); side == segment.OtherSide {
 		return nil
 	}
-	return past{k.Backup, k.sealed, k.id.lineage(), k.sealed.End()}.checkResults(ctx, k.id, g, snapshot, scratch)
+	return past{k.Backup, k.sealed, k.id.lineage(), k.sealed.End()}.checkLastResults(ctx, k.id, g, snapshot, scratch, comparedPositions)
 }

@@ -129,7 +129,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
 			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: n.newPeer(node, n.tls)}
-			if node.Role == cluster.Sequencer || node.Role == cluster.Relay {
+			if node.Role == cluster.Sequencer || node.Role == cluster.Relay || node.Role == cluster.History {
 				m.Peer.Proof = &n.furthest.encoded
 			}
 		}
