@@ -18,5 +18,20 @@ An older ledger was the other option. It needs older snapshots too, and then giv
 ## Cost
 The ledger is written twice. After a drop, the segments since the snapshots are kept twice. A bucket's segments are not copied.
 
-## Still open
-A snapshot has no spare: `TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot` is expected to fail. Snapshots are nearly all of a backup, so spares would be a second backup on the same disk, and could fill it.
+## The second fix: parity for snapshots
+A snapshot had no spare, so after a drop one flipped bit in it lost the group. Worse, the manual has the operator run the backup once more before a restore, and that run set the group's only snapshot aside.
+
+| Option | |
+|---|---|
+| A spare | Snapshots are nearly all of a backup, so it would double the disk |
+| Keep the snapshot before | As large, and it holds drops back |
+| Parity for each file | It can't bring back a lost file |
+| Reed-Solomon over the whole folder, 32 shards and 2 of parity | **Chosen** (`platform/parity`, on `klauspost/reedsolomon`). It mends any two blocks, or a run or a lost file of up to 6% |
+
+The parity lies in a folder inside the snapshot, which both earlier releases pass over. A recovery or a restore mends its own copy, and then checks it like any other, so parity can't give wrong state.
+The backup's scrub puts a mended copy in place. It also renews parity that is damaged or missing, so an earlier release's snapshots get theirs in the first round. A drop still demands a snapshot without damage.
+
+`TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot`, `TestADamagedSnapshotBringsItsGroupBackAfterADrop` and `TestABackupMendsTheSnapshotOfALostGroup` fail without the fix.
+The first version failed two of them: the recovery mended its copy, and then read the side of the log from the damaged original.
+
+A snapshot takes a sixteenth more disk, and is read once more when it is taken. To mend one takes disk for a copy.

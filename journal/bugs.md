@@ -446,7 +446,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [482](bug-482-events-got-sends-refused.md) | A stranger's events got a subscriber's sends refused | fixed |
 | [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |
 | [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still makes room | open: [known issue](../docs/known-issues.md) |
-| [483](bug-483-one-bit-of-a-backup-after-a-drop.md) | After a drop, one flipped bit stopped a recovery from the backup alone | fixed, but for snapshots: [known issue](../docs/known-issues.md) |
+| [483](bug-483-one-bit-of-a-backup-after-a-drop.md) | After a drop, one flipped bit stopped a recovery from the backup alone | fixed |
 | [484](bug-484-a-drop-deleted-a-damaged-segment.md) | A drop deleted a damaged segment of which no index had been made | fixed |
 | [485](bug-485-an-archive-hosts-unread-damage.md) | A drop or a removal trusted an archive host that had not read its store | fixed |
 | [486](bug-486-history-sealed-wrong-inputs.md) | History sealed inputs that their writer never wrote | fixed |

@@ -81,14 +81,14 @@ func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 	}
 	if unread > 0 {
 		p.Log.Warn("the teams' accounts lack entries that history has lost or dropped", "entries", unread)
-		teams.LastNumber = max(teams.LastNumber, p.lastOwner())
+		teams.LastNumber = max(teams.LastNumber, p.lastOwner(ctx))
 	}
 	teams.Export, teams.Passed = recount.Export(end), nil
 	return teams
 }
 
 // lastOwner returns the highest number of a team that has state in the plan's snapshots, or an unfinished transaction.
-func (p *plan) lastOwner() (last uint16) {
+func (p *plan) lastOwner(ctx context.Context) (last uint16) {
 	for _, unfinished := range p.ledger.Unfinished {
 		for _, e := range unfinished {
 			last = max(last, e.Payer)
@@ -98,7 +98,7 @@ func (p *plan) lastOwner() (last uint16) {
 		if !isWhole {
 			continue
 		}
-		owner, err := lastOwnerIn(snapshot, p.work.in("snapshot"))
+		owner, err := p.lastOwnerIn(ctx, snapshot, p.work.in("snapshot"))
 		if last = max(last, owner); err != nil {
 			p.Log.Warn("a new team may be credited for a lost team's state", "snapshot", snapshot.path, "error", err)
 		}
@@ -106,9 +106,9 @@ func (p *plan) lastOwner() (last uint16) {
 	return last
 }
 
-func lastOwnerIn(snapshot, scratch folder) (uint16, error) {
+func (p *plan) lastOwnerIn(ctx context.Context, snapshot, scratch folder) (uint16, error) {
 	defer scratch.remove()
-	if err := snapshot.copyTo(scratch); err != nil {
+	if _, err := p.copyOrMend(ctx, snapshot, scratch); err != nil {
 		return 0, err
 	}
 	s, err := store.Open(scratch.fs, scratch.path, store.Options{})

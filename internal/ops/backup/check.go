@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,28 +24,46 @@ const (
 	pollPause      = 100 * time.Millisecond
 )
 
-// scrubSnapshots reads every snapshot through, and sets the damaged ones aside, so that new ones are taken.
-func (k *keeper) scrubSnapshots(ctx context.Context) error {
-	root := k.root()
+// scrubSnapshots reads every snapshot through. It sets the damaged ones aside, and mends them or has new ones taken.
+func (k *keeper) scrubSnapshots(ctx context.Context) (failures error) {
 	for g := range entry.Group(k.net.Groups()) {
-		positions, err := root.snapshots(g)
-		for i := 0; i < len(positions) && err == nil; i++ {
-			snapshot := root.snapshot(g, positions[i])
-			whole, failure := k.isWhole(ctx, snapshot, k.work.in("scrubbed"))
-			k.changing.Lock()
-			if snapshot.exists() { // otherwise it has become needless meanwhile
-				if err = failure; err == nil && !whole {
-					err = root.setAside(g, positions[i], damagedPrefix)
-					k.damaged.Store(g, true)
-				}
-			}
-			k.changing.Unlock()
+		positions, err := k.root().snapshots(g)
+		for i := 0; i < len(positions) && ctx.Err() == nil; i++ {
+			err = errors.Join(err, k.scrubSnapshot(ctx, g, positions[i]))
 		}
 		if err != nil {
-			return fmt.Errorf("group %d: %w", g, err)
+			failures = errors.Join(failures, fmt.Errorf("group %d: %w", g, err))
 		}
 	}
-	return nil
+	return cmp.Or(ctx.Err(), failures)
+}
+
+func (k *keeper) scrubSnapshot(ctx context.Context, g entry.Group, position uint64) error {
+	snapshot, copied := k.root().snapshot(g, position), k.work.in("scrubbed")
+	defer copied.remove()
+	whole, err := k.copyWhole(ctx, snapshot, copied)
+	if whole {
+		return k.renewParity(ctx, snapshot)
+	}
+	var mended bool
+	if err == nil {
+		if mended, err = k.copyMended(ctx, snapshot, copied); mended {
+			err = copied.protect(ctx)
+		} else if snapshot.exists() {
+			defer k.damaged.Store(g, true)
+		}
+	}
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	switch {
+	case !snapshot.exists(): // it has become needless meanwhile
+		return nil
+	case mended:
+		return errors.Join(err, k.root().replace(g, position, copied))
+	case err != nil:
+		return err
+	}
+	return k.root().setAside(g, position, damagedPrefix)
 }
 
 // isWhole reads a snapshot through. To open one is to change it, so that is done to a copy.
@@ -60,16 +79,22 @@ func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, erro
 		return false, err
 	}
 	if err == nil {
-		err = database.Verify(ctx, to.fs, to.path)
-	}
-	if err == nil {
-		_, _, err = inspect(ctx, to)
+		err = readThrough(ctx, to)
 	}
 	if !isDamagedSnapshot(ctx, err) {
 		return err == nil, err
 	}
 	b.Log.Warn("a snapshot is damaged", "folder", snapshot.path, "error", err)
 	return false, nil
+}
+
+// readThrough checks every file and every key of a snapshot's copy.
+func readThrough(ctx context.Context, copied folder) error {
+	if err := database.Verify(ctx, copied.fs, copied.path); err != nil {
+		return err
+	}
+	_, _, err := inspect(ctx, copied)
+	return err
 }
 
 // isDamagedSnapshot reports whether an error of inspect is the snapshot's fault. Of the system's errors, only a missing file and a bad sector are.

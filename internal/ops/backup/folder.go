@@ -3,7 +3,7 @@
 //
 //	network         which log the backup is of
 //	log-5577        that log's mark, which gives away a mixture of copies from before and after a recovery
-//	group-7-81234   group 7's store as of position 81234
+//	group-7-81234   group 7's store as of position 81234, with its parity
 //	ledger          nonces, code and placements as of the end of some segment: see package ledger
 //	ledger-5577     a ledger that the recovery which made that log has taken from a surviving sequencer
 //	cluster.json    the cluster file, with the nodes that the network had lately

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
@@ -36,15 +37,16 @@ type plan struct {
 	rescued       *ledger.Ledger   // a survivor's, at the end of sealed, if history does not lead there from saved
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
-	// snapshots says of each that has been read whether it is whole.
+	// snapshots says of each that has been read whether a restore gets a whole copy of it.
 	snapshots map[folder]bool
+	origins   map[folder]store.Origin // of those copies
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
 // Of an earlier plan's drafts it takes those that are certain to be part of that log's past.
 func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.Store) (*plan, error) {
 	drafts := objects.Folder(r.FS, r.work.in(fmt.Sprintf("history-%016x", base.Log)).path)
-	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}}
+	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}, origins: map[folder]store.Origin{}}
 	p.all = &union{Store: drafts, replicas: map[string][]*replica{}}
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
@@ -295,7 +297,11 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, erro
 		if isWaiting := snapshot != p.root().numbered(groupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
 			p.snapshots[snapshot] = false
 		} else if _, read := p.snapshots[snapshot]; !read {
-			p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot"))
+			scratch := p.work.in("snapshot")
+			defer scratch.remove()
+			if p.snapshots[snapshot], err = p.copyOrMend(ctx, snapshot, scratch); p.snapshots[snapshot] {
+				p.origins[snapshot], err = store.OriginOf(scratch.fs, scratch.path)
+			}
 		}
 		return p.snapshots[snapshot], err
 	})

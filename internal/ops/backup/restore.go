@@ -54,7 +54,11 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	position, err := b.takeOut(ctx, g, state)
 	checkSide := func(original, copied folder) error {
 		known := past{b, sealed, id.lineage(), sealed.End()}
-		if err := known.checkSnapshot(ctx, g, original, copied); err != nil {
+		origin, err := store.OriginOf(copied.fs, copied.path)
+		if err != nil {
+			return err
+		}
+		if err := known.checkSnapshot(ctx, g, original, origin); err != nil {
 			return err
 		}
 		return known.checkResults(ctx, id, g, original, copied)
@@ -187,7 +191,7 @@ func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, st
 	return start, nil
 }
 
-// takeOut copies the group's newest snapshot that is whole, or else makes its store at the genesis. It returns the position.
+// takeOut copies the group's newest snapshot that is whole or can be mended, or else makes its store at the genesis. It returns the position.
 func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
 	root := b.root()
 	positions, err := root.snapshots(g)
@@ -197,9 +201,9 @@ func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entr
 	for _, number := range positions {
 		b.Log.Info("copying the snapshot", "group", g, "position", number)
 		snapshot := root.snapshot(g, number)
-		whole, err := b.copyWhole(ctx, snapshot, state)
+		whole, err := b.copyOrMend(ctx, snapshot, state)
 		if published := root.snapshot(g, number); !whole && published != snapshot { // by a backup that runs beside this
-			whole, err = b.copyWhole(ctx, published, state)
+			whole, err = b.copyOrMend(ctx, published, state)
 		}
 		if whole || err != nil {
 			return entry.Position(number), err

@@ -49,11 +49,12 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 		k.results[g] = results
 		return fetched.remove()
 	}
+	unprotected := fetched.protect(ctx) // the snapshot is worth keeping without, and the scrub tries again
 	if err := fetched.moveTo(k.work.numbered(groupPrefix(g), uint64(position))); err != nil {
 		return err
 	}
 	k.results[g] = results
-	return nil
+	return unprotected
 }
 
 // publishSnapshots publishes those up to a position that history and the saved ledger have reached, and removes the ones that they replace.

@@ -95,7 +95,6 @@ func TestARecoveryGoesByTheSpareOfADamagedClusterFile(t *testing.T) {
 }
 
 func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T) {
-	known.Bug(t, 483).MayFailWith("the state of group 0 only as of position 0")
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
