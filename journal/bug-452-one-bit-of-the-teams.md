@@ -15,5 +15,15 @@ To keep the previous file instead would have brought back keys that the recovery
 ## Test
 `TestOneDamagedSmallFileStopsNoRecovery` fails without the fix.
 
+## The second fix: backups without spares
+An earlier release wrote each file once. That holds for [the identity](bug-420-a-running-backup-lost-its-identity.md) and the cluster file too.
+- **One flipped bit is found by trying every bit** (`backup/bits.go`). The teams and the identity have checksums. A cluster file must become valid and match the identity's hash of the genesis. If two bits give different contents, neither is taken.
+- **Lost teams are made again from the genesis,** with every change and charge in history (`firstTeams`). That is refused if history has a gap or a drop, or ends under rules 1, whose batches have no teams.
+  It is also refused after an earlier recovery, which may have taken a revocation that no segment has. The teams then need the operator to sponsor what they have made with factories ([bug 409](bug-409-a-recovery-forgot-who-deployed.md)).
+
+`TestAnEarlierReleasesBackupOutlivesADamagedSmallFile`, `TestAFlippedBitInAnOnlyCopyIsMendedByItsChecksum`, `TestAFlippedBitInTheOnlyClusterFileIsReadPast` and `TestLostTeamsAreMadeAgainFromAllOfHistory` fail without the fix. It costs nothing unless a file is damaged.
+
 ## Still open
-What an earlier release wrote once can't be read twice. That holds for [the identity](bug-420-a-running-backup-lost-its-identity.md) too. `TestAnEarlierReleasesBackupOutlivesADamagedSmallFile` is expected to fail.
+If more of an only copy is gone, and history can't make it again, nothing holds those bytes, so no fix is possible. `TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop` is expected to fail.
+
+The search takes only files of up to 64 KiB. Gzip's checksum is of the plain text, so each try inflates the file, and the time grows with the square of its size. It was not tried on the ledger, which has all code, nor on snapshots.

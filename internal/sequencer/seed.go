@@ -23,6 +23,9 @@ func NewRecount(settings, accounts *protocol.TeamsExport) (*Recount, error) {
 	return order.NewRecount(settings, accounts)
 }
 
+// FirstTeams returns those of a log that has no record yet.
+func FirstTeams(file *cluster.File) *protocol.TeamsExport { return order.New(file).ExportTeams()() }
+
 // UpdateTeams is order.UpdateTeams, likewise.
 func UpdateTeams(exported *protocol.TeamsExport, later []entry.TeamSettings) (_ *protocol.TeamsExport, leftOut []string, _ error) {
 	return order.UpdateTeams(exported, later)

@@ -27,6 +27,11 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
 	}
+	return Decode(path, data)
+}
+
+// Decode is Load for what has been read from a path.
+func Decode(path string, data []byte) (*File, error) {
 	f, err := parse(data)
 	if err == nil {
 		err = cmp.Or(f.checkSeal(), f.Validate())

@@ -55,17 +55,19 @@ func (f folder) writeChecked(value any) error {
 }
 
 func (f folder) readChecked(value any) error {
-	return f.read(func(r io.Reader) error {
-		plain, err := gzip.NewReader(r)
-		if err != nil {
-			return err
-		}
-		content, err := io.ReadAll(plain) // the checksum is at the end
-		if err != nil {
-			return err
-		}
-		return decodeVersioned(content, value)
-	})
+	return f.read(func(r io.Reader) error { return decodeChecked(r, value) })
+}
+
+func decodeChecked(r io.Reader, value any) error {
+	plain, err := gzip.NewReader(r)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(plain) // the checksum is at the end
+	if err != nil {
+		return err
+	}
+	return decodeVersioned(content, value)
 }
 
 // spareSuffix names the second copy of a small file without which nothing can be recovered.

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"math"
 	"slices"
@@ -97,7 +99,12 @@ func (b *Backup) identity() (id identity, _ error) {
 		return id, fmt.Errorf("%s: %w", b.Dir, err)
 	}
 	if err := stored.readEither(func(f folder) (err error) { id, err = f.readIdentity(); return err }); err != nil {
-		return id, err
+		var mended []byte
+		id, mended = unflip(context.Background(), stored, func(data []byte) (identity, error) { return decodeIdentity(bytes.NewReader(data)) })
+		if mended == nil {
+			return id, err
+		}
+		b.Log.Warn("reading past a flipped bit, which the checksum gives away", "file", stored.path)
 	}
 	if id.Settings != b.settings() {
 		return id, fmt.Errorf("%s is the backup of another network", b.Dir)
@@ -118,15 +125,19 @@ func (f folder) writeIdentity(id identity) error {
 	return f.writeJSON(storedIdentity{id, id.checksum()})
 }
 
-func (f folder) readIdentity() (identity, error) {
+func (f folder) readIdentity() (id identity, err error) {
+	err = f.read(func(r io.Reader) (err error) { id, err = decodeIdentity(r); return err })
+	return id, err
+}
+
+func decodeIdentity(r io.Reader) (identity, error) {
 	var content storedIdentity
-	err := f.readJSON(&content)
+	err := json.NewDecoder(r).Decode(&content)
 	if err == nil && content.checksum() != content.Checksum {
-		err = fmt.Errorf("%s is damaged", f.path)
+		err = errors.New("it is damaged")
 	}
 	return content.identity, err
 }
-
 // checkNotAnothers refuses a folder that is no backup, and holds anything. A backup replaces and deletes what has the names of its own parts.
 // What is empty does not count, such as a mount point or the lock of an interrupted start. Nor do hidden names, which a backup never touches.
 func (b *Backup) checkNotAnothers() error {

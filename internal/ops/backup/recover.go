@@ -21,7 +21,9 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -139,6 +141,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err := errors.Join(b.checkGroups(), b.checkStopped(ctx)); err != nil {
 		return nil, err
 	}
+	if err := b.mendTeams(ctx); err != nil {
+		return nil, err
+	}
 	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}, unchecked: entry.Forever, doubtful: entry.Forever}
 	defer r.close()
 	if err := r.open(ctx, id); err != nil {
@@ -155,6 +160,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 		return nil, err
 	}
 	teams, err := p.newestTeams(former)
+	if database.IsDamage(err) || sector.IsBad(err) {
+		teams, err = p.firstTeams(ctx, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -54,11 +54,7 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	position, err := b.takeOut(ctx, g, state)
 	checkSide := func(original, copied folder) error {
 		known := past{b, sealed, id.lineage(), sealed.End()}
-		origin, err := store.OriginOf(copied.fs, copied.path)
-		if err != nil {
-			return err
-		}
-		if err := known.checkSnapshot(ctx, g, original, origin); err != nil {
+		if err := known.checkSnapshot(ctx, g, original, copied); err != nil {
 			return err
 		}
 		return known.checkResults(ctx, id, g, original, copied)

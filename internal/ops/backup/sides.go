@@ -150,8 +150,16 @@ func (p past) contradictsState(ctx context.Context, g entry.Group, o store.Origi
 	return false, cmp.Or(err1, err2, err3)
 }
 
-// checkSnapshot refuses one whose host had followed another side than history has.
-func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot folder, origin store.Origin) error {
+// checkSnapshot refuses one whose host had followed another side than history has. It reads that from a copy, which may be the snapshot itself.
+func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied folder) error {
+	origin, err := store.OriginOf(copied.fs, copied.path)
+	if err != nil {
+		return err
+	}
+	return p.checkOrigin(ctx, g, snapshot, origin)
+}
+
+func (p past) checkOrigin(ctx context.Context, g entry.Group, snapshot folder, origin store.Origin) error {
 	if differs, err := p.contradictsState(ctx, g, origin); isDamage(err) { // what a restore needs is checked when it is read
 		p.Log.Warn("can't tell whether a snapshot is of history's side of the log", "snapshot", snapshot.path, "error", err)
 	} else if err != nil {
@@ -184,7 +192,7 @@ func (p *plan) checkStartsSide(ctx context.Context) error {
 	for _, g := range p.groups() {
 		start, err := p.startOf(ctx, g)
 		if snapshot := p.root().snapshot(g, uint64(start)); err == nil && p.snapshots[snapshot] {
-			err = p.past().checkSnapshot(ctx, g, snapshot, p.origins[snapshot])
+			err = p.past().checkOrigin(ctx, g, snapshot, p.origins[snapshot])
 		}
 		if err != nil {
 			return err

@@ -123,6 +123,11 @@ func Open(dir string, log *slog.Logger) (*Backup, error) {
 	b, err := load(path)
 	spare, unusable := load(path + spareSuffix)
 	switch {
+	case unusable != nil && err != nil:
+		if mended := openUnflipped(dir, log); mended != nil {
+			log.Warn("reading past what seems a flipped bit in the backup's cluster file", "why", err)
+			return mended, nil
+		}
 	case unusable != nil:
 	case err != nil:
 		log.Warn("going by the spare of the backup's cluster file", "why", err)
@@ -131,6 +136,27 @@ func Open(dir string, log *slog.Logger) (*Backup, error) {
 		log.Warn("the backup's cluster file differs from its spare: unless you have edited it, compare them", "spare", spare.ClusterFile)
 	}
 	return b, err
+}
+
+// openUnflipped returns nil unless one bit makes the cluster file valid, and this network's, in just one way.
+func openUnflipped(dir string, log *slog.Logger) *Backup {
+	b := &Backup{FS: vfs.Default, Dir: dir, Log: log}
+	id, err := b.root().in(identityFile).readIdentity()
+	if err != nil {
+		return nil
+	}
+	saved := b.root().in(cluster.FileName)
+	b.Cluster, _ = unflip(context.Background(), saved, func(data []byte) (*cluster.File, error) {
+		file, err := cluster.Decode(saved.path, data)
+		if err == nil && (&Backup{Cluster: file}).settings() != id.Settings {
+			err = errors.New("it is that of another network")
+		}
+		return file, err
+	})
+	if b.Cluster == nil {
+		return nil
+	}
+	return b
 }
 
 func haveSameBytes(a, b string) bool {

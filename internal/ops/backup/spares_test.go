@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/lab/known"
 )
 
 // afterADrop returns a new backup, for which all that history has sealed so far is dropped. The next segment is a minute away.
@@ -107,7 +106,6 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T)
 }
 
 func TestAnEarlierReleasesBackupOutlivesADamagedSmallFile(t *testing.T) {
-	known.Bug(t, 452).MayFailWith("the backup's teams")
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(10)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,20 @@ import (
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer"
 )
+
+// firstTeams returns the teams at the genesis in place of damaged ones, if history has every change since. Otherwise it returns the damage.
+func (p *plan) firstTeams(ctx context.Context, damage error) (savedTeams, error) {
+	_, hasAll, err := p.sealedTeams(ctx, 0)
+	// An earlier recovery may have taken a revocation from beyond its log's end, which no segment has.
+	if err != nil || !hasAll || !p.recordsTeams() || len(p.base.Past) > 0 {
+		return savedTeams{}, errors.Join(damage, err)
+	}
+	p.Log.Warn("making the teams again from all of history", "why", damage)
+	return savedTeams{Export: sequencer.FirstTeams(p.Cluster), Log: p.base.Log}, nil
+}
+
+// recordsTeams is false under rules 1, whose batches have no settings. The next batch has those of every team.
+func (p *plan) recordsTeams() bool { return p.ledger.Head.Rules > compat.Version1 }
 
 // updateTeams adds every change of the teams that history or a survivor has, so that no revoked key comes back.
 // That includes changes beyond a gap: the transactions there are given up, but the operator's word still stands.
@@ -54,9 +69,7 @@ func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, e
 			return teams, fmt.Errorf("reading the revoked keys in %v: %w", store, err)
 		}
 	}
-	head := p.ledger.Head
-	wasRecorded := head.Rules > compat.Version1 // no batch of rules 1 has settings, but the next has those of every team
-	if end := time.Unix(int64(head.Time), 0); hasAll && wasRecorded && end.After(teams.Time) {
+	if end := time.Unix(int64(p.ledger.Head.Time), 0); hasAll && p.recordsTeams() && end.After(teams.Time) {
 		teams.Time = end
 	}
 	return teams, nil

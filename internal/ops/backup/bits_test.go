@@ -1,0 +1,99 @@
+package backup_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/lab/known"
+)
+
+// damageOnlyCopy changes one of the backup's files, and removes its spare, which no earlier release wrote. It returns what the file held.
+func damageOnlyCopy(t *testing.T, b *backup.Backup, name string, change func([]byte)) []byte {
+	path := b.Dir + "/" + name
+	file, err := b.FS.Open(path)
+	mustSucceed(t, err)
+	whole, err := io.ReadAll(file)
+	mustSucceed(t, errors.Join(err, file.Close(), b.FS.RemoveAll(path+".spare")))
+	data := bytes.Clone(whole)
+	change(data)
+	file, err = b.FS.Create(path, vfs.WriteCategoryUnspecified)
+	mustSucceed(t, err)
+	_, err = file.Write(data)
+	mustSucceed(t, errors.Join(err, file.Sync(), file.Close()))
+	return whole
+}
+
+func flipMiddle(data []byte) { data[len(data)/2] ^= 4 }
+
+func zero(data []byte) { clear(data) }
+
+// recoverTeams damages a backup of some teams, and checks that a recovery from it alone brings them back.
+func recoverTeams(t *testing.T, r *hosttest.Rig, b *backup.Backup, change func([]byte), names ...string) {
+	stolen, kept := protocol.KeyDigest("stolen"), protocol.KeyDigest("kept")
+	changeTeams(t, r,
+		protocol.TeamChange{Name: "a", Add: true, NewKeys: []common.Hash{stolen, kept}, Sponsor: []common.Address{{1}}},
+		protocol.TeamChange{Name: "a", RevokedKeys: []common.Hash{stolen}, GasPerSecond: new(int64(1e6))})
+	want := teamsOf(t, r)
+	backUp(t, r, b)
+	wipeAll(r)
+	for _, name := range names {
+		damageOnlyCopy(t, b, name, change)
+	}
+	recovery, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
+	bringBack(t, r, b)
+	checkSums(t, r, recovery.Position)
+	if got := teamsOf(t, r); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the teams are\n%v, want\n%v", got, want)
+	}
+}
+
+func TestAFlippedBitInAnOnlyCopyIsMendedByItsChecksum(t *testing.T) {
+	r, b := afterADrop(t)
+	recoverTeams(t, r, b, flipMiddle, "teams", "network")
+}
+
+func TestLostTeamsAreMadeAgainFromAllOfHistory(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r.Run(10)
+	recoverTeams(t, r, newBackup(t, r), zero, "teams")
+}
+
+func TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop(t *testing.T) {
+	known.Bug(t, 452).FailsWith("the backup's teams")
+	r, b := afterADrop(t)
+	recoverTeams(t, r, b, zero, "teams")
+}
+
+func TestAFlippedBitInTheOnlyClusterFileIsReadPast(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	b.FS, b.Dir = vfs.Default, t.TempDir()
+	r.Run(10)
+	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
+	want, err := backup.Open(b.Dir, b.Log)
+	mustSucceed(t, err)
+	for _, c := range []struct {
+		after  string
+		bits   byte
+		isRead bool
+	}{{`"nodes"`, 1, true}, {`"chainId": `, 2, true}, {`"nod`, 8, true}, {`"nod`, 9, false}} {
+		whole := damageOnlyCopy(t, b, cluster.FileName, func(data []byte) { data[bytes.Index(data, []byte(c.after))+len(c.after)] ^= c.bits })
+		if got, err := backup.Open(b.Dir, b.Log); (err == nil) != c.isRead || c.isRead && !reflect.DeepEqual(got.Cluster, want.Cluster) {
+			t.Errorf("with the bits %#x flipped after %s: %v", c.bits, c.after, err)
+		}
+		damageOnlyCopy(t, b, cluster.FileName, func(data []byte) { copy(data, whole) })
+	}
+}
