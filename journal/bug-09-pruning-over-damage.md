@@ -31,5 +31,13 @@ Now the retention is long until the bit is changed, and then only the relay's is
 With a bucket that never answered two reads of segments, pruning went on after 6 s. The rounds of [bug 8](bug-08-pruning-after-the-store-is-lost.md#review) lost nothing.
 That the operator has to delete a damaged segment of an only store was left: it holds pruning back and is reported, but loses nothing.
 
-## Still open
-`TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays` shows the wait for an operator, and is expected to fail. The writer seals only gaps, so it would have to give up what is still readable before it knows that the relays can replace it.
+## The second fix: a damaged segment is sealed again
+The writer seals only gaps, so it would have had to give up what is still readable before it knew that the relays can replace it. A node now drafts exactly that segment's blocks beside the writer, with the writer's checks (`history/reseal.go`).
+It stores the draft only once that is whole. If its name differs, the damaged segment is deleted once the new one has been read back. A damaged segment whose footer shows another side of the log is left to the operator.
+
+`TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays` fails without the fix. It allowed 5 s, and now waits until the blocks read back whole. With the first version it took a minute: the node reported its writer's old failure until the next seal.
+
+Two tests demanded that pruning stays stopped until the operator acts. `TestNothingIsPrunedOverDamageThatNobodyHasMet` now demands that the segment is mended before its blocks are pruned.
+`TestNothingIsPrunedOverKnownDamageInASharedStore` keeps its checks, in a bucket that refuses the replacement.
+
+The cost is one more run of a damaged segment's entries, on one core of each node that knows of the damage.

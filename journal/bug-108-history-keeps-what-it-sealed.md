@@ -95,6 +95,19 @@ Records of version 1 are left out: one of those may be wrong though its client a
 A snapshot may have passed the records that a recovery sealed on its own word. The recovery now notes the first of those, and a restore runs its group's records again from there, and at least the last 262,144 positions before its snapshot (`backup/unchecked.go`).
 From that note on, records of rules 1 count too. `TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed` fails without that. A restore after a recovery takes longer by those runs.
 
-## Still open
-A record that the first release's history sealed wrongly stays, and a restore passes over it: `TestNoHostIsRestoredOverAWrongReceiptOfTheFirstRelease` is expected to fail.
-Its settlement is pruned, so nothing says which receipt the client had. To refuse the restore would keep a network down whose state is right, and to replace the record would change an old receipt on one machine's word.
+## The fifth fix: history audits the first release's records
+A record that the first release's history had sealed wrongly was still given out. Its settlement is pruned, so nothing says which receipt the client had.
+
+| Option | |
+|---|---|
+| Refuse the restore | It keeps a network down whose state is right |
+| Replace the record | It changes an old receipt on one machine's word |
+| Have the restore note a dispute | A restore may read a copy of the backup, after history was restored. It runs only the newest entries, and most networks are never restored |
+| Have history run those records again, and dispute any that differs | **Chosen** (`history/audit.go`) |
+
+Each history node audits the records of rules 1 once, on one core, and notes its progress in its folder. Until the audit has passed a record, the node runs it before it gives its receipt, its events or its block's list.
+So a wrong receipt is an error, and a restore goes on. A search can't meet an event that a wrong record lacks; it fails once the audit has got there.
+
+`TestAWrongReceiptOfTheFirstReleaseIsAnError` fails without the fix. It replaces the marked test, which demanded that the restore fails. The first release's stored network, in `lab/upgrade`, gets no dispute.
+
+The audit costs as much processor time as those entries took to seal. A faulty node that audits makes right receipts errors, until the operator deletes its notes.

@@ -83,13 +83,16 @@ type historian struct {
 	unread    atomic.Bool // the node has a store of its own, and its firstReading has not ended
 	drops     sync.Map    // from the block of each drop that has not been reported yet to a channel with its outcome
 
+	audited  atomic.Uint64 // the position up to which no record needs an audit
+	auditors sync.Pool     // of *Runner
+
 	// The rest belongs to the loop.
 	relaysBegin    uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
 	lacking        string // what keeps this store from standing in for the others', apart from gaps and damage
 	settingChecked bool   // see checkSetting
 	needsDropped   bool   // an index has yet to be made of segments that the operator has given up
 	writer         *running
-	failure        error // the last writer's, until something is sealed again or, if it is a silence, that is over
+	failure        error // the last writer's, until something is sealed again or, if it is a silence or damage, that is over
 	failedAt       time.Time
 	failedEnd      uint64
 	relapses       int  // failures that have each come soon after another
@@ -124,6 +127,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
+	h.auditors.New = func() any { return NewRunner(env.Cluster.ChainID, h.library) }
 	h.serve()
 	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
 		return h.drop(ctx, request)
@@ -138,6 +142,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	upkeep.Go(func() { h.scrub(ctx) })
 	upkeep.Go(func() { h.keepProof(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
+	upkeep.Go(func() { h.audit(ctx) })
 	var lag node.Lag
 	env.ReadyUnless(lag.NotReady)
 	upkeep.Go(func() { lag.Watch(ctx, env, h.hasWhatIsPruned) })
@@ -191,6 +196,9 @@ func (h *historian) step(ctx context.Context) error {
 	h.noteFailure()
 	// The next seal may be a minute away, and nothing but the log was lacking.
 	if s, ok := errors.AsType[*silence](h.failure); ok && h.relayGives(s.after) {
+		h.failure = nil
+	}
+	if errors.Is(h.failure, segment.ErrDamaged) && len(h.catalog.Damaged()) == 0 { // likewise, once that is mended
 		h.failure = nil
 	}
 	able := err == nil && h.couldWrite(ctx)
@@ -443,7 +451,7 @@ func (h *historian) report(err error) {
 			"or give up those and all earlier blocks: set history.droppedBeforeBlock to %d",
 			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1))
 	case len(damaged) > 0:
-		h.env.SetBroken(fmt.Sprintf("%s is damaged: put a good copy in its place or, if the relays still have its blocks, delete it", damaged[0].Name()))
+		h.env.SetBroken(fmt.Sprintf("%s is damaged: unless another store or the relays still have its blocks, put a good copy in its place", damaged[0].Name()))
 	case h.lacking != "":
 		h.env.SetNotReady(h.lacking)
 	case unread:

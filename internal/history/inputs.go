@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,11 @@ import (
 
 // An outcome with more changes than this is indexed, so that a check is not quadratic.
 const mostScannedChanges = 64
+
+// checkBlock must pass before the present block's records are sealed.
+func (r *replayer) checkBlock(ctx context.Context, b *block, records []*segment.Record) error {
+	return cmp.Or(compareBlock(b, records), cmp.Or(r.checkInputs(ctx, records)...))
+}
 
 // checkInputs compares the inputs of the present block's records with what their writers wrote, and returns an error or nil for each.
 // Settlements state most inputs, and a wrong one need not show in any receipt. Yet every restore and archive host would take it.

@@ -170,7 +170,6 @@ func TestTransactionsAreTakenHoweverLongHistoryIsDown(t *testing.T) {
 }
 
 func TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays(t *testing.T) {
-	known.Bug(t, 9).MayFailWith("it waits for an operator")
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	r.Run(50)
 	r.Until("a block is sealed", func() bool {
@@ -190,10 +189,8 @@ func TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays(t *testing.T) {
 		t.Fatal(err)
 	}
 	env := r.Start("history-0", history.Run)
-	r.Until("it finds the damage", func() bool { return strings.Contains(env.NotReady(), "damaged") })
-	for began := time.Now(); env.NotReady() != ""; time.Sleep(100 * time.Millisecond) {
-		if time.Since(began) > 5*time.Second {
-			t.Fatal("it waits for an operator: ", env.NotReady())
-		}
-	}
+	r.Until("it has read those blocks back whole, and is ready", func() bool {
+		_, err := peers.ReadThrough(t.Context(), r.Operator.History()[0], protocol.ReadThroughRequest{First: 1, Last: c.End().LastBlock})
+		return err == nil && env.NotReady() == ""
+	})
 }

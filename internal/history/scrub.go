@@ -44,11 +44,12 @@ func (h *historian) scrubOnce(ctx context.Context, goesOn func() bool) {
 	}
 }
 
-// recheck notices that a damaged object has been put right, or that the fault has passed.
+// recheck notices that a damaged object has been put right, or that the fault has passed. It mends what it can.
 func (h *historian) recheck(ctx context.Context) {
 	for took := time.Duration(0); wait.For(ctx, restRounds*h.round+10*took); { // an index may be very large
 		began := time.Now()
 		h.catalog.Recheck(ctx)
+		h.resealDamaged(ctx)
 		took = time.Since(began)
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -60,7 +62,7 @@ func (h *historian) serve() {
 		if request.Part == protocol.StatePart { // for a host, whose input the relays have pruned
 			return h.statePart(ctx, r)
 		}
-		if err := h.catalog.Undisputed(request.Position, request.Position); err != nil {
+		if err := cmp.Or(h.auditNow(ctx, r), h.catalog.Undisputed(request.Position, request.Position)); err != nil {
 			return nil, err
 		}
 		h.metrics.receipts.Inc()
@@ -179,6 +181,22 @@ func (h *historian) events(ctx context.Context, request *protocol.LogsRequest) (
 	page, err := h.catalog.Linked().Events(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	audited := h.auditedThrough()
+	for _, event := range page.Events {
+		if event.Record.Position <= audited {
+			continue
+		}
+		r, err := h.record(ctx, event.Record.Position)
+		if audited = event.Record.Position; err == nil {
+			err = h.auditNow(ctx, r)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if r.Entry.Rules > compat.Version1 { // as are all after it
+			break
+		}
 	}
 	last := request.Last
 	if page.Next != 0 {
@@ -310,17 +328,19 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 	if !request.List {
 		return reply, nil
 	}
-	if err := h.catalog.Undisputed(b.First, b.Last); err != nil {
-		return nil, err
-	}
 	size := 0
+	var unaudited error
 	err = h.catalog.Linked().EachIn(ctx, b.First, b.Last, func(r *segment.Record) bool {
 		h.env.FollowRules(r.Entry.Rules)
 		s := protocol.Summarize(r.Entry, request.Raw)
 		s.Verdict, s.GasUsed = r.Verdict, r.GasUsed
 		reply.Entries, size = append(reply.Entries, s), size+len(s.Raw)
-		return size <= limits.ListBytes
+		unaudited = h.auditNow(ctx, r)
+		return size <= limits.ListBytes && unaudited == nil
 	})
+	if err := cmp.Or(unaudited, h.catalog.Undisputed(b.First, b.Last)); err != nil {
+		return nil, err
+	}
 	if size > limits.ListBytes {
 		return nil, rpc.Errorf(rpc.Invalid, "block %d has over %d MiB of transactions: ask for each by its hash", number, limits.ListBytes>>20)
 	}

@@ -65,12 +65,16 @@ func (h *historian) write(ctx context.Context, r *running) error {
 	return h.writeFrom(ctx, r, h.catalog.End().LastBlock+1)
 }
 
+func (h *historian) newReplayer() replayer {
+	return replayer{catalog: h.catalog, pool: pool{chainID: h.env.Cluster.ChainID, library: h.library, network: h.env.Network, metrics: h.metrics}}
+}
+
 // newWriter returns one for the blocks after a sealed one, or after the genesis.
 func (h *historian) newWriter(after uint64) *writer {
 	env := h.env
 	roster, _ := env.Roster()
 	w := &writer{
-		replayer:      replayer{catalog: h.catalog, pool: pool{chainID: env.Cluster.ChainID, library: h.library, network: env.Network, metrics: h.metrics}},
+		replayer:      h.newReplayer(),
 		droppedBefore: h.catalog.DroppedBefore(), log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed, mayGive: h.mayGiveBlock,
@@ -144,7 +148,7 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 	} else if err != nil {
 		return err
 	}
-	if err := cmp.Or(compareBlock(b, records), cmp.Or(w.checkInputs(ctx, records)...)); err != nil {
+	if err := w.checkBlock(ctx, b, records); err != nil {
 		w.metrics.contradictions.Inc()
 		w.log.Error("history contradicts the log", "error", err)
 		if b.Number < w.droppedBefore { // the operator has given it up, so that sealing can go on

@@ -121,10 +121,7 @@ func (c *Catalog) mend(ctx context.Context, from *rpc.Peer, bad segment.Ref) err
 			return err
 		}
 	}
-	if err := c.store.Delete(ctx, bad.Name()); err != nil {
-		return c.explain(err)
-	}
-	return c.Refresh(ctx, true)
+	return c.discard(ctx, bad)
 }
 
 // copyGap copies the node's segments that overlap a gap or, with indexes, the objects that its searches use there.

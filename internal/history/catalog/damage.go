@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -105,6 +106,34 @@ func (c *Catalog) reindex(ctx context.Context, ref segment.Ref) error {
 		return segment.ErrDamaged
 	}
 	return c.Put(ctx, ref, data)
+}
+
+// Replace puts a segment in the place of a damaged one that has the same blocks. It is refused
+// if what can still be read of that one is of another side of the log, since it may be the last copy of that side.
+func (c *Catalog) Replace(ctx context.Context, bad, ref segment.Ref, data []byte) error {
+	file, err := segment.Open(ctx, inMemory(data), ref.Bytes)
+	if err != nil {
+		return err
+	}
+	end, unreadable := c.EndOf(ctx, bad)
+	if ref.First != bad.First || ref.Last != bad.Last || unreadable == nil && end.Hash != file.End().Hash {
+		return fmt.Errorf("%w: %s is of another side than %s", entry.ErrFork, ref.Name(), bad.Name())
+	}
+	if err := c.Add(ctx, ref, data); err != nil {
+		return err
+	}
+	if err := c.verify(ctx, ref, nil); err != nil || ref.Name() == bad.Name() {
+		return err
+	}
+	return c.discard(ctx, bad)
+}
+
+// discard deletes a damaged segment for which others stand in.
+func (c *Catalog) discard(ctx context.Context, bad segment.Ref) error {
+	if err := c.store.Delete(ctx, bad.Name()); err != nil {
+		return c.explain(err)
+	}
+	return c.Refresh(ctx, true)
 }
 
 // acquit forgets the damage of an object that is whole now.

@@ -6,12 +6,13 @@ import (
 	"strings"
 
 	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// A dispute is a note of version 1, whose writer sealed entries before their settlements came. It says that a sealed receipt is not
-// the one that its client was given, which takes a node that computes wrongly. No new dispute arises, and only an operator ends one.
+// A dispute says that a sealed receipt differs from its settlement or from another run, which takes a node that computes wrongly.
+// Only records of version 1 have any, since its writer sealed entries before their settlements came. Only an operator ends one.
 //
 // The note is an empty object beside the notes of damage. Whatever copies segments to another store copies the disputes first.
 // A note names its record's block and log, so a Lineage judges the note as it does the record.
@@ -48,6 +49,11 @@ func (c *Catalog) Undisputed(first, last entry.Position) error {
 		}
 	}
 	return nil
+}
+
+// Dispute notes that of a record in a log.
+func (c *Catalog) Dispute(ctx context.Context, r *segment.Record, log uint64) error {
+	return c.takeDisputes(ctx, []string{dispute{r.Entry.Position, r.Entry.Block, log}.name()})
 }
 
 func (c *Catalog) disputeNames() (names []string) {

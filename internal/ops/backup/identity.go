@@ -138,6 +138,7 @@ func decodeIdentity(r io.Reader) (identity, error) {
 	}
 	return content.identity, err
 }
+
 // checkNotAnothers refuses a folder that is no backup, and holds anything. A backup replaces and deletes what has the names of its own parts.
 // What is empty does not count, such as a mount point or the lock of an interrupted start. Nor do hidden names, which a backup never touches.
 func (b *Backup) checkNotAnothers() error {

@@ -306,7 +306,7 @@ func run(ctx context.Context, runners []*history.Runner, g entry.Group, records 
 				if err != nil {
 					return err
 				}
-				// The first release sealed before it compared, so its records may be wrong though clients and hosts were right.
+				// The first release sealed before it compared, so its records may be wrong though clients and hosts were right. History disputes those.
 				isExcused := records[i].Entry.Rules == compat.Version1 && records[i].Entry.Position < unchecked
 				if err := history.CheckRecord(records[i], outcome); err != nil && !isExcused {
 					return fmt.Errorf(`%w. If another machine says the same, take the segments from that block on out of history's stores, and run "weft recover" on a sound machine`, err)

@@ -105,21 +105,18 @@ func TestNothingIsPrunedOverDamageThatNobodyHasMet(t *testing.T) {
 	n.sealNow(blockOf(receipt))
 	n.sealNow(n.sealed("history-0") + 1) // the node reads its last segment by itself
 	path := n.flipFirstPage(n.store(), receipt)
+	damaged, err := os.ReadFile(path)
+	n.Must(err)
 
 	n.File.RetentionSeconds = int(retention.Seconds())
 	n.Must(n.File.Save(n.ClusterFile))
 	n.Restart("role:sequencer")
 	n.sealNow(n.latestBlock() + blocksIn(retention)) // beyond the receipt's era
-	named := func() bool { return strings.Contains(n.NotReady("history-0"), filepath.Base(path)+" is damaged") }
-	n.Until("the relay tries to prune", func() bool { return named() || n.pruned(receipt) })
-	tried := n.latestBlock()
-	n.Until("it has tried again", func() bool { return n.latestBlock() > tried+blocksIn(2*retention) })
-	if n.pruned(receipt) {
+	n.awaitPruned(receipt)
+	if left, _ := os.ReadFile(path); bytes.Equal(left, damaged) {
 		t.Fatal("the relay has pruned the last whole copy")
 	}
-
-	n.Must(os.Remove(path)) // as the node says, and no restart is needed
-	n.awaitPruned(receipt)
+	n.Restart("role:sequencer") // a relay's memory may hold more than its disk
 	n.Restart("role:gateway")
 	n.expectReceipts(receipt)
 }

@@ -3,6 +3,7 @@
 package operator_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/http"
 	"os"
@@ -16,6 +17,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
@@ -85,14 +89,32 @@ func TestNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
 	const retention = 12 * time.Second
 	for name, nodes := range map[string]int{"control, one history node": 1, "two history nodes": 2} {
 		t.Run(name, func(t *testing.T) {
-			store := filepath.Join(t.TempDir(), "store")
+			var frozen atomic.Uint64 // the bucket takes no segment with this block, so history can't mend that itself
+			store := serveBucket(t, func(bucket http.Handler, w http.ResponseWriter, r *http.Request) {
+				ref, ok := segment.ParseRef(strings.TrimPrefix(r.URL.Path, "/weft/main/"), 0)
+				if ok && ref.Level == 0 && r.Method == http.MethodPut && ref.FirstBlock <= frozen.Load() && frozen.Load() <= ref.LastBlock {
+					http.Error(w, "", http.StatusForbidden)
+					return
+				}
+				bucket.ServeHTTP(w, r)
+			})
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: nodes}, Retention: retention, HistoryStore: store})
 			counter := n.deployCounter()
 			n.awaitSealed(n.count(counter))
 			receipt := n.count(counter) // in the second segment
 			n.awaitSealed(receipt)
-			path := segmentWith(store, blockOf(receipt))
-			n.flipIn(path, func(size int) int { return size - 20 })
+			bucket, err := objects.Open(store)
+			n.Must(err)
+			sealed := catalog.New(bucket, n.File)
+			n.Must(sealed.Refresh(t.Context(), true))
+			damaged := sealed.Segments(blockOf(receipt) - 1)[0]
+			data, err := bucket.Read(t.Context(), damaged.Name(), 0, int(damaged.Bytes))
+			n.Must(err)
+			data[len(data)-20] ^= 1
+			n.Do(launch.Pause, "role:history")
+			n.Must(bucket.Put(t.Context(), damaged.Name(), bytes.NewReader(data), damaged.Bytes))
+			frozen.Store(blockOf(receipt))
+			n.Do(launch.Resume, "role:history")
 
 			n.Until("the writer finds the damage, when it merges indexes", func() bool { return strings.Contains(n.NotReady("history-0"), "is damaged") })
 			if n.pruned(receipt) {
@@ -103,7 +125,8 @@ func TestNothingIsPrunedOverKnownDamageInASharedStore(t *testing.T) {
 			n.Restart("role:sequencer") // a relay's memory may hold more than its disk
 
 			// There is no good copy, so the operator has the writer seal those blocks again.
-			n.Must(os.Remove(path))
+			n.Must(bucket.Delete(t.Context(), damaged.Name()))
+			frozen.Store(0)
 			n.StartAfter(launch.Kill, "role:history")
 			n.awaitSealed(n.count(counter))
 			n.Restart("role:gateway")
