@@ -26,9 +26,16 @@ A store that no node of this release has opened has no marks, and a snapshot has
 - **Another group's, with all its results pruned.** The host now looks at its first keys. If none is its own, and no move explains that, it refuses the store (`TestAnEarlierReleasesStoreWithoutResultsShowsItsGroupByItsKeys`).
 - **One from beyond a recovery's end.** The host asks for the block of the store's last position. It refuses the store if the log lacks that position, or has made it after the store's proof (`TestAStoreFromBeyondARecoverysEndIsRefused`). An honest store may be beyond the end by empty blocks, but by no position.
 
-Both tests fail without that. Such a store waits for up to 10 s for the answer, once.
+Both tests fail without that.
+
+## The third fix: archives, and no store on trust
+- **A host waited 10 s for the log's word, and then took the store.** It now waits until it has that word. Only a store without marks that has no key of its own, or is of an earlier log, needs it.
+- **An earlier release's archive of another log** passed for proof that the log had gone back, and stopped the log. Tenures are random, so the relay now compares those before it shows the archive to anybody (`relay/owner.go`).
+  The proof in its own folder nearly always decides that, so an upgrade waits for nobody. Otherwise it asks the sequencers for the tenure with which the log began, or went on after its last recovery.
+  A later batch would not do: that also differs when the log has really gone back, and the archive must then be heard. A relay waits for an answer. A sequencer asks once, for up to 2 s, since all of them may be asking.
+
+`TestAHostWaitsForTheLogsWordOnAnotherGroupsStore`, `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` and `TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog` fail without that.
 
 ## What is left
-- Without an answer the host takes the store, or an honest group would stay down for as long as history is away.
-- Another group's store passes if it has no keys, or if its first key was ever moved.
-- An earlier release's archive of another log passes: `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` is expected to fail. Nothing in it names its log, so it looks like proof that the log has gone back, and stops the log. No fix was tried.
+- Another group's store passes if it has no keys, or if its first key was ever moved. `TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused` is expected to fail.
+- A sequencer that hears no other takes any archive. An archive from before a recovery passes if it has pruned the recovery's end, or if the recovery kept unconfirmed blocks, unless the folder's proof gives it away.

@@ -14,7 +14,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [6](bug-06-a-log-that-has-gone-back-is-continued.md) | A log that had gone back was continued | fixed |
 | [7](bug-07-a-survey-adds-up-stale-reports.md) | The survey added up stale reports, and a committed record was overwritten | fixed |
 | [8](bug-08-pruning-after-the-store-is-lost.md) | Relays pruned the last copy after history had lost its store | fixed |
-| [9](bug-09-pruning-over-damage.md) | Relays pruned over a damaged segment | fixed, but an only store needs an operator: [known issue](../docs/known-issues.md) |
+| [9](bug-09-pruning-over-damage.md) | Relays pruned over a damaged segment | fixed |
 | [10](bug-10-replace-removes-the-last-history.md) | `weft node replace` removed the last copy of history | fixed |
 | [11](bug-11-scrub-ends-at-a-bad-sector.md) | History's scrub ended at the first read error | fixed |
 | [12](bug-12-dev-resumes-on-an-empty-store.md) | `weft dev` resumed on a new, empty history store | fixed |
@@ -113,7 +113,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
 | [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
 | [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | open |
-| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed, but for the first release's records: [known issue](../docs/known-issues.md) |
+| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed |
 | [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
 | [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
 | [111](bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |

@@ -12,6 +12,8 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // claim refuses another's store. A snapshot has no mark of its log, and an earlier release's store has none at all, so it also goes by the content.
@@ -41,8 +43,21 @@ func (h *host) claim(ctx context.Context, s *store.Store) error {
 	return h.env.ClaimStore(StateFolder)
 }
 
-// claimPatience bounds the wait for the network's word on a store that has no marks. Without that word the store is taken, since it is usually right.
-const claimPatience = 10 * time.Second
+// askAgainEvery is the pause between questions about a store that has no marks.
+const askAgainEvery = 250 * time.Millisecond
+
+// insist repeats a question about the store until it is answered, and reports whether it was. A wrong store would give wrong receipts.
+func (h *host) insist(ctx context.Context, ask func(context.Context) error) bool {
+	for ok := true; ok; ok = wait.For(ctx, askAgainEvery) {
+		call, cancel := context.WithTimeout(ctx, replayTimeout)
+		err := ask(call)
+		if cancel(); err == nil {
+			return true
+		}
+		h.env.SetNotReady(fmt.Sprintf("waiting to hear whether its store is its own: %v", err))
+	}
+	return false
+}
 
 // passesRecovery reports whether an earlier log's store has a position that the recovery has lost. The new log lacks that one, or has made it later.
 func (h *host) passesRecovery(ctx context.Context, s *store.Store) bool {
@@ -50,13 +65,20 @@ func (h *host) passesRecovery(ctx context.Context, s *store.Store) bool {
 	if end == 0 || end > s.Reached().Position { // a restore has replayed history onto it
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, claimPatience)
-	defer cancel()
-	if head, err := h.env.Network.Latest(ctx); err != nil || head.Position < end {
-		return err == nil
-	}
-	block, _, err := peers.AskLog(ctx, h.env.Network, protocol.Block, &protocol.BlockRequest{At: end, Open: true}, peers.Patience)
-	return err == nil && s.Reached().Time != 0 && block.Time > s.Reached().Time
+	var passes bool
+	h.insist(ctx, func(ctx context.Context) error {
+		head, err := h.env.Network.Latest(ctx)
+		if passes = err == nil && head.Position < end; passes || err != nil {
+			return err
+		}
+		block, _, err := peers.AskLog(ctx, h.env.Network, protocol.Block, &protocol.BlockRequest{At: end, Open: true}, peers.Patience)
+		if isGone := rpc.CodeOf(err) == rpc.Pruned && !peers.IsHistoryAway(err); isGone { // then nobody can tell
+			return nil
+		}
+		passes = err == nil && s.Reached().Time != 0 && block.Time > s.Reached().Time
+		return err
+	})
+	return passes
 }
 
 // groupByKeys returns the host's own group, unless the store's first keys all belong to others.
@@ -68,12 +90,14 @@ func (h *host) groupByKeys(ctx context.Context, s *store.Store) entry.Group {
 	if err != nil || len(page.Keys) == 0 || slices.ContainsFunc(page.Keys, isOwn) {
 		return own
 	}
-	ctx, cancel := context.WithTimeout(ctx, claimPatience)
-	defer cancel()
-	moves, err := h.env.Network.Moves(ctx) // which also brings the placement up to date
+	var moves []protocol.MoveState
+	answered := h.insist(ctx, func(ctx context.Context) (err error) {
+		moves, err = h.env.Network.Moves(ctx) // which also brings the placement up to date
+		return err
+	})
 	placed, address := h.env.Network.Placement(), page.Keys[0].Address
 	hasMoved := slices.ContainsFunc(placed.Placements(), func(p entry.Placement) bool { return p.Range.Contains(address) })
-	if err != nil || hasMoved || slices.ContainsFunc(moves, func(m protocol.MoveState) bool { return m.Range.Contains(address) }) {
+	if !answered || hasMoved || slices.ContainsFunc(moves, func(m protocol.MoveState) bool { return m.Range.Contains(address) }) {
 		return own
 	}
 	return placed.GroupOf(address)

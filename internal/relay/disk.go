@@ -89,7 +89,11 @@ func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archi
 			return nil, err
 		}
 	}
-	return logstore.Open(logstore.Options{
+	return logstore.Open(r.archiveOptions(suffix, damaged))
+}
+
+func (r *Relay) archiveOptions(suffix string, damaged func(error)) logstore.Options {
+	return logstore.Options{
 		FS:        r.env.FS,
 		Dir:       r.path(suffix),
 		Retention: r.env.Cluster.Retention(),
@@ -97,7 +101,7 @@ func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archi
 		Log:       r.env.Log,
 		Damaged:   damaged,
 		Unknown:   r.env.Stop,
-	})
+	}
 }
 
 // close ends the use of the archive, after saving what is only in memory if asked to.

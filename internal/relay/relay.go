@@ -11,6 +11,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,6 +162,9 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	own, _ := env.Roster()
 	if r.doubtsList.Store(standalone && own.Version == 0 && len(env.Network.History()) == 0); !r.doubtsList.Load() {
 		r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))
+	}
+	if err := cmp.Or(r.checkOwner(ctx), ctx.Err()); err != nil {
+		return nil, err
 	}
 	if err := r.open(); err != nil {
 		return nil, err

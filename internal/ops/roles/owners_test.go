@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
@@ -24,6 +26,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/lab/known"
 )
 
@@ -226,7 +229,6 @@ func TestAnEarlierReleasesStoreWithoutResultsShowsItsGroupByItsKeys(t *testing.T
 }
 
 func TestAnEarlierReleasesArchiveOfAnotherLogIsRefused(t *testing.T) {
-	known.Bug(t, 415).FailsWith("has taken the other log's archive")
 	const relay = "relay-0"
 	l := newLineage(t, cluster.Shape{Relays: 1})
 	l.store("sequencer-0", relay)
@@ -236,10 +238,82 @@ func TestAnEarlierReleasesArchiveOfAnotherLogIsRefused(t *testing.T) {
 	l.must(own.RemoveAll(nodetest.Dir + "/relay"))
 	l.layOver(old, own, "relay")
 	l.unmark(own, "relay")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	if err := l.serve(ctx, relay, own); err == nil || !strings.Contains(err.Error(), "another log") {
-		t.Error("the relay has taken the other log's archive")
+	l.refuses(relay, own, "another log")
+
+	l.must(own.RemoveAll(nodetest.Dir + "/reached")) // so only the sequencers can tell
+	l.refuses(relay, own, "another log")
+}
+
+func TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog(t *testing.T) {
+	const name = "sequencer-0"
+	l := newLineage(t, cluster.Shape{Sequencers: 3})
+	l.store(l.sequencers...)
+	old := l.beginAnew()[name]
+	own := l.stop(name)[name]
+	l.must(own.RemoveAll(nodetest.Dir + "/relay"))
+	l.layOver(old, own, "relay")
+	l.unmark(own, "relay")
+	l.refuses(name, own, "another log")
+}
+
+func TestAnEarlierReleasesArchiveIsTakenOnceASequencerHasSpoken(t *testing.T) {
+	const relay = "relay-0"
+	l := newLineage(t, cluster.Shape{Relays: 1})
+	l.store("sequencer-0", relay)
+	disks := l.stop(relay, "sequencer-0")
+	l.unmark(disks[relay], "relay")
+	l.unmark(disks["sequencer-0"], "relay")
+	l.must(disks[relay].RemoveAll(nodetest.Dir + "/reached"))
+	l.putBack(map[string]vfs.FS{relay: disks[relay]})
+	l.says("waiting for a sequencer to say", relay)
+	l.putBack(map[string]vfs.FS{"sequencer-0": disks["sequencer-0"]})
+	l.says("", relay, "sequencer-0")
+}
+
+// withIdleStore stops two groups' first hosts. It returns the first one's folder with the other's store, as an earlier release leaves that of an idle group.
+func withIdleStore(l *lineage, name, other string) vfs.FS {
+	disks := l.stop(name, other)
+	s, err := store.Open(disks[other], nodetest.Dir+"/state", store.Options{})
+	l.must(err)
+	l.must(errors.Join(s.Prune(entry.Forever), s.Close(), disks[name].RemoveAll(nodetest.Dir+"/state")))
+	l.unmark(disks[other], "state")
+	l.layOver(disks[other], disks[name], "state")
+	return disks[name]
+}
+
+func TestAHostWaitsForTheLogsWordOnAnotherGroupsStore(t *testing.T) {
+	const name = "host-0-0"
+	r := hosttest.New(t, 2, 600)
+	r.Run(10)
+	r.Check()
+	l := &lineage{Cluster: r.Cluster, t: t}
+	disk := withIdleStore(l, name, "host-1-0")
+	r.Stop("sequencer-0")
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	serving.Go(func() { l.refuses(name, disk, "another group") })
+	r.Until("the host has asked in vain", func() bool {
+		health, err := protocol.Health.Call(t.Context(), r.Operator.Member(name).Peer, &protocol.None{})
+		return err == nil && strings.Contains(health.NotReady, "whether its store is its own")
+	})
+	r.Start("sequencer-0", sequencer.Run)
+}
+
+func TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused(t *testing.T) {
+	known.Bug(t, 415).FailsWith("has taken the other group's store")
+	const name = "host-0-0"
+	r := hosttest.NewWithEmpty(t, 2, 1, 600)
+	r.Run(10)
+	r.Check()
+	l := &lineage{Cluster: r.Cluster, t: t}
+	r.SetFS(name, withIdleStore(l, name, "host-2-0"))
+	var refused atomic.Bool
+	env := r.Start(name, func(ctx context.Context, env *node.Env) error {
+		refused.Store(strings.Contains(fmt.Sprint(host.Run(ctx, env)), "another group"))
+		return nil
+	})
+	if r.Until("the host refuses the store, or takes it", func() bool { return refused.Load() || env.HasOwnerMarks("state") }); !refused.Load() {
+		t.Error("the host has taken the other group's store")
 	}
 }
 
