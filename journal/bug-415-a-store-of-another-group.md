@@ -30,11 +30,13 @@ Both tests fail without that.
 
 ## The third fix: archives, and no store on trust
 - **A host waited 10 s for the log's word, and then took the store.** It now waits until it has that word. Only a store without marks that has no key of its own, or is of an earlier log, needs it.
+- **Half of the check against a recovery's end had never worked.** Hosts may not ask for blocks, and the refusal passed for silence. The wait showed that: replicas hung after a recovery. The host now asks for the entry.
+- **That check would then refuse an honest copy after two recoveries,** if the snapshot's host had heard of more positions than both logs have made. It is left out for a copy that the host has just taken from a replica.
 - **An earlier release's archive of another log** passed for proof that the log had gone back, and stopped the log. Tenures are random, so the relay now compares those before it shows the archive to anybody (`relay/owner.go`).
   The proof in its own folder nearly always decides that, so an upgrade waits for nobody. Otherwise it asks the sequencers for the tenure with which the log began, or went on after its last recovery.
   A later batch would not do: that also differs when the log has really gone back, and the archive must then be heard. A relay waits for an answer. A sequencer asks once, for up to 2 s, since all of them may be asking.
 
-`TestAHostWaitsForTheLogsWordOnAnotherGroupsStore`, `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` and `TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog` fail without that.
+`TestAHostWaitsForTheLogsWordOnAnotherGroupsStore`, `TestALostLogsStoreIsRefusedThoughTheNewLogHasPassedIt`, `TestAnOldSnapshotServesAllReplicasAfterTwoRecoveries`, `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` and `TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog` fail without that.
 
 ## What is left
 - Another group's store passes if it has no keys, or if its first key was ever moved. `TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused` is expected to fail.

@@ -51,9 +51,12 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next := *b.Cluster
+		for _, folder := range logs {
+			options.Logs = append(options.Logs, backup.NodeFolder{FS: vfs.Default, Dir: folder})
+		}
+		next := *b.WithNewestNodes(options.Logs)
 		if machinesFile != "" {
-			if next.Nodes, err = placeAgain(b.Cluster, machinesFile, ports); err != nil {
+			if next.Nodes, err = placeAgain(&next, machinesFile, ports); err != nil {
 				return err
 			}
 			options.Nodes = next.Nodes
@@ -67,9 +70,6 @@ func recoverCommand() *cobra.Command {
 				store = objects.WithDeadlines(store)
 			}
 			options.Stores = append(options.Stores, store)
-		}
-		for _, folder := range logs {
-			options.Logs = append(options.Logs, backup.NodeFolder{FS: vfs.Default, Dir: folder})
 		}
 		path, unfinished := filepath.Join(out, cluster.FileName), filepath.Join(out, unfinishedFile)
 		if _, err := os.Stat(unfinished); err == nil { // these two are an interrupted run's
@@ -154,6 +154,9 @@ func printRecovery(r *backup.Recovery, from, out string) {
 	}
 	for _, gap := range r.Gaps {
 		fmt.Printf("History lacks blocks %d to %d. No state is lost with them, but put their segments back, or drop them.\n", gap.First, gap.Last)
+	}
+	if r.NodesFrom != "" {
+		fmt.Printf("Nodes were changed after the backup last saved their list, so the new network goes by that of %s.\n", r.NodesFrom)
 	}
 	for _, g := range r.NewGroups {
 		fmt.Printf("Group %d was added after the backup last saved the list of nodes. Its hosts are laid out beside those of group 0.\n", g)

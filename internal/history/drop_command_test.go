@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +19,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/historyadmin"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 func TestTheCommandDropsOnlyWhatNothingNeeds(t *testing.T) {
@@ -80,9 +83,9 @@ func TestTheCommandDropsOnlyWhatNothingNeeds(t *testing.T) {
 }
 
 // claimStock puts in a host's place a node that only describes its store.
-func (n *network) claimStock(name string, stock protocol.StockReply) {
+func (n *network) claimStock(name string, stock protocol.StockReply) *node.Env {
 	n.Stop(name)
-	n.Start(name, func(ctx context.Context, env *node.Env) error {
+	return n.Start(name, func(ctx context.Context, env *node.Env) error {
 		protocol.Stock.Handle(env.Server, func(context.Context, *protocol.StockRequest) (*protocol.StockReply, error) { return &stock, nil })
 		protocol.Scrub.Handle(env.Server, func(context.Context, *protocol.ScrubState) (*protocol.ScrubState, error) {
 			return &protocol.ScrubState{Whole: true}, nil
@@ -99,7 +102,7 @@ func TestTheCommandKeepsWhatAnArchiveHostMayBeBuiltFrom(t *testing.T) {
 	n.until("the relay prunes it", func() bool { return !n.relayHas(last) })
 	expect := func(words string, stock protocol.StockReply) {
 		stock.Stored = entry.Forever
-		n.claimStock("host-0-0", stock)
+		n.claimStock("host-0-0", stock).SetReady()
 		var err error
 		n.until("the command succeeds, or says "+words, func() bool {
 			_, err = historyadmin.Drop(t.Context(), n.operator, 2, nil, t.Output())
@@ -135,5 +138,43 @@ func TestTheCommandNamesTheGroupThatABackupLacks(t *testing.T) {
 	})
 	if want := fmt.Sprintf("no usable snapshot of group %d", lacked); !strings.Contains(said.String(), want) {
 		t.Errorf("it said %q, want %q", &said, want)
+	}
+}
+
+// The host is added while the command waits for another archive host to read its store through.
+func TestADropStopsForAnArchiveHostThatIsAddedMeanwhile(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{}, "host-0-0")
+	edge := n.edgeAfter(n.trade())
+	late := cluster.Node{Name: "archive-1", Role: cluster.Host, Group: 1, Archive: true, Addr: "127.0.0.1:1", Ops: "127.0.0.1:2"}
+	add := sync.OnceValue(func() error {
+		_, _, err := peers.AskLeader(t.Context(), n.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: []cluster.Node{late}})
+		return err
+	})
+	var asked atomic.Bool
+	protocol.Scrub.Handle(n.envs["host-0-0"].Server, func(context.Context, *protocol.ScrubState) (*protocol.ScrubState, error) {
+		asked.Store(true)
+		return &protocol.ScrubState{Whole: true}, add()
+	})
+	n.until("the command has had the archive read", func() bool {
+		_, _ = historyadmin.Drop(t.Context(), n.operator, edge, nil, t.Output()) // the store tells
+		return asked.Load()
+	})
+	if n.must(add()); n.sealed().Dropped {
+		t.Error("history was dropped, though the new archive host has yet to be built from it")
+	}
+}
+
+// While a replica is ahead of it, such a host has not tried the log, and so is not stranded.
+func TestADropWaitsForAnArchiveHostThatIsBeingBuilt(t *testing.T) {
+	n := start(t, 1, cluster.HistorySettings{}, "host-0-0")
+	edge := n.edgeAfter(n.trade())
+	n.claimStock("host-0-0", protocol.StockReply{Stored: 1}).SetNotReady("building its archive from history")
+	var err error
+	n.until("the command succeeds, or gives that reason", func() bool {
+		_, err = historyadmin.Drop(t.Context(), n.operator, edge, nil, t.Output())
+		return err == nil || strings.Contains(err.Error(), "building its archive")
+	})
+	if err == nil {
+		t.Error("the drop was not refused")
 	}
 }

@@ -69,7 +69,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	} else if err != nil {
 		return err
 	}
-	if err := h.claim(ctx, s); err != nil {
+	if err := h.claim(ctx, s, copied); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	if _, started := s.Position(); !started {

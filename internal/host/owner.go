@@ -17,11 +17,13 @@ import (
 )
 
 // claim refuses another's store. A snapshot has no mark of its log, and an earlier release's store has none at all, so it also goes by the content.
-func (h *host) claim(ctx context.Context, s *store.Store) error {
+// If the store has just been copied, the replica that gave it vouches for its log.
+func (h *host) claim(ctx context.Context, s *store.Store, copied bool) error {
 	roster, _ := h.env.Roster()
 	log := s.Reached().Log
 	continued := slices.ContainsFunc(roster.Past, func(past protocol.PastLog) bool { return past.Log == log }) // a restore leaves the proof as it was
-	if log != 0 && log != roster.Log && (!continued || !h.env.HasLogMark(StateFolder) && h.passesRecovery(ctx, s)) {
+	vouched := copied || h.env.HasLogMark(StateFolder)
+	if log != 0 && log != roster.Log && (!continued || !vouched && h.passesRecovery(ctx, s)) {
 		return node.NotOwn(h.path(StateFolder), "log", fmt.Sprintf("%016x", log), fmt.Sprintf("%016x", roster.Log))
 	}
 	if !h.env.HasOwnerMarks(StateFolder) {
@@ -71,11 +73,11 @@ func (h *host) passesRecovery(ctx context.Context, s *store.Store) bool {
 		if passes = err == nil && head.Position < end; passes || err != nil {
 			return err
 		}
-		block, _, err := peers.AskLog(ctx, h.env.Network, protocol.Block, &protocol.BlockRequest{At: end, Open: true}, peers.Patience)
+		reply, _, err := peers.AskLog(ctx, h.env.Network, protocol.Entries, &protocol.EntriesRequest{Positions: []entry.Position{end}}, peers.Patience)
 		if isGone := rpc.CodeOf(err) == rpc.Pruned && !peers.IsHistoryAway(err); isGone { // then nobody can tell
 			return nil
 		}
-		passes = err == nil && s.Reached().Time != 0 && block.Time > s.Reached().Time
+		passes = err == nil && s.Reached().Time != 0 && reply.Entries[0].Time > s.Reached().Time
 		return err
 	})
 	return passes

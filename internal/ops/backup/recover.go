@@ -57,6 +57,8 @@ type Recovery struct {
 	// Nodes are the recovered network's. NewGroups were added after the list was last saved, so the recovery has laid out their hosts.
 	Nodes     []cluster.Node
 	NewGroups []entry.Group
+	// NodesFrom is the survivor that had a newer list of nodes than the backup, if any had.
+	NodesFrom string
 	// Overruled are the positions whose clients were given a wrong receipt. They now have the right one.
 	Overruled []entry.Position
 	// Quarantined are the nodes that stay in quarantine.
@@ -104,6 +106,9 @@ type recovery struct {
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 	heard     []protocol.Proof          // of those hosts
 
+	listed   *cluster.File // see newestList
+	listedBy string
+
 	quarantines quarantinesByLog
 	overruled   []entry.Position // by any of its plans
 	unchecked   entry.Position   // the first that any of them has sealed on its own word
@@ -138,13 +143,15 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(b.checkGroups(), b.checkStopped(ctx)); err != nil {
+	listed, listedBy := b.newestList(id, options.Logs)
+	if err := errors.Join(b.checkGroups(), checkStopped(ctx, listed)); err != nil {
 		return nil, err
 	}
 	if err := b.mendTeams(ctx); err != nil {
 		return nil, err
 	}
 	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}, unchecked: entry.Forever, doubtful: entry.Forever}
+	r.listed, r.listedBy = listed, listedBy
 	defer r.close()
 	if err := r.open(ctx, id); err != nil {
 		return nil, err
@@ -429,10 +436,11 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		return nil, err
 	}
 	if r.Nodes = p.Nodes; r.Nodes == nil {
-		r.Nodes = p.Cluster.Nodes
+		r.Nodes = p.listed.Nodes
 	}
+	file.Version, r.NodesFrom = p.listed.Version, p.listedBy
 	r.Nodes, r.NewGroups = withHostsFor(p.groups(), r.Nodes)
-	if file.History != p.Cluster.History || !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
+	if file.History != p.Cluster.History || file.Version != p.Cluster.Version || !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
 		p.Cluster = new(file)
 		file.Nodes = r.Nodes
 		err = p.saveCluster(&file)
@@ -460,10 +468,10 @@ func (id identity) takeOver(ctx context.Context, store objects.Store) error {
 }
 
 // checkStopped fails if a node that could extend the old log or its history may still run.
-func (b *Backup) checkStopped(ctx context.Context) error {
+func checkStopped(ctx context.Context, file *cluster.File) error {
 	var probes errgroup.Group
-	for _, n := range slices.Concat(b.Cluster.WithRole(cluster.Sequencer), b.Cluster.WithRole(cluster.History)) {
-		probes.Go(func() error { return node.CheckStopped(ctx, b.Cluster, n) })
+	for _, n := range slices.Concat(file.WithRole(cluster.Sequencer), file.WithRole(cluster.History)) {
+		probes.Go(func() error { return node.CheckStopped(ctx, file, n) })
 	}
 	if err := probes.Wait(); err != nil {
 		return fmt.Errorf("%w: stop the old network first. Nothing was changed", err)

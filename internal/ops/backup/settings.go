@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -98,6 +99,43 @@ func (b *Backup) saveCluster(file *cluster.File) error {
 		return err
 	}
 	return b.root().in(cluster.FileName).writeTwice(func(f folder) error { return f.writeJSON(file) })
+}
+
+// WithNewestNodes returns the cluster file from which a recovery with these survivors begins.
+func (b *Backup) WithNewestNodes(survivors []NodeFolder) *cluster.File {
+	id, _ := b.identity() // the recovery reports that
+	file, _ := b.newestList(id, survivors)
+	return file
+}
+
+// newestList returns the backup's cluster file with any newer list of nodes that a survivor has, and that survivor's folder.
+// On an old list the new network would lack the nodes that were added since, and wait for machines that are gone.
+func (b *Backup) newestList(id identity, survivors []NodeFolder) (file *cluster.File, from string) {
+	file = b.Cluster
+	for _, given := range survivors {
+		folders, _ := nodeFolders(folder{given.FS, given.Dir}) // the recovery reports that
+		for _, f := range folders {
+			roster := node.RosterOfFolder(node.Config{Cluster: b.Cluster, FS: f.fs, Dir: f.path, Log: b.Log})
+			if roster == nil || roster.Version <= file.Version {
+				continue
+			}
+			isCurrent := roster.Log == id.Log || id.Former != nil && roster.Log == id.Former.Log
+			newer := *b.Cluster
+			newer.Version, newer.Nodes = roster.Version, slices.Clone(roster.Nodes)
+			for i, n := range newer.Nodes {
+				if saved, err := b.Cluster.Node(n.Name); err == nil && saved.Addr == n.Addr {
+					newer.Nodes[i].RPC = saved.RPC // see withServedPorts
+				}
+			}
+			if newer.Validate() != nil { // another node may have such a port now
+				newer.Nodes = roster.Nodes
+			}
+			if isCurrent && newer.Validate() == nil {
+				file, from = &newer, f.path
+			}
+		}
+	}
+	return file, from
 }
 
 // checkGroups refuses a cluster file that has a host in another group than the network had. No host ever changes its group.

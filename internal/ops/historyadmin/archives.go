@@ -15,9 +15,9 @@ import (
 )
 
 // checkArchive refuses while history may be the only source of old state that an archive host should have.
-func checkArchive(ctx context.Context, net *peers.Network, name string, stock *protocol.StockReply) error {
+func checkArchive(ctx context.Context, net *peers.Network, name string, state *protocol.HealthReply, stock *protocol.StockReply) error {
 	switch {
-	case stock == nil:
+	case state == nil || stock == nil:
 		return fmt.Errorf("the archive host %s does not say how far it is: start it, or remove it", name)
 	case stock.Damaged:
 		return fmt.Errorf("the archive host %s has a damaged store: wait until it is ready, or remove it", name)
@@ -28,6 +28,28 @@ func checkArchive(ctx context.Context, net *peers.Network, name string, stock *p
 			"empty its disk and wait until it is ready, or remove it", name, stock.Oldest)
 	case stock.Stranded && !isGone(ctx, net, stock.Stored+1): // otherwise no later block is of use to it
 		return fmt.Errorf("the archive host %s is still reading history: wait until it is ready", name)
+	case state.NotReady != "" && !isGone(ctx, net, stock.Stored+1): // only a host that follows the log tells the relays where it would restart
+		return fmt.Errorf("the archive host %s says %q: wait until it is ready", name, state.NotReady)
+	}
+	return nil
+}
+
+func archivesOf(net *peers.Network) []*peers.Member {
+	return slices.DeleteFunc(slices.Clone(net.WithRole(cluster.Host)), func(m *peers.Member) bool { return !m.Archive })
+}
+
+// checkNoNewArchive comes last before a drop. The other checks may have taken hours, and know only the nodes that there were at their start.
+func checkNoNewArchive(ctx context.Context, net *peers.Network) error {
+	checked := archivesOf(net)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := net.UpdateNodes(ctx); err != nil {
+		return fmt.Errorf("asking the sequencers: %w", err)
+	}
+	for _, m := range archivesOf(net) {
+		if !slices.ContainsFunc(checked, func(old *peers.Member) bool { return old.Name == m.Name }) {
+			return fmt.Errorf("the archive host %s has been added meanwhile: wait until it is ready", m.Name)
+		}
 	}
 	return nil
 }
@@ -35,7 +57,7 @@ func checkArchive(ctx context.Context, net *peers.Network, name string, stock *p
 // scrubArchives has all archive hosts read their stores, since their own scrubs may be days behind.
 // Once history's start is dropped, it could mend none of them anyway.
 func scrubArchives(ctx context.Context, net *peers.Network, out io.Writer) error {
-	archives := slices.DeleteFunc(slices.Clone(net.WithRole(cluster.Host)), func(m *peers.Member) bool { return !m.Archive })
+	archives := archivesOf(net)
 	if len(archives) == 0 || isStartDropped(ctx, net) {
 		return nil
 	}

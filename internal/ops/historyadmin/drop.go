@@ -23,7 +23,9 @@ const patience = 10 * time.Second
 func Drop(ctx context.Context, net *peers.Network, before uint64, backups []*backup.Backup, out io.Writer) (uint64, error) {
 	first, by, err := firstNeeded(ctx, net, before, backups)
 	if err == nil && min(first, before) > 1 {
-		err = scrubArchives(ctx, net, out)
+		if err = scrubArchives(ctx, net, out); err == nil {
+			err = checkNoNewArchive(ctx, net)
+		}
 	}
 	if err != nil {
 		return 0, fmt.Errorf("refused, and nothing was dropped: %w", err)

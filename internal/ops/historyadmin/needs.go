@@ -86,11 +86,12 @@ func historysEnd(ctx context.Context, net *peers.Network) (uint64, error) {
 func hostsNeeds(ctx context.Context, net *peers.Network) (needs []need, _ error) {
 	follows := make([]bool, net.Groups())
 	hosts := net.WithRole(cluster.Host)
+	states := health.AskAll(archivesOf(net), protocol.Health, &protocol.None{})
 	stocks := health.AskAll(hosts, protocol.Stock, &protocol.StockRequest{At: entry.Forever})
 	for _, m := range hosts {
 		stock := stocks[m.Name]
 		if m.Archive {
-			if err := checkArchive(ctx, net, m.Name, stock); err != nil {
+			if err := checkArchive(ctx, net, m.Name, states[m.Name], stock); err != nil {
 				return nil, err
 			}
 		}
