@@ -31,6 +31,8 @@ All five passed, so there was nothing to trace. One run each does not prove that
 
 At the same commit `three-sequencers` ran with seed 5 and only the cores varied. On two it passed. On one it broke L1 and O4 (5.5 s), L5 (36 s) and S5 (30 s), and gave no wrong answer.
 
+[A later check](checks-of-version-3.md) sampled the cores during such failures, and found that a backlog also wastes work.
+
 ## Test
 The backlog on one key has since been bounded: see bug 288. `TestTheBoundsOnWaitsHoldOnOneCore` is expected to fail. No test shows the waits whose cause was not traced.
 

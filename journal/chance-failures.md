@@ -70,14 +70,17 @@ With passing switched off, 8 and 0 batches were unanswered, against 26 and 12. S
 
 | Failure | What was tried |
 |---|---|
-| `links`, `lanes` and `ranges` with seed 4402, and `restore` and `sleepers` with 4401, in [the check of version 2](checks-of-version-2.md) | Each ran once on four cores of its own, without `-strict`, and passed. The longest waits of the kinds that had failed were 1.7, 1.4, 0.5, 0.5 and 0.4 s. That points to the machine, but the code has changed too, so **no cause is shown** |
-| The other scenarios of seeds 4402, 211, 83 and 41, and `promises.sh loopback` | Not run again |
+| `lanes` with seeds 83 and 4402 | [Bug 503](bug-503-a-lane-without-hosts-stays-named.md), which seed 7301 showed again. For 4402 only the promise and the length of the waits are known, and they fit |
+| `standstill` with seeds 41, 83 and 4402 | Bug 302. It [fails again](checks-of-version-3.md#backlogs) on four cores, with seed 41 also in the first release |
+| `restore` and `sleepers` with seed 4401, in [the check of version 2](checks-of-version-2.md) | Each has passed twice since. Beside the first release, their backlogs lasted 7.0 s for 4.2, and 5.2 s for 4.0. So they are nearer to their bounds than they were, but **no cause is shown** |
+| `links` and `ranges` with seed 4402 | Each passed with that seed, and with 7301. **No cause is shown** |
+| The other scenarios of seeds 4402, 211 and 83, and `promises.sh loopback` | Not run again with those seeds. With [seed 7301](checks-of-version-3.md), `history`, `replace`, `torrents` and `overload` broke the same promises as then, while their cores were full, stolen or shared |
 | R4, twice beside the abuser | It fits bug 352, a mistake of the judge's. Without the records that can't be shown |
 | One payment of 935 was refused | It fits bug 180, which has since been shown and fixed |
 | `TestFiltersGoOnIfAGatewayIsKilledInPollsAndStartsAgainBehindACut` | It passed 9 disturbed runs |
 | Three voids after 300 creations that each followed another nonce | Such nonces go to the lane, so it fits bug 282, which is fixed. Not run again |
 | Simulated seeds 9728 and 24, and the waits of early builds | Not tried: those seeds give other runs now, and those builds are gone |
-| `TestIndexers`, `TestADappBesideAStranger` and `TestRandomFaultsBesideTheAbuser` fail on busy cores | Each has eight cores to itself |
+| `TestIndexers`, `TestADappBesideAStranger` and `TestRandomFaultsBesideTheAbuser` fail on busy cores | Each has eight cores to itself. The scenarios with the abuser have since failed in [two ways](checks-of-version-3.md#the-failures) that the last is open to: 40,000 events must reach each subscription in 5 s, and huge pages can hold up a gateway. Its own failure left no record |
 | `TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery` met its hard case only by chance | A second case deletes the indexes that cover the segment, and passes |
 
 ## Cores
@@ -113,5 +116,7 @@ Each ran on a fresh clone, on 32 cores that other work was using too.
 | | | `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer` | See above |
 | | | Four tests of `lab/promises`, for waits of up to 10 s | The load average was over 100, and the judge found the machine too busy for part of each run. On cores of their own, the four passed 25 runs of 25. No cause in the code was shown |
 | `3454e00c` | 27 min | `TestSequencersRebootInTurnWhileAMinorityIsDead` | A gap in the fix of [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md). The test is now marked |
+| `c2f7ea0e` | A partial run | None | Only the lint and the slow tests ran: 290 passed, and 11 skipped |
+| `c2f7ea0e` | 1,609 s | None | |
 
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised. A fourth read the later changes and rejected five. Four were mended, and the fifth is that of the cores.
