@@ -57,8 +57,18 @@ func TestFollowersTakeWhateverTheLeaderDoes(t *testing.T) {
 func TestOrphansComeInPages(t *testing.T) {
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	const count = limits.FrameBytes/limits.TxBytes + 10
-	if _, _, err := g.gateway.Submit(g.patiently(), largeSubmissions(0, count)); err != nil {
-		t.Fatal(err)
+	for request := largeSubmissions(0, count); len(request.Submissions) > 0; {
+		reply, _, err := g.gateway.Submit(g.patiently(), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		again := &protocol.SubmitRequest{Gateway: request.Gateway}
+		for i, a := range reply.Admissions {
+			if a.Status == protocol.BlockFull {
+				again.Submissions = append(again.Submissions, request.Submissions[i])
+			}
+		}
+		request = again
 	}
 	for adopted := 0; adopted < count; {
 		page, _, err := peers.AskLeader(g.patiently(), g.gateway, protocol.Orphans, &protocol.OrphansRequest{})
