@@ -41,5 +41,13 @@ A tester found [bug 211](bug-211-a-lone-slow-leader-keeps-the-lead.md) in this f
 
 Only read: no read relies on time, and a filter's lease counts blocks. No older leader was tried. `TestALargeRecordIsSavedOverSlowLinks` fails without the fix.
 
-## Still open
-A follower passes on no gateway's calls, so a gateway that reaches only followers stays cut off unless the lead moves. `TestAGatewayThatReachesOnlyFollowersIsServed` is expected to fail. No fix was tried.
+## A gateway that reaches only followers
+It stayed cut off unless the lead moved, and no leader suits gateways that each lack another link.
+
+**Fix** (`peers/detour.go`, `sequencer/detour.go`). Once a sequencer has answered no hail for 4 s, the gateway has another sequencer carry the bytes of a connection to it. Calls for the leader take that *detour* until a hail is answered again.
+TLS runs from end to end, so the leader checks the gateway's certificate, proof and place on the list as before. Hails stay direct, so the lead still moves where that helps.
+To pass on single calls instead would have needed a way for a sequencer to speak as a gateway, in every method.
+
+**Tests.** `TestAGatewayThatReachesOnlyFollowersIsServed` has lost its mark. It now waits a minute for a receipt, and not 10 s, which would assert a speed. `TestADetourOutlastsTheSequencerThatCarriesIt` has large transactions, and kills the followers in turn.
+
+**Cost.** One more method, which an earlier release refuses. While a sequencer is down, each gateway has another dial it up to four times a second. A detour has one write and one read under way; its speed was not measured. Lanes take none, since the log names another lane.

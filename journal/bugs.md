@@ -176,7 +176,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [169](bug-169-a-new-groups-lost-snapshot.md) | A recovery left a new group's lost snapshot in use | fixed |
 | [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
-| [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed, but for a gateway that reaches only followers: [known issue](../docs/known-issues.md) |
+| [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
 | [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed, but for an old certificate at a node that hears nobody |
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | closed without a change of code: rolling restarts replace the authority |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |

@@ -143,6 +143,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.servePledges()
 	s.serveProofs()
 	s.serveHails()
+	s.serveDetours()
 	s.serveLinks()
 	s.serveOperator()
 	s.serveTime()

@@ -63,7 +63,7 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 // would send a slow leader the request again, and wait twice for a frozen one.
 func askWhileLeader[Request, Reply any](ctx context.Context, n *Network, m *Member, method *rpc.Method[Request, Reply], request *Request, sent func()) (*Reply, error) {
 	answers := make(chan func() (*Reply, error), 1)
-	method.Go(m.Peer, request, func(reply *Reply, err error) { answers <- func() (*Reply, error) { return reply, err } })
+	method.Go(m.asLeader(), request, func(reply *Reply, err error) { answers <- func() (*Reply, error) { return reply, err } })
 	sent()
 	timer := time.NewTimer(leaderPatience)
 	defer timer.Stop()
@@ -88,7 +88,7 @@ func askWhileLeader[Request, Reply any](ctx context.Context, n *Network, m *Memb
 func (n *Network) seekLeader(silent *Member) {
 	for _, m := range n.WithRole(cluster.Sequencer) {
 		if m != silent && !m.sought.Swap(true) {
-			protocol.Latest.Go(m.Peer, &protocol.None{}, func(_ *protocol.Head, err error) {
+			protocol.Latest.Go(m.asLeader(), &protocol.None{}, func(_ *protocol.Head, err error) {
 				if err == nil {
 					n.leader.Store(m)
 				}

@@ -31,6 +31,9 @@ type Member struct {
 	sought       atomic.Bool  // it is being asked whether it leads
 	demotedUntil atomic.Int64 // on the clock of now
 	failing      atomic.Bool  // its last answer was an error
+
+	detour      atomic.Pointer[rpc.Peer] // nil unless only that has answered lately
+	seeksDetour atomic.Bool
 }
 
 var started = time.Now().Add(-time.Hour)
@@ -158,6 +161,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	for name, m := range old.byName {
 		if d.byName[name] != m {
 			m.Peer.Close()
+			m.setDetour(nil)
 		}
 	}
 }

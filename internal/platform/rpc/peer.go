@@ -44,6 +44,7 @@ type Peer struct {
 	addr  string
 	tls   *tls.Config
 	hello hello
+	dial  func(context.Context) (net.Conn, error) // if not Dial
 
 	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
 	rejectedAt        atomic.Int64
@@ -79,6 +80,13 @@ func (p *Peer) SetTerms(terms Terms) { p.hello.terms = terms }
 // not hold up other calls. The caller closes it.
 func (p *Peer) Apart() *Peer {
 	return &Peer{Name: p.Name, Log: p.Log, Proof: p.Proof, Delay: p.Delay, addr: p.addr, tls: p.tls, hello: p.hello}
+}
+
+// Over is Apart, with connections that dial makes.
+func (p *Peer) Over(dial func(context.Context) (net.Conn, error)) *Peer {
+	apart := p.Apart()
+	apart.dial = dial
+	return apart
 }
 
 // Close fails all calls, open and future.
@@ -219,7 +227,11 @@ var Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 func (p *Peer) connect(ctx context.Context, l *link) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	raw, err := Dial(ctx, p.addr)
+	dial := p.dial
+	if dial == nil {
+		dial = func(ctx context.Context) (net.Conn, error) { return Dial(ctx, p.addr) }
+	}
+	raw, err := dial(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -100,7 +99,6 @@ func large() *types.Transaction {
 
 // Each gateway reaches a majority of the sequencers, so no change of leader serves them all.
 func TestAGatewayThatReachesOnlyFollowersIsServed(t *testing.T) {
-	known.Bug(t, 172).MayFailWith("gets no receipt")
 	shape := tiny
 	shape.Gateways = 3
 	n := start(t, devnet.Config{Shape: shape}, testnet.WithLinks)
@@ -108,8 +106,30 @@ func TestAGatewayThatReachesOnlyFollowersIsServed(t *testing.T) {
 		n.Links.Part([]string{fmt.Sprint("gateway-", i)}, []string{fmt.Sprint("sequencer-", i)})
 	}
 	for i := range 3 {
-		if _, err := n.sendUntil(i, 10*time.Second, counterCall(i, 0)); err != nil {
+		if _, err := n.sendUntil(i, time.Minute, counterCall(i, 0)); err != nil {
 			t.Fatalf("gateway-%d gets no receipt: %v", i, err)
 		}
+	}
+}
+
+// With five sequencers, each restart leaves a quorum. Whichever leads, one gateway needs a detour.
+func TestADetourOutlastsTheSequencerThatCarriesIt(t *testing.T) {
+	const size = 5
+	shape := tinyWith(size)
+	shape.Gateways = size
+	n := start(t, devnet.Config{Shape: shape}, testnet.WithLinks)
+	for i := range size {
+		n.Links.Part([]string{fmt.Sprint("gateway-", i)}, []string{fmt.Sprint("sequencer-", i)})
+	}
+	_, followers := n.roles()
+	for _, name := range followers {
+		n.Do(launch.Kill, name)
+		for i := range size {
+			if _, err := n.sendUntil(i, time.Minute, large()); err != nil {
+				t.Fatalf("without %s, gateway-%d gets no receipt: %v", name, i, err)
+			}
+		}
+		n.Do(launch.Start, name)
+		n.AwaitReady(name)
 	}
 }
