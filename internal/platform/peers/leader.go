@@ -19,6 +19,8 @@ const (
 	leaderPatience = 100 * time.Millisecond
 	seekInterval   = 15 * time.Millisecond
 	leaderPause    = 5 * time.Millisecond
+	// A request of over largeBytes is sent again only to a sequencer that has just answered as the leader.
+	largeBytes = 8 << 10
 )
 
 // AskLeader calls sequencers in turn until the leader answers or the context
@@ -30,13 +32,18 @@ func AskLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 
 // askLeader calls sent each time that a copy of the request has left.
 func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.Method[Request, Reply], request *Request, sent func()) (reply *Reply, ambiguous bool, err error) {
-	for {
+	for first := true; ; first = false {
 		sequencers, guess := n.WithRole(cluster.Sequencer), n.leader.Load()
 		if len(sequencers) == 0 {
 			return nil, ambiguous, rpc.Errorf(rpc.NotReady, "there is no sequencer")
 		}
 		i := max(slices.Index(sequencers, guess), 0)
-		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
+		if err = nil; !first && isLarge(request) {
+			err = probeLeader(ctx, n, sequencers[i])
+		}
+		if err == nil {
+			reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
+		}
 		switch rpc.CodeOf(err) {
 		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
 			n.search.over.Store(true)
@@ -57,6 +64,20 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 			return nil, ambiguous, fmt.Errorf("no sequencer leads: %w (%v)", ctx.Err(), err)
 		}
 	}
+}
+
+func isLarge(request any) bool {
+	sized, ok := request.(interface{ Msgsize() int })
+	return ok && sized.Msgsize() > largeBytes
+}
+
+// probeLeader fails unless m may take a request. Copies of a large one would fill the very links that the sequencers need to elect a leader.
+func probeLeader(ctx context.Context, n *Network, m *Member) error {
+	_, err := askWhileLeader(ctx, n, m, protocol.Latest, new(protocol.None), func() {})
+	if code := rpc.CodeOf(err); code == rpc.NotLeader || code == rpc.Unreachable || ctx.Err() != nil {
+		return err
+	}
+	return nil
 }
 
 // askWhileLeader waits for m's answer until another seems to lead. A time-out

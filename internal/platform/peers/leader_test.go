@@ -61,3 +61,25 @@ func TestLatestNeitherWaitsForAnEarlierCallNorSharesItsAnswer(t *testing.T) {
 		t.Errorf("got %v and %v", early, late)
 	}
 }
+
+func TestALargeRequestIsNotSentRoundDuringAnElection(t *testing.T) {
+	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
+	var calls, copies atomic.Int32
+	for i, env := range c.StartAll(cluster.Sequencer, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }) {
+		refusal := func() error {
+			if calls.Add(1) > 60 && i == 2 {
+				return nil
+			}
+			return rpc.Errorf(rpc.NotLeader, "not me")
+		}
+		protocol.Latest.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.Head, error) { return new(protocol.Head), refusal() })
+		protocol.Submit.Handle(env.Server, func(context.Context, *protocol.SubmitRequest) (*protocol.SubmitReply, error) {
+			copies.Add(1)
+			return new(protocol.SubmitReply), refusal()
+		})
+	}
+	large := &protocol.SubmitRequest{Code: [][]byte{make([]byte, 120_000)}}
+	if _, _, err := peers.AskLeader(t.Context(), c.Dial("gateway-0"), protocol.Submit, large); err != nil || copies.Load() > 2 {
+		t.Errorf("%d copies were sent: %v", copies.Load(), err)
+	}
+}
