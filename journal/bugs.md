@@ -467,6 +467,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [508](bug-508-a-drop-outran-an-archive.md) | A drop went ahead while an archive host was being built | fixed |
 | [509](bug-509-a-drop-missed-a-new-archive.md) | A drop missed an archive host that was added while it ran | fixed |
 | [510](bug-510-a-recovery-on-an-old-list.md) | A recovery ignored the survivors' newer list of nodes | fixed |
+| [511](bug-511-a-large-record-in-a-shared-queue.md) | One large transaction stalls the log if each sequencer has one slow queue | narrowed: [known issue](../docs/known-issues.md) |
+| [514](bug-514-a-memo-was-swept.md) | Another network deleted a running sequencer's memo | fixed |
 
 ## Earlier bugs
 

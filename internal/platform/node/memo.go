@@ -13,14 +13,15 @@ import (
 // A Memo is a small value that outlasts a node's process, but not its machine's power. No copy of a disk includes it.
 // It may be lost at any time, and a nil one keeps nothing. But Load never gives a value that Save has replaced.
 type Memo struct {
-	file      *os.File
-	dir, boot string
+	file              *os.File
+	dir, boot, mounts string
 }
 
 type memoContent struct {
-	Dir   string // the node's folder. Once that is gone, any node may delete the memo
-	Boot  string
-	Value any
+	Dir    string // the node's folder. Once that is gone, any node with the same Mounts may delete the memo
+	Boot   string
+	Mounts string `json:",omitempty"` // the mount namespace in which Dir counts
+	Value  any
 }
 
 // OpenMemo returns the node's memo, or nil if the machine has no place for one.
@@ -87,7 +88,7 @@ func (m *Memo) Save(value any) error {
 	if m == nil {
 		return nil
 	}
-	line, err := json.Marshal(memoContent{m.dir, m.boot, value})
+	line, err := json.Marshal(memoContent{m.dir, m.boot, m.mounts, value})
 	if err == nil {
 		_, err = m.file.WriteAt(fmt.Appendf(nil, "%s\n%s", line, checksum(line)), 0)
 	}

@@ -44,7 +44,13 @@ func openMemo(path, dir string) (*Memo, error) {
 		return nil, errors.Join(fmt.Errorf("a node of a copy of this network uses %s: %w", path, err), file.Close())
 	}
 	sweepMemos(strings.TrimSuffix(path, proofSuffix))
-	return &Memo{file, dir, string(boot)}, nil
+	return &Memo{file, dir, string(boot), ownMounts()}, nil
+}
+
+// ownMounts tells containers apart, which may share the memos and not see each other's folders.
+func ownMounts() string {
+	namespace, _ := os.Readlink("/proc/self/ns/mnt") // a system without namespaces has one view
+	return namespace
 }
 
 // openOwn opens a file in a folder that anybody may write to. It must be in memory, and nobody else's to change.
@@ -77,11 +83,14 @@ func sweepMemos(own string) {
 		}
 		var content memoContent
 		// A node's own folder may be gone only for a while, when its disk is replaced.
-		if strings.TrimSuffix(path, proofSuffix) != own && (&Memo{file: file}).read(&content) {
-			if _, err := os.Stat(filepath.Dir(content.Dir)); errors.Is(err, fs.ErrNotExist) {
-				os.Remove(path) // or the next start does
-			}
+		if strings.TrimSuffix(path, proofSuffix) != own && (&Memo{file: file}).read(&content) && content.isOfGoneNetwork() {
+			os.Remove(path) // or the next start does
 		}
 		file.Close()
 	}
+}
+
+func (c *memoContent) isOfGoneNetwork() bool {
+	_, err := os.Stat(filepath.Dir(c.Dir))
+	return errors.Is(err, fs.ErrNotExist) && (c.Mounts == "" || c.Mounts == ownMounts())
 }

@@ -59,3 +59,13 @@ func TestAMemoGivesOnlyWhatThisUserLastSavedSinceTheBoot(t *testing.T) {
 		t.Error("the memo of a network that is gone is left")
 	}
 }
+
+func TestTheMemoOfAnotherContainerIsNotSwept(t *testing.T) {
+	content := memoContent{Dir: filepath.Join(t.TempDir(), "unseen", "a"), Mounts: ownMounts()}
+	if !content.isOfGoneNetwork() {
+		t.Error("a memo stays, though its network's folder is gone")
+	}
+	if content.Mounts = "another"; content.isOfGoneNetwork() {
+		t.Error("a memo is swept by a node that could not see its folder")
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/lab/known"
 )
 
 // trickle has all that the leader sends wait behind a record that is arriving, for some ticks or until another leads.
@@ -230,4 +232,31 @@ func TestARecordIsSentOnceToAFollowerWhoseDiskIsSlow(t *testing.T) {
 		t.Errorf("it was sent %d times", copies)
 	}
 	w.progress(w.machines...)
+}
+
+// Where all that goes to a node shares one queue, other senders' records delay each message whole, so no part of it is seen to arrive.
+func TestTheLogGoesOnThoughEveryMessageQueuesForASecond(t *testing.T) {
+	known.Bug(t, 511).FailsWith("no record is saved")
+	w := newWorld(t, 1, 3)
+	w.roles()
+	var queued [100][]Message
+	var end uint64
+	for tick := range 6000 {
+		w.work()
+		for _, m := range w.machines {
+			m.Tick()
+			w.serve(m)
+		}
+		due := queued[tick%len(queued)]
+		queued[tick%len(queued)], w.flight = w.flight, nil
+		for _, message := range due {
+			w.deliver(message)
+		}
+		if tick == 1000 {
+			end = w.end
+		}
+	}
+	if w.end == end {
+		t.Error("no record is saved")
+	}
 }

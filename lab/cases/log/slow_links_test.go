@@ -4,6 +4,7 @@ package log_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -124,10 +125,9 @@ func TestADetourOutlastsTheSequencerThatCarriesIt(t *testing.T) {
 	_, followers := n.roles()
 	for _, name := range followers {
 		n.Do(launch.Kill, name)
-		for i := range size {
-			if _, err := n.sendUntil(i, time.Minute, large()); err != nil {
-				t.Fatalf("without %s, gateway-%d gets no receipt: %v", name, i, err)
-			}
+		i := slices.Index(n.Role(cluster.Sequencer), n.Leading())
+		if _, err := n.sendUntil(i, time.Minute, large()); err != nil {
+			t.Fatalf("without %s, gateway-%d gets no receipt: %v", name, i, err)
 		}
 		n.Do(launch.Start, name)
 		n.AwaitReady(name)
