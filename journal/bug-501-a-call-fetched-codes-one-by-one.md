@@ -15,6 +15,7 @@ Fetching the code of every hash that the call has read would not do. If the gate
 
 ## Test
 `TestACallDoesNotRunAgainForEachCodeThatItLacks` counted 2,005 runs without the fix, and allows 100. `TestACallWaitsForNothingThatItMeetsOnlyForLackOfCode` guards the rest.
+On real processes, the call of 18 s now took 0.8 s. Each ran once, on busy cores. `all-at-once` was not run again.
 
 ## Cost
 A call that lacks more than eight codes may fetch some that it does not need. A call that needs a new key or a contract's answer before each next code still runs once for each.

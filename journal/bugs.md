@@ -464,6 +464,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | open |
 | [504](bug-504-work-left-to-slow-hosts.md) | Nothing bounds the light work that one client leaves to slow hosts | open |
 | [505](bug-505-a-heavy-call-races-the-lane.md) | A heavy call of a busy contract races the lane | open |
+| [516](bug-516-code-fills-a-narrow-line.md) | On a narrow line, a gateway fetches code many times over | open |
+| [517](bug-517-waits-that-were-not-traced.md) | Some waits in the check of the promises were never traced | open, with no test |
 | [508](bug-508-a-drop-outran-an-archive.md) | A drop went ahead while an archive host was being built | fixed |
 | [509](bug-509-a-drop-missed-a-new-archive.md) | A drop missed an archive host that was added while it ran | fixed |
 | [510](bug-510-a-recovery-on-an-old-list.md) | A recovery ignored the survivors' newer list of nodes | fixed |

@@ -23,14 +23,14 @@ Each core's and each process's CPU time was sampled every second, since the judg
 | `replace` | L1: 7.2 s. S5 | Bug 302: the machine's host took 18 to 56% of the cores' time for the first 50 s |
 | `few-clocks` | L1: 35 s. L5 | Bug 302, by the developer's own fault: a compiler took up to half of the cores for 35 s. Its `nice` did nothing, since this kernel shares cores by session first |
 | `overload`, `upgrade` | L4: 37 s, and L5. L1: 8.2 s | They ran beside such builds and simulations too, and the judge set aside 13 and 5 s. `overload`'s L5 is also bug 288's symptom. Neither was run again |
-| `disks` | Three waits, of 1.1, 5.0 and 5.6 s | The cores were under 7% idle, and `weft_position` took 50 to 150 ms in place of 10. That fits bug 302, but the three calls were **not traced** |
-| `restore` | L2: two waits, of 1.00 and 1.16 s | **Not traced** |
+| `disks` | Three waits, of 1.1, 5.0 and 5.6 s | `weft_position` took 50 to 150 ms in place of 10. That fits bug 302, but the three calls were **not traced:** [bug 517](bug-517-waits-that-were-not-traced.md) |
+| `restore` | L2: two waits, of 1.00 and 1.16 s | **Not traced:** bug 517 |
 
 S5 follows from the others. A gateway that has lately seen trouble rightly waits for up to a minute for a missing nonce, and the judge allows that only near a fault that it knows of.
 
 ## Backlogs
 
-Without a fault, the check's network and clients took over three of their four cores. So little is left for a backlog: `standstill`'s drained at 300 to 600 positions a second, while 230 a second were being sent.
+Without a fault, the check's network and clients took over three of their four cores. So little is left for a backlog: `standstill`'s mostly drained at 300 to 600 positions a second, while 230 a second were being sent.
 These ran side by side, once each, on four cores each. "Gone" is when no send of the ordinary clients had waited for 2 s.
 
 | Scenario and seed | The first release | Version 3 |

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
 )
 
 func TestCodeThatComesLateIsTakenAndNotAskedForAgain(t *testing.T) {
@@ -56,5 +57,32 @@ func TestCodeComesFromAnotherRelayWhileItsGroupAndTheFirstAreDown(t *testing.T) 
 	}
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+// Its caller waits for the group to return, as a gateway's transaction does, and so asks again only later.
+func TestCodeOnItsWayIsNotAskedForAgainAfterABreak(t *testing.T) {
+	known.Bug(t, 516).MayFailWith("it was asked for again")
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	asked, arrives := make(chan struct{}, 100), make(chan struct{})
+	far := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	protocol.Code.Handle(far.Server, func(context.Context, *protocol.CodeRequest) (*protocol.CodeReply, error) {
+		asked <- struct{}{}
+		<-arrives
+		return &protocol.CodeReply{Code: []byte{1}}, nil
+	})
+	network, err := c.Dial("gateway-0"), peers.ErrNoCode
+	for len(asked) == 0 && errors.Is(err, peers.ErrNoCode) {
+		_, err = network.Code(t.Context(), common.Address{}, common.Hash{1})
+	}
+	time.Sleep(2 * time.Second) // the break
+	for close(arrives); errors.Is(err, peers.ErrNoCode); {
+		_, err = network.Code(t.Context(), common.Address{}, common.Hash{1})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(asked) > 1 {
+		t.Error("it was asked for again")
 	}
 }
