@@ -74,3 +74,9 @@ The same holds if an earlier release has run since `end` was written. `TestDamag
 
 **No fix for the rest.** A last sector that reads as zeros is, byte for byte, one that a crash kept from being written. To call that damage would stop a lone sequencer after an ordinary loss of power.
 `TestTheLossOfAnEarlierReleasesLastSectorIsNoticed` is expected to fail. Damage between those two sizes is not searched for, at the odds in the table.
+
+## After a return to the second release
+A tester took a lone sequencer to this release and back, cut its power, and damaged a byte early in its newest segment. This release then went on without three transactions that had receipts.
+The `end` from its first run was whole, so it counted as the last, and the search for sound records beyond the damage was left out.
+
+**Fix.** `end` counts as the last only if no later segment is there. `TestDamageIsNoticedAfterAReturnToAnEarlierRelease` fails without that. The cost is that the search also runs after a crash just as a segment begins.

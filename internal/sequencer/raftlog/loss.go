@@ -80,7 +80,8 @@ func (l *Log) openWatermarks() (err error) {
 func (l *Log) readWatermark(names []string) (w watermark, isLast bool) {
 	if slices.Contains(names, watermarkFile) {
 		if w, isLast = l.readWatermarkIn(watermarkFile); isLast {
-			return w, true
+			// An earlier release leaves the watermark as it is, but begins a segment at each start.
+			return w, !slices.ContainsFunc(l.segments, func(s segment) bool { return s.number > w.segment })
 		}
 		l.noteLost(protocol.LogEnd{}) // nothing vouches for the log's end
 	}

@@ -236,3 +236,27 @@ func TestTheLossOfAnEarlierReleasesLastSectorIsNoticed(t *testing.T) {
 		t.Error("the log lacks its last entry, and passes for whole")
 	}
 }
+
+// An earlier release leaves the watermark as it finds it.
+func TestDamageIsNoticedAfterAReturnToAnEarlierRelease(t *testing.T) {
+	for _, at := range []int{0, 20, 2000} {
+		m, fs := steady(t, 3)
+		before := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: m.rand})
+		m.must(m.log.rotate(false))
+		for range 200 {
+			w := m.grow()
+			w.State = &pb.HardState{Term: new(m.term), Commit: new(w.Entries[0].GetIndex() - 1)}
+			m.must(m.log.Write([]*consensus.Write{w}))
+		}
+		for _, name := range []string{watermarkFile, spareWatermarkFile} {
+			m.must(vfs.CopyAcrossFS(before, dir+"/"+name, fs, dir+"/"+name))
+		}
+		if m.wouldLose(fs) {
+			t.Fatal("a whole log passes for damaged")
+		}
+		data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[1].name())
+		if data[at] ^= 0xff; !m.wouldLose(fs) {
+			t.Errorf("byte %d is wrong, and the log passes for whole", at)
+		}
+	}
+}
