@@ -15,4 +15,4 @@ Only transactions, moves and changes of teams count (`protocol.IsIrreplaceable`)
 The check skips over the encoded fields up to the first transaction, since decoding each record would delay its write. Its cost was not measured.
 
 ## Tests
-`TestALostHeartbeatStopsNoRecovery` fails without the fix. `TestOnlyTransactionsMovesAndTeamsAreIrreplaceable` fails if a field moves.
+`TestALostHeartbeatStopsNoRecovery` fails without the fix. `TestOnlyTransactionsMovesAndTeamsAreIrreplaceable` fails if a field moves. The first case and its control then passed 12 runs of 12.
