@@ -16,6 +16,7 @@ The command names the last block that is known to be whole, as the one to set in
 |---|---|
 | End at the last whole block | It would give up saved transactions that the recovery has |
 | Give the short block another hash | Its kept receipts name the old one, and contracts may have read its `PREVRANDAO` |
+| Call whole what has not been sealed under the new log's name | This was the first fix, and a tester broke it: a repeated recovery finds the short block under the first try's name. Now the last block never counts as whole |
 
 ## Test
 `TestARecoveryDoesNotCallABlockWholeWhoseEndItLacks` fails if the last block counts as whole.

@@ -142,10 +142,7 @@ func printRecovery(r *backup.Recovery, from, out string) {
 	if r.SavedBlock < r.Block {
 		fmt.Printf("The blocks after %d are kept but unconfirmed: nothing shows that clients were given these very blocks. They may have had others, with other receipts, in their place.\n", r.SavedBlock)
 	}
-	if r.WholeBlock < r.Block {
-		fmt.Printf("Block %d may have had more transactions, under the same hash.\n", r.Block)
-	}
-	fmt.Printf("Indexers must forget all that follows block %d.\n", r.WholeBlock)
+	fmt.Printf("Block %d may have had more transactions, under the same hash. Indexers must forget all that follows block %d.\n", r.Block, r.WholeBlock)
 	if r.Known > r.Position {
 		fmt.Printf("The old log had reached position %d at least.\n", r.Known)
 	}

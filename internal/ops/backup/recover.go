@@ -387,7 +387,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if r.SavedPosition, r.SavedBlock, err = p.named(former, tries); err != nil {
 		return nil, err
 	}
-	r.WholeBlock = min(r.SavedBlock, p.certain.LastBlock)
+	r.WholeBlock = min(r.SavedBlock, r.Block-1)
 	for _, unfinished := range p.ledger.Unfinished {
 		r.Unfinished += len(unfinished)
 	}
