@@ -98,3 +98,17 @@ Still open: a copy that a proxy or the network holds back, one in the pool of a 
 
 A tester found a gap: the other gateway's copy could end between the question to the log and that to the gateways. A gateway now also names what has ended in the last ten seconds without its client (`TestAPoolOwnsUpToACopyThatHasJustRunWithoutItsClient`).
 The gap stays if that client gave up without a sign. A reviewer found that the two slow tests tried until they passed. They now try once, and skip only if a gateway has logged that the other did not answer.
+
+## Narrowed a third time: the pool of a gateway that wakes
+A reader of this page saw that the paused gateway can learn what no other node can. A pool that has stood still for over the 0.5 s for which the others wait now asks them about all its unsent jobs (`txpool/waking.go`).
+It submits none of those until it has the answer, and ends with "unknown" each that another has refused. A resend that comes after the answer runs, since its client was told to send it.
+
+`TestAGatewayThatWakesSubmitsNothingThatAnotherHasRefused` and, on real processes, `TestATransactionInAPausedPoolDoesNotRunAfterItsCopyWasRefused` fail without it. No message changed.
+Such jobs wait a round trip longer, or 0.5 s if another gateway is silent. The answer does not say when a copy was refused, so a resend that has itself lain through a pause gets "unknown" too.
+
+| What is left | Why |
+|---|---|
+| A copy in a proxy or in the network | The two histories above. `TestNoCopyOfARefusedTransactionRuns` stays marked |
+| A copy that had left for the lane or the log | No gateway can call it back. Only the tombstones above could stop it |
+| The refusing gateway is silent, has restarted, or has refused 65,536 more | Only it knew. To wait for it would let one gateway stop the others |
+| The holder was cut off from the other gateways, and not paused | It can't ask while the cut lasts, and nothing tells it that it has missed a question |

@@ -20,14 +20,8 @@ import (
 	"weft.dev/weft/internal/platform/workers"
 )
 
-const (
-	// copiesWait is how long a refusal waits for another gateway's word.
-	copiesWait = 500 * time.Millisecond
-	// rememberedRefusals take about 10 MiB.
-	rememberedRefusals = 1 << 16
-)
-
-var errRefusedElsewhere = errors.New("it lay unread at this gateway, and another has refused a copy of it")
+// rememberedRefusals take about 10 MiB.
+const rememberedRefusals = 1 << 16
 
 // copies keeps a client that has sent the same bytes to two gateways from seeing them refused at one, and run by the other.
 // It only ever answers "unknown" in place of something else, so it can make no answer wrong. It knows nothing of a silent gateway.
@@ -77,9 +71,26 @@ func (p *Pipeline) unlessRefusedElsewhere(c *call, take func()) {
 	}
 	p.copies.ask(c.Tx.Hash, func(other elsewhere) {
 		if other.wasRefused {
-			c.done(txpool.Result{Tx: c.Tx}, errRefusedElsewhere)
+			c.done(txpool.Result{Tx: c.Tx}, txpool.ErrRefusedElsewhere)
 		} else {
 			p.intake.add(c.Client, take)
+		}
+	})
+}
+
+// refusedElsewhere is txpool.Config.RefusedElsewhere.
+func (p *Pipeline) refusedElsewhere(hashes []common.Hash, done func(refused []common.Hash)) {
+	p.world.Later(func() {
+		var refused []common.Hash
+		for i, hash := range hashes {
+			p.copies.ask(hash, func(other elsewhere) {
+				if other.wasRefused {
+					refused = append(refused, hash)
+				}
+				if i == len(hashes)-1 {
+					p.world.Post(func() { done(refused) })
+				}
+			})
 		}
 	})
 }
@@ -149,7 +160,7 @@ func (c *copies) askOthers(round []copyQuestion) map[common.Hash]elsewhere {
 			replies <- *reply
 		})
 	}
-	known, timeout := map[common.Hash]elsewhere{}, time.After(copiesWait)
+	known, timeout := map[common.Hash]elsewhere{}, time.After(txpool.CopiesWait)
 	for range asked {
 		select {
 		case reply := <-replies:

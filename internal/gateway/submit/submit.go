@@ -63,6 +63,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
 		Dropped: func(hash common.Hash, isShed bool) { p.dropped(hash, isShed) }, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,
+		RefusedElsewhere: p.refusedElsewhere,
 	}
 	if meter != nil {
 		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer

@@ -65,6 +65,8 @@ type job struct {
 	// mayMissClient means that a request for it has been given up or repeated. See lateResults.
 	mayMissClient bool
 	missed        func(*entry.Outcome) // see Request
+	// wasRefusedElsewhere means that another gateway has refused a copy, and no request has come since this one learnt that. See waking.
+	wasRefusedElsewhere bool
 
 	state state
 	epoch uint32            // counts changes of state, so that what was meant for an earlier one can be ignored
@@ -244,6 +246,7 @@ const (
 	forBusyLane  cause = "too many transactions are waiting, and the lane could not take this one"
 	forLine      cause = "too many transactions are waiting, and the line to the sequencers is full"
 	forDryRun    cause = "too many transactions are waiting, and what this one would do has yet to be found out"
+	forCopies    cause = "too many transactions are waiting, and this gateway has just been paused"
 	forBlock     cause = "too many transactions are waiting, and the blocks have no room for this one's logs"
 )
 

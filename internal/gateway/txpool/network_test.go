@@ -44,7 +44,9 @@ type network struct {
 	names    int     // of accounts and addresses so far
 	// unrefused counts each transaction's submissions, but for those that were refused.
 	unrefused map[common.Hash]int
-	story     *story // nil unless a transcript is being written
+	// toldRefused are those whose refusal a gateway hears of, if it asks the others.
+	toldRefused []common.Hash
+	story       *story // nil unless a transcript is being written
 
 	rules    *order.Machine
 	feed     feed.Feed

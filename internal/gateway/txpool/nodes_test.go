@@ -270,7 +270,7 @@ func (d *node) startGateway(waiting int) {
 	g.worker.Interprets = true
 	g.Pool = txpool.New(txpool.Config{
 		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
-		Admit: g.admit, Extend: g.extend,
+		Admit: g.admit, Extend: g.extend, RefusedElsewhere: g.refusedElsewhere,
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
@@ -302,6 +302,13 @@ func (g *gateway) extend(client string, tx *evm.Tx, more protocol.Addition) (pro
 		return g.meter.Extend(client, tx, more)
 	}
 	return protocol.Addition{StateBytes: protocol.AnyBytes, Deploys: true}, func() {}, nil
+}
+
+func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]common.Hash)) {
+	g.ask(nonces, nil, func() func() {
+		refused := slices.DeleteFunc(hashes, func(hash common.Hash) bool { return !slices.Contains(g.n.toldRefused, hash) })
+		return func() { done(refused) }
+	})
 }
 
 func (g *gateway) flush() { g.settle(g.Flush) }

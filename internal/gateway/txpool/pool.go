@@ -87,6 +87,8 @@ type Config struct {
 	Payer func(client string, tx *evm.Tx) string
 	// Charged, if set, follows Admit, and says whom that has charged.
 	Charged func(client string, tx *evm.Tx) protocol.Payer
+	// RefusedElsewhere, if set, finds out which of some transactions other gateways have lately refused. It is like a method of World.
+	RefusedElsewhere func(hashes []common.Hash, done func(refused []common.Hash))
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
 	// Late, if set, is told of each transaction whose outcome some client may have missed, whoever took it there.
@@ -157,6 +159,7 @@ type Pool struct {
 	writes    writes
 	parked    parked
 	rollCall  rollCall
+	waking    waking
 	brakes    brakes
 	flows     map[flowKey]*flow
 	lane      laneLink
@@ -185,6 +188,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 // Flush does all that follows from the step, and returns when the next is due.
 func (p *Pool) Flush() time.Duration {
 	now := p.clock.Now()
+	p.noticePause()
 	p.cache.Advance(now, p.log.Usable)
 	for _, e := range p.finisher.Events() {
 		p.handle(&e)

@@ -361,6 +361,12 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		p.confirmRefusal(j)
 		return
 	case j.exposure != unsent:
+	case j.wasRefusedElsewhere:
+		p.end(j, ErrRefusedElsewhere)
+		return
+	case p.mayBeRefusedElsewhere(j):
+		p.rest(j, forCopies)
+		return
 	case j.client.void >= voidBytes:
 		p.refuse(j, &protocol.Refusal{Message: "too many of this client's saved transactions are unfinished: try again later", Retry: true})
 		return

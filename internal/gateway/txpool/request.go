@@ -59,7 +59,7 @@ func (p *Pool) Receive(r *Request) {
 	p.letCatchUp(r.Client, r.Unread)
 	j := p.find(r.Tx.Hash)
 	if j != nil {
-		j.mayMissClient = true
+		j.mayMissClient, j.wasRefusedElsewhere = true, false
 	} else if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
 		p.answer(r, late.Result, nil)
 		return

@@ -69,6 +69,32 @@ func TestASendThatLayThroughAPauseDoesNotRunAfterItsCopyWasRefused(t *testing.T)
 	}
 }
 
+func TestATransactionInAPausedPoolDoesNotRunAfterItsCopyWasRefused(t *testing.T) {
+	n, poor := startWithRefusals(t)
+	mend := n.Links.Part([]string{"gateway-0"}, n.Hosts(1))
+	tx, ended := testnet.Call(testnet.AddressIn(1, groups, "held"), nil), make(chan error, 1)
+	n.Socket(0, 1).Start(func(_ json.RawMessage, err error) { ended <- err }, "eth_sendRawTransactionSync", tx, 300_000)
+	n.Until("the first gateway has it", func() bool {
+		pending, _ := n.Client(0).Try("eth_getTransactionByHash", crypto.Keccak256Hash(tx))
+		return pending.IsObject()
+	})
+	n.Do(launch.Pause, "gateway-0")
+	time.Sleep(time.Second) // the pause
+	n.Until("its copy is refused", func() bool {
+		_, err := poor.Try("eth_sendRawTransactionSync", tx)
+		return testnet.CodeOf(err) == 5
+	})
+	mend()
+	n.Do(launch.Resume, "gateway-0")
+	if err := <-ended; !strings.Contains(fmt.Sprint(err), "another has refused a copy") {
+		skipAfterSilence(t, n, "gateway-0")
+		t.Fatalf("the first copy got %v", err)
+	}
+	if receipt, err := poor.Try("eth_sendRawTransactionSync", tx); err == nil {
+		t.Errorf("a third copy got %s", receipt)
+	}
+}
+
 func skipAfterSilence(t *testing.T, n *testnet.Net, gateway string) {
 	if testnet.Within(time.Second, func() bool { return strings.Contains(n.Log(gateway), "another gateway has not said") }) {
 		t.Skip("the other gateway did not answer in time, which is the open part of bug 29")
