@@ -55,3 +55,13 @@ The probes went down to half of the gas, which was less than the job needed. So 
 
 A probe now counts only if it has done at least as much work as the run with all the gas. To probe only above what that run used was not built: such a loop keeps a reserve, and stops early there too.
 `TestAnEstimateCoversAllOfAJobThatStopsWhenItsGasRunsLow` fails without it.
+
+## A regression: a cap on the gas that is passed on
+A tester of estimates had a call log `gasleft()`, and pass on at most 10 million gas. It was estimated at 10.1 million, where the second release gave 26,852.
+Below the cap a comparison comes out the other way, and any such choice counted, whether or not it changed anything. So did a callee's record of its gas, which is steady above the cap.
+
+A try that differs is now put to an exact test first (`differsOnlyByItsGas`). The call runs with all the gas, but is told the try's gas, and is made to take the turns of the run with all the gas (`evm.Path`).
+If that has just the try's effects, the try's own choices changed nothing. Otherwise the probes judge as before: they are still needed for dice, whose choices do change the effects.
+
+`TestAnEstimateIsCloseForAContractThatCapsTheGasThatItForwards` gave 1.0 to 10.3 million without it, and now gives under 30,000. Each such try costs six more runs, three with a tracer.
+A path holds 262,144 turns and 4,096 readings of the gas. A call that passes those, or also throws dice, can still be given its whole cap, which is enough.

@@ -362,3 +362,19 @@ func TestAnEstimateCoversAllOfAJobThatStopsWhenItsGasRunsLow(t *testing.T) {
 		u.equal("the entries that are left", number(receipt.Get("logs.0.topics.0")), 0)
 	}
 }
+
+// Each relayer logs its gas, and passes on no more than a cap, which is far more than the target needs.
+func TestAnEstimateIsCloseForAContractThatCapsTheGasThatItForwards(t *testing.T) {
+	u := newUser(t)
+	logGas := func() *program.Program { return program.New().Op(vm.GAS, vm.DUP1, vm.PUSH0, vm.PUSH0, vm.LOG1) }
+	for _, limit := range []int{1_000_000, 10_000_000} {
+		for name, target := range map[string]*program.Program{"does nothing": program.New().Op(vm.STOP), "logs its gas too": logGas()} {
+			code := logGas().Op(vm.DUP1).Push(limit).Op(vm.GT)
+			code.Push(code.Size()+8).Op(vm.JUMPI, vm.POP).Push(limit).Op(vm.JUMPDEST)
+			relayer := u.deploy(code.Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0).Push(u.deploy(target)).Op(vm.DUP7, vm.CALL))
+			if gas := number(u.call("eth_estimateGas", object{"to": relayer})); gas > 30_000 {
+				t.Errorf("with a cap of %d, and a target that %s, the estimate is %d", limit, name, gas)
+			}
+		}
+	}
+}

@@ -290,20 +290,20 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 		return 0, failedRun{&evm.Result{Err: result.Err, Output: result.Output}}, nil
 	}
 	// Success is not enough, since a caller may go on after an inner call has run out of gas. A try must have the effects of that run.
-	gas, isAlike, err := searchGas(ctx, s.effectsWith, effectsOf(result), max(least, result.PeakGas, result.GasUsed), most)
+	gas, isAlike, err := s.searchGas(ctx, s.effectsWith, effectsOf(result), max(least, result.PeakGas, result.GasUsed), most)
 	if err != nil || isAlike {
 		return gas, nil, err
 	}
 	// Some words record the gas, and may hide a choice that was made by it. Only a slow run shows the choices themselves.
 	wanted, err := s.choicesWith(ctx, most)
 	if err == nil {
-		gas, _, err = searchGas(ctx, s.choicesWith, wanted, gas, most)
+		gas, _, err = s.searchGas(ctx, s.choicesWith, wanted, gas, most)
 	}
 	return gas, nil, err
 }
 
-// searchGas finds the gas that has the wanted effects, which are those of the most. isAlike means that not even a record of the gas differs.
-func searchGas(ctx context.Context, run func(context.Context, uint64) (effects, error), wanted effects, least, most uint64) (gas uint64, isAlike bool, _ error) {
+// searchGas finds the gas that has the wanted effects, which are those of the most. isAlike means that no record of the gas hides another difference.
+func (s *simulation) searchGas(ctx context.Context, run func(context.Context, uint64) (effects, error), wanted effects, least, most uint64) (gas uint64, isAlike bool, _ error) {
 	prober := gasProber{most: most, all: wanted, last: wanted, changes: make([]uint8, len(wanted.parts))}
 	prober.run = func(gas uint64) (effects, error) { return run(ctx, gas) }
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
@@ -313,16 +313,43 @@ func searchGas(ctx context.Context, run func(context.Context, uint64) (effects, 
 		if err != nil {
 			return 0, false, err
 		}
-		isEnough, err := prober.isEnough(&got)
+		isSure := got.equals(&wanted)
+		if !isSure && got.isLike(&wanted) {
+			isSure, err = s.differsOnlyByItsGas(ctx, &got, try, most)
+		}
+		isEnough := isSure
+		if err == nil && !isSure {
+			isEnough, err = prober.isEnough(&got)
+		}
 		if err != nil {
 			return 0, false, err
 		} else if isEnough {
-			enough, isAlike = try, got.digest == wanted.digest
+			enough, isAlike = try, isSure
 		} else {
 			short = try
 		}
 	}
 	return enough, isAlike, nil
+}
+
+// differsOnlyByItsGas reports whether a run with the most gas would have the effects of that with less, if only it were told that run's gas, and chose as before.
+// Then nothing that less gas makes the contract choose matters, as when it passes on all that it has, in place of a cap.
+func (s *simulation) differsOnlyByItsGas(ctx context.Context, got *effects, less, most uint64) (bool, error) {
+	var withLess, withMost evm.Path
+	s.message.Gas = less
+	if _, err := s.observe(ctx, withLess.Hooks); err != nil {
+		return false, err
+	}
+	s.message.Gas = most
+	if _, err := s.observe(ctx, withMost.Hooks); err != nil {
+		return false, err
+	}
+	var followed func() bool
+	result, err := s.observe(ctx, func() (hooks *tracing.Hooks) {
+		hooks, followed = withMost.Steer(&withLess)
+		return hooks
+	})
+	return err == nil && followed() && got.equals(new(effectsOf(result))), err
 }
 
 func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, error) {

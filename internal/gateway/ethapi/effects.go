@@ -74,9 +74,6 @@ type gasProber struct {
 
 // isEnough reports whether a run had the effects of that with all the gas, but for such parts. One of those might hide that a call has failed, so no more may.
 func (p *gasProber) isEnough(got *effects) (bool, error) {
-	if got.shape == p.all.shape && got.digest == p.all.digest {
-		return true, nil
-	}
 	if !got.isLike(&p.all) {
 		return false, nil
 	}
@@ -91,6 +88,10 @@ func (p *gasProber) isEnough(got *effects) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+func (e *effects) equals(other *effects) bool {
+	return e.shape == other.shape && e.digest == other.digest
 }
 
 func (e *effects) isLike(all *effects) bool {
