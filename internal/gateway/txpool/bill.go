@@ -20,6 +20,7 @@ type bill struct {
 	admitted *protocol.Addition   // see protocol.Offered
 	needs    protocol.Addition    // the most that a lane has returned it for
 
+	unread       time.Duration      // see Request
 	wasPostponed bool               // so its delay may be its client's doing
 	postponedIn  *step.FIFO[jobRef] // from then until it passes its turn on
 
@@ -79,13 +80,18 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 	if j.exposure == unsent {
 		j.settle(nil)
 	}
-	if p.noteDelay(j); p.awaitsSpareGas(j) {
+	p.noteDelay(j)
+	needsTurn := p.lacksSpareGas(j)
+	if needsTurn && !p.takeBacklogTurn(j) {
 		return nil, protocol.Postponed
 	}
 	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
 	if refusal == protocol.Postponed && j.charge != nil { // it must not wait for its own earlier admission to end
 		j.settle(nil)
 		charge, refusal = p.config.Admit(j.client.name, j.tx, result)
+	}
+	if needsTurn && refusal == nil {
+		p.payForBacklogTurn(j, result.GasUsed)
 	}
 	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
 	if isOverRate && (p.isCatchingUp(j.client) || p.sharesGasWithBacklog(j)) {
@@ -99,7 +105,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 // for gas, in place of being refused, for catchUpTimes the delay. That is enough for one that sends at nine tenths of its quota.
 const catchUpTimes = 10
 
-// mostCatchingUp bounds Pool.catchesUpUntil and Pool.backlogSeenAt.
+// mostCatchingUp bounds Pool.catchesUpUntil and Pool.gasBacklogs.
 const mostCatchingUp = 1 << 14
 
 // noteDelay is called when a job comes to the quota, passes its nonce on, and ends: one that is held up after its admission holds up others too.
@@ -129,27 +135,41 @@ func (p *Pool) isCatchingUp(c *client) bool {
 	return p.clock.Now() < until
 }
 
+// lacksSpareGas reports whether a job is part of a backlog, and should leave the gas to new transactions for now.
+func (p *Pool) lacksSpareGas(j *job) bool {
+	wasHeldUp := j.wasPostponed || j.nature.lateFlow != 0 || j.unread+p.age(j) > protocol.BurstSeconds*time.Second
+	return wasHeldUp && j.charge == nil && p.isCatchingUp(j.client) && p.config.HasSpareGas != nil && !p.config.HasSpareGas(j.client.name, j.tx)
+}
+
 // Others may keep a payer's bucket full, so one of its backlog asks the quota every backlogTurn even without spare gas.
+// In that way it gets at most the rate divided by catchUpTimes, or large transactions would fill the bucket themselves.
 const backlogTurn = 100 * time.Millisecond
 
-// awaitsSpareGas reports whether a job is part of a backlog, and must leave the gas to new transactions for now.
-func (p *Pool) awaitsSpareGas(j *job) bool {
-	now := p.clock.Now()
-	isNew := !j.wasPostponed && now-j.timeline.Arrived <= protocol.BurstSeconds*time.Second
-	if isNew || j.charge != nil || !p.isCatchingUp(j.client) || p.config.HasSpareGas == nil || p.config.HasSpareGas(j.client.name, j.tx) {
-		return false
+// A gasBacklog is a payer's jobs that lack spare gas.
+type gasBacklog struct{ seenAt, nextTurn time.Duration }
+
+func (p *Pool) takeBacklogTurn(j *job) bool {
+	payer, now := p.payerOf(j), p.clock.Now()
+	b, _ := p.gasBacklogs.Peek(payer)
+	isDue := now >= b.nextTurn
+	if b.seenAt = now; isDue {
+		b.nextTurn = now + backlogTurn
 	}
-	if at, seen := p.backlogSeenAt.Peek(p.payerOf(j)); seen && now-at < backlogTurn {
-		return true
+	p.gasBacklogs.Add(payer, b)
+	return isDue
+}
+
+func (p *Pool) payForBacklogTurn(j *job, gas uint64) {
+	if perSecond := p.config.Charged(j.client.name, j.tx).GasPerSecond; perSecond > 0 {
+		now, worth := p.clock.Now(), time.Duration(gas)*time.Second/time.Duration(perSecond)
+		p.gasBacklogs.Add(p.payerOf(j), gasBacklog{now, now + max(backlogTurn, catchUpTimes*min(worth, protocol.BurstSeconds*time.Second))})
 	}
-	p.backlogSeenAt.Add(p.payerOf(j), now)
-	return false
 }
 
 // sharesGasWithBacklog reports whether another client's backlog may have taken the room that the job's payer would have had.
 func (p *Pool) sharesGasWithBacklog(j *job) bool {
-	at, seen := p.backlogSeenAt.Peek(p.payerOf(j))
-	return seen && p.clock.Now()-at < protocol.BurstSeconds*time.Second
+	b, seen := p.gasBacklogs.Peek(p.payerOf(j))
+	return seen && p.clock.Now()-b.seenAt < protocol.BurstSeconds*time.Second
 }
 
 func (p *Pool) mayLead(j *job) bool {

@@ -173,3 +173,76 @@ func TestAClientThatIsCatchingUpGetsGasWhileOthersKeepTheBucketFull(t *testing.T
 		send(keyless).runs(promptly)
 	})
 }
+
+// One client sends 40% of its quota to the first gateway, where a fault holds that up, and 20% to the second.
+func TestNoKindOfBacklogGetsAnythingRefusedAtAnotherGateway(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		dataBytes     int
+		gatewayPauses bool
+	}{"large transactions": {18_000, false}, "a paused gateway's sockets": {0, true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := startAlone(t, setup{gateways: 2})
+				first, second, gas := n.gateways[0], n.gateways[1], uint64(21_000+10*c.dataBytes)
+				first.meter = quota.NewMeter(cluster.Quota{GasPerSecond: 1_000_000, StateBytes: cluster.Unlimited})
+				second.meter, first.payer.GasPerSecond = first.meter, 1_000_000
+				var all []*submission
+				send := func(g *gateway, group entry.Group, gas uint64, data []byte) {
+					sender := n.newAccount()
+					for placement.ByHash(sender.address(), groups) != 0 {
+						sender = n.newAccount()
+					}
+					all = append(all, g.takeFrom(keyless, sender.withGas(gas, new(addressIn(group, n.newName())), data)))
+				}
+				for step, due := 0, n.now; n.now < 35*time.Second; step++ {
+					isFaulty := n.now > time.Second && n.now < 11*time.Second
+					n.down[1] = isFaulty && !c.gatewayPauses
+					for ; due <= n.now && !(isFaulty && c.gatewayPauses); due += time.Duration(gas) * time.Second / 400_000 {
+						first.unread = n.now - due
+						send(first, 1, gas, make([]byte, c.dataBytes))
+					}
+					if step%21 == 0 {
+						send(second, 0, 21_000, nil)
+					}
+					n.pass(5 * ms)
+					time.Sleep(5 * ms) // for the meter
+				}
+				for _, s := range all {
+					s.runs(promptly)
+				}
+			})
+		})
+	}
+}
+
+// Wallets send 42% of the quota. What waited for the group takes seconds to get its gas, but what comes afterwards must not.
+func TestANewCallDoesNotWaitForTheGasOfABacklog(t *testing.T) {
+	t.Parallel()
+	for _, wallets := range []int{1, 5, 500} {
+		t.Run(fmt.Sprint(wallets, " wallets"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const returns = 11 * time.Second
+				n := startAlone(t, setup{})
+				g := n.gateways[0]
+				g.meter = quota.NewMeter(cluster.Quota{GasPerSecond: 1_000_000, StateBytes: cluster.Unlimited})
+				var all []*submission
+				for step := 0; n.now < 25*time.Second; step++ {
+					if n.down[1] = n.now > time.Second && n.now < returns; step%10 == 0 {
+						all = append(all, g.takeFrom(fmt.Sprintf("10.0.%d.%d", len(all)%wallets/256, len(all)%wallets%256), n.newAccount().withGas(21_000, new(addressIn(1, n.newName())), nil)))
+					}
+					n.pass(5 * ms)
+					time.Sleep(5 * ms) // for the meter
+				}
+				longest := map[bool]time.Duration{}
+				for _, s := range all {
+					s.runs(promptly)
+					isNew := s.sentAt > returns
+					longest[isNew] = max(longest[isNew], s.sentAt+s.took-max(s.sentAt, returns))
+				}
+				t.Logf("after the return, the backlog waited for %v, and a new call for %v", longest[false], longest[true])
+				atMost(n, "a new call's wait", longest[true], 500*ms)
+			})
+		})
+	}
+}

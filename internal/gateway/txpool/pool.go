@@ -81,7 +81,7 @@ type Config struct {
 	Extend func(client string, tx *evm.Tx, more protocol.Addition) (spare protocol.Addition, release func(), refusal *protocol.Refusal)
 	// MayLead, if set, says whether Admit has room to spare for a transaction that is so many nonces ahead of its turn.
 	MayLead func(client string, tx *evm.Tx, nonces uint64) bool
-	// HasSpareGas, if set, says whether a client that is catching up may ask Admit.
+	// HasSpareGas, if set, says whether a client that is catching up may ask Admit. It needs Charged.
 	HasSpareGas func(client string, tx *evm.Tx) bool
 	// Payer, if set, names the stake that a transaction would take. A client has one for each of its sponsors.
 	Payer func(client string, tx *evm.Tx) string
@@ -141,8 +141,7 @@ type Pool struct {
 	signers lru.BasicLRU[common.Hash, common.Address]
 	// catchesUpUntil goes by a client's name, since its debt of gas outlasts its last job. See catchUpTimes.
 	catchesUpUntil lru.BasicLRU[string, time.Duration]
-	// backlogSeenAt says, by payer, when a backlog last had its turn without spare gas.
-	backlogSeenAt lru.BasicLRU[string, time.Duration]
+	gasBacklogs    lru.BasicLRU[string, gasBacklog] // by payer
 
 	// resubmittedBytes is the sum over the jobs that are submitted.
 	resubmittedBytes int
@@ -175,7 +174,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
 	p.catchesUpUntil = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
-	p.backlogSeenAt = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
+	p.gasBacklogs = lru.NewBasicLRU[string, gasBacklog](mostCatchingUp)
 	p.deadlines.due = map[time.Duration][]*Request{}
 	p.orphans = map[entry.Position]common.Hash{}
 	p.room.init(config.Waiting)

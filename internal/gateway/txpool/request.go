@@ -68,7 +68,7 @@ func (p *Pool) Receive(r *Request) {
 			p.answer(r, Result{Tx: r.Tx}, errFull)
 			return
 		}
-		if j.key = r.Key; r.Checked {
+		if j.key, j.unread = r.Key, r.Unread; r.Checked {
 			p.joinSender(j)
 		} else {
 			p.recallSigner(j)
