@@ -19,6 +19,7 @@ type charge struct {
 	owed  int64     // how much of that gas the team's bucket has been given
 	at    time.Time // of its admission, or its end
 
+	lingers  bool // its state is in team.lingering
 	hasEnded bool
 	position entry.Position // once it has ended; 0 if that is not known
 	index    int            // in Meter.charges
@@ -45,6 +46,7 @@ func (c *charge) set(usage protocol.Usage) {
 // endCharge takes the outcome that Admit's caller has given.
 func (m *Meter) endCharge(c *charge, o *entry.Outcome) {
 	c.team.predictedBytes -= c.usage.StateBytes
+	c.setLingers(false)
 	if o == nil || o.Verdict == entry.Void {
 		c.set(protocol.Usage{})
 		m.removeCharge(c)
@@ -59,7 +61,21 @@ func (m *Meter) endCharge(c *charge, o *entry.Outcome) {
 	}
 }
 
+func (c *charge) setLingers(lingers bool) {
+	if c.lingers == lingers {
+		return
+	}
+	bytes, all := c.usage.StateBytes, c.team.lingering
+	if c.lingers = lingers; !lingers {
+		bytes = -bytes
+	}
+	if all[c.ip] += bytes; all[c.ip] == 0 {
+		delete(all, c.ip)
+	}
+}
+
 func (m *Meter) removeCharge(c *charge) {
+	c.setLingers(false)
 	last := len(m.charges) - 1
 	m.charges[c.index] = m.charges[last]
 	m.charges[c.index].index = c.index
@@ -93,13 +109,14 @@ func (m *Meter) adoptAccounts(reply *protocol.TeamsReply) {
 		t.total.Refused += m.refusals[t]
 	}
 	for _, c := range m.charges {
+		c.setLingers(now.Sub(c.at) >= stakeAge)
 		if !changed[c.team] {
 			continue
 		}
 		usage := c.usage
 		c.usage, c.owed = protocol.Usage{}, 0
 		// Gas that lingers, as behind a group that is down, would fill the bucket anew at each reading. The stakes bound it, and it is owed when it has run.
-		if c.set(usage); now.Sub(c.at) >= stakeAge {
+		if c.set(usage); c.lingers {
 			c.team.gas.add(c.ip, -c.owed)
 			c.owed = 0
 		}

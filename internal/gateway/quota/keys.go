@@ -75,7 +75,7 @@ func (m *Meter) Loaded() bool {
 func (m *Meter) configure(settings protocol.Team) *team {
 	t := m.teams[settings.Name]
 	if t == nil {
-		t = &team{ceilings: map[string]int64{}, calls: rate.NewLimiter(rate.Inf, 1<<30), events: rate.NewLimiter(rate.Inf, 1<<30), gas: bucket{drainedAt: m.now()}}
+		t = &team{ceilings: map[string]int64{}, lingering: map[string]int64{}, calls: rate.NewLimiter(rate.Inf, 1<<30), events: rate.NewLimiter(rate.Inf, 1<<30), gas: bucket{drainedAt: m.now()}}
 		if m.teams[settings.Name] = t; len(m.teams) > 1 {
 			m.heedKeys()
 		}

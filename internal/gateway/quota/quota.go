@@ -87,7 +87,8 @@ type team struct {
 	// predictedBytes is the part of that state whose transactions have not ended.
 	predictedBytes int64
 
-	ceilings map[string]int64 // on the state of IP addresses. See noteExcess
+	lingering map[string]int64 // by IP address, the part of that state whose charges are older than stakeAge
+	ceilings  map[string]int64 // on the state of IP addresses. See noteExcess
 
 	stakes    map[string]*stake        // by payer.ip
 	inquiries map[common.Hash]*inquiry // of its transactions

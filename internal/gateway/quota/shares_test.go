@@ -223,3 +223,23 @@ func TestOneAddressGetsOneShareThroughAllGateways(t *testing.T) {
 		}
 	})
 }
+
+// The first never ends, as behind a group that is down, so the accounts never get it.
+func TestStateThatLingersHoldsUpNoOtherTransactionOfItsAddress(t *testing.T) {
+	sharedQuotas(t, 1, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 60_000}, func(t *testing.T, n *network) {
+		n.meters[0].countGateways(3)
+		if _, refusal := n.meters[0].admit(stranger, &dapp, storing(5500)); refusal != nil {
+			t.Fatal(refusal)
+		}
+		for range 3 {
+			n.ms += stakeAge.Milliseconds()
+			n.syncAll()
+			if refusal := n.send(stranger, &dapp, storing(100), storing(100)); refusal != "" {
+				t.Fatalf("one slot got %q", refusal)
+			}
+			if n.runs(stranger, &dapp, storing(5000)) {
+				t.Fatal("it got further ahead of the accounts than its gateway's part")
+			}
+		}
+	})
+}

@@ -35,7 +35,7 @@ func (p payer) checkState(bytes int64) *protocol.Refusal {
 }
 
 // isAheadOfAccounts reports whether an IP address must wait until the accounts have what it has added here. Other gateways can't see that yet,
-// so each gives it only its own part of what is left of its share. One transaction may always go.
+// so each gives it only its own part of what is left of its share. One transaction may always go, beside those that linger behind a group that is down.
 func (p payer) isAheadOfAccounts(bytes, gateways int64) bool {
 	if gateways == 1 || bytes <= 0 || p.Quota.StateBytes == cluster.Unlimited {
 		return false
@@ -43,7 +43,7 @@ func (p payer) isAheadOfAccounts(bytes, gateways int64) bool {
 	held := p.stateByIP[p.ip]
 	unseen := held - p.account.StateByIP[p.ip]
 	left := (p.Quota.StateBytes-p.total.StateBytes-held)/2 + unseen
-	return unseen > 0 && unseen+bytes > left/(2*gateways) // gateways read the accounts at different times, so two rounds may overlap
+	return unseen > p.lingering[p.ip] && unseen+bytes > left/(2*gateways) // gateways read the accounts at different times, so two rounds may overlap
 }
 
 func (p payer) isWellPastShare() bool {
