@@ -195,7 +195,7 @@ func (b *backend) nextEvents(ctx context.Context, f *filters.Filter, head chain.
 		return nil, err
 	}
 	if len(found) == 0 {
-		b.filters.Pass(f.ID, to)
+		b.filters.Pass(ctx, f, to)
 		return found, nil
 	}
 	n, taken := fitting(ctx, found, room)
@@ -278,7 +278,7 @@ func (b *backend) eventsAfterCursor(ctx context.Context, f *filters.Filter, c *c
 			return found, through, err
 		}
 		f.Cursor.Event = cursorAfter(found[early-1].Record.Position)
-		b.filters.Pass(f.ID, f.Cursor)
+		b.filters.Pass(ctx, f, f.Cursor)
 	}
 }
 

@@ -45,6 +45,8 @@ type Filter struct {
 	ID     string
 	Query  *protocol.FilterQuery
 	Cursor protocol.Watermark // it may be behind, but is never too far
+
+	savedBlock uint64 // of the cursor that the log has
 }
 
 // A Registry is one gateway's access to the network's filters. It is safe for concurrent use.
@@ -93,15 +95,21 @@ func (r *Registry) Find(ctx context.Context, id string) (*Filter, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Filter{ID: id, Query: saved.Query, Cursor: r.news.note(id, saved.Cursor.Given)}
+	f := &Filter{ID: id, Query: saved.Query, Cursor: r.news.note(id, saved.Cursor.Given), savedBlock: saved.Cursor.Given.Block}
 	if saved.Cursor.Now >= saved.Cursor.UsedAt+touchBlocks {
 		_, err = r.change(ctx, protocol.CursorChange{ID: id, Given: f.Cursor})
 	}
 	return f, err
 }
 
-// Pass notes that a filter has nothing left to give up to a watermark. The log hears of that with a later poll.
-func (r *Registry) Pass(id string, to protocol.Watermark) { r.news.note(id, to) }
+// Pass notes that a filter has nothing left to give up to a watermark. If polls come often, the log hears of that with a later one.
+// Otherwise it hears now, since the next may go to another gateway.
+func (r *Registry) Pass(ctx context.Context, f *Filter, to protocol.Watermark) {
+	if to = r.news.note(f.ID, to); to.Block >= f.savedBlock+2*touchBlocks {
+		f.savedBlock = to.Block
+		_, _ = r.change(ctx, protocol.CursorChange{ID: f.ID, Given: to}) // the poll's answer is true in any case
+	}
+}
 
 func (r *Registry) readFilter(ctx context.Context, id string) (*protocol.InstalledFilter, error) {
 	f, _, err := peers.AskLeader(ctx, r.network, protocol.ReadFilter, &protocol.CursorRequest{ID: id})

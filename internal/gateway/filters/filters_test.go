@@ -269,3 +269,17 @@ func TestAClientsFiltersAreCountedAcrossGateways(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise the next gateway would search from where the log last heard, which may have been pruned.
+func TestARareEmptyPollMovesTheCursorForAllGateways(t *testing.T) {
+	_, a, b := apart(t)
+	to := protocol.Watermark{Block: 130, Event: 20}
+	f, err := a.Find(t.Context(), "f")
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Pass(t.Context(), f, to)
+	if f, err = b.Find(t.Context(), "f"); err != nil || f.Cursor != to {
+		t.Errorf("another gateway finds %+v, %v", f, err)
+	}
+}
