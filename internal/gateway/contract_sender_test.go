@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"math/big"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,5 +65,26 @@ func TestEveryKindOfContractHasItsNonce(t *testing.T) {
 		crypto.CreateAddress(*parent, 2): "0x0",
 	} {
 		u.equal("the nonce", u.call("eth_getTransactionCount", address, "latest"), want)
+	}
+}
+
+// Such a read is of the open block's end, which other traffic moves past the head that the read began with.
+func TestANewAccountsFinalizedNonceNeedsNoGroup(t *testing.T) {
+	u, other, groups := newUser(t), newUser(t), network().File.Groups
+	to := common.Address{2}
+	for placement.ByHash(to, groups) == placement.ByHash(u.address, groups) {
+		to[1]++
+	}
+	other.send(&to, nil)
+	breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(placement.ByHash(u.address, groups)))
+	var traffic sync.WaitGroup
+	t.Cleanup(traffic.Wait)
+	traffic.Go(func() {
+		for err := error(nil); err == nil; {
+			_, err = other.try("eth_sendRawTransactionSync", other.next(&to, nil))
+		}
+	})
+	for range 10 {
+		u.equal("the nonce", u.call("eth_getTransactionCount", u.address, "finalized"), "0x0")
 	}
 }

@@ -82,7 +82,7 @@ func (b *backend) nonce(ctx context.Context, head chain.Head, at entry.Position,
 	if next > 0 {
 		return sent, nil
 	}
-	if at == head.Position {
+	if at >= head.Position {
 		if unused, err := b.chain.IsUnused(ctx, address); unused || err != nil {
 			return 0, err
 		}
