@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -30,6 +31,10 @@ type inquiry struct {
 	othersBytes     int64
 }
 
+func (i *inquiry) hasLapsed(now time.Time) bool {
+	return !i.usedAt.IsZero() && now.Sub(i.usedAt) >= ownersLife
+}
+
 // othersBytes returns the part of a transaction's predicted clearing that makes no room for it. The caller holds the lock.
 func (m *Meter) othersBytes(p payer, expected *use) (bytes int64, known bool) {
 	needsRoom := expected.cleared != nil && p.checkState(expected.growth.Added()) != nil && p.checkState(expected.growth.Bytes()) == nil
@@ -40,7 +45,7 @@ func (m *Meter) othersBytes(p payer, expected *use) (bytes int64, known bool) {
 		if asked.answered && asked.usedAt.IsZero() {
 			asked.usedAt = m.now()
 		}
-		if !asked.answered || m.now().Sub(asked.usedAt) < ownersLife {
+		if !asked.hasLapsed(m.now()) {
 			return asked.othersBytes, asked.answered
 		}
 	}
@@ -53,6 +58,14 @@ func (m *Meter) othersBytes(p payer, expected *use) (bytes int64, known bool) {
 		go m.inquire(asked, p.number, expected.cleared)
 	}
 	return 0, false
+}
+
+// IsInquiring reports whether Admit has asked the hosts about a transaction, and has yet to use their answer.
+func (m *Meter) IsInquiring(client string, tx *evm.Tx) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	asked := m.payerOf(client, tx.To).inquiries[tx.Hash]
+	return asked != nil && asked.usedAt.IsZero()
 }
 
 func (m *Meter) inquire(asked *inquiry, team uint16, cleared []entry.Key) {
@@ -69,7 +82,9 @@ func (m *Meter) inquire(asked *inquiry, team uint16, cleared []entry.Key) {
 
 func (m *Meter) forgetInquiries(now time.Time) {
 	for _, t := range m.teams {
-		maps.DeleteFunc(t.inquiries, func(_ common.Hash, asked *inquiry) bool { return now.Sub(asked.askedAt) >= forgetWaitsAfter })
+		maps.DeleteFunc(t.inquiries, func(_ common.Hash, asked *inquiry) bool {
+			return asked.hasLapsed(now) || now.Sub(asked.askedAt) >= forgetWaitsAfter
+		})
 	}
 }
 

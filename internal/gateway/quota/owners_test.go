@@ -75,3 +75,24 @@ func TestATeamGetsTheRoomThatItClearsInAGroupThatThenFails(t *testing.T) {
 		t.Error(refusal)
 	}
 }
+
+func TestATeamAtItsQuotaMayMoveAnyNumberOfSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := atItsQuota(t)
+		m, move := n.meters[0], storing(entry.KeyBytes)
+		move.growth.Clearable = append(move.growth.Clearable, storing(-entry.KeyBytes).growth.Clearable...)
+		move.cleared = []entry.Key{{Address: dapp}}
+		for i := range mostInquiries + 1 {
+			move.tx = &evm.Tx{Hash: common.Hash{byte(i), byte(i >> 8), byte(i >> 16)}}
+			m.admit("a", &dapp, move) // which asks the hosts
+			synctest.Wait()
+			charge, refusal := m.admit("a", &dapp, move)
+			if refusal != nil {
+				t.Fatalf("transaction %d got %v", i, refusal)
+			}
+			if charge(nil); i%10 == 0 {
+				n.tick()
+			}
+		}
+	})
+}

@@ -67,7 +67,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	}
 	if meter != nil {
 		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer
-		config.Charged, config.HasSpareGas = meter.Charged, meter.HasSpareGas
+		config.Charged, config.HasSpareGas, config.IsInquiring = meter.Charged, meter.HasSpareGas, meter.IsInquiring
 	}
 	p.pool = txpool.New(config, &p.world.Clock, p.world)
 	p.world.lane = lane.Start(ctx, env, c, p.report)

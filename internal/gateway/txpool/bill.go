@@ -179,8 +179,12 @@ func (p *Pool) mayLead(j *job) bool {
 // postpone has a job wait until its client has less at stake. Each try costs a run, so such jobs don't poll: they queue for each payer, and the
 // first is woken when a job with a stake ends, or one from the queue passes its turn on. A stake also shrinks in other ways, so one tries at each tick.
 func (p *Pool) postpone(j *job) {
+	j.postponedIn = nil                                                           // the next would fare no better
+	if p.config.IsInquiring != nil && p.config.IsInquiring(j.client.name, j.tx) { // it needs none of the others to end
+		p.rest(j, forOwners)
+		return
+	}
 	j.wasPostponed = true
-	j.postponedIn = nil // the next would fare no better
 	p.setState(j, resting)
 	c, payer := j.client, p.payerOf(j)
 	if c.postponed == nil {

@@ -247,6 +247,7 @@ const (
 	forLine      cause = "too many transactions are waiting, and the line to the sequencers is full"
 	forDryRun    cause = "too many transactions are waiting, and what this one would do has yet to be found out"
 	forCopies    cause = "too many transactions are waiting, and this gateway has just been paused"
+	forOwners    cause = "too many transactions are waiting, and whose state this one clears has yet to be found out"
 	forBlock     cause = "too many transactions are waiting, and the blocks have no room for this one's logs"
 )
 

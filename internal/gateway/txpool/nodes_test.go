@@ -260,9 +260,14 @@ type gateway struct {
 	meter   *quota.Meter // if set, it is asked too
 
 	sponsors map[common.Address]*sponsor // they are asked in its place
-	charged  []*entry.Outcome
-	onTask   func(*txpool.Task) // if set, it sees each once that is done
-	onDrop   func(hash common.Hash, isShed bool)
+	// The quota postpones this transaction until that time, and then admits it.
+	inquiry struct {
+		tx     *evm.Tx
+		endsAt time.Duration
+	}
+	charged []*entry.Outcome
+	onTask  func(*txpool.Task) // if set, it sees each once that is done
+	onDrop  func(hash common.Hash, isShed bool)
 }
 
 func (d *node) startGateway(waiting int) {
@@ -274,6 +279,7 @@ func (d *node) startGateway(waiting int) {
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
+		IsInquiring: g.isInquiring,
 		HasSpareGas: func(client string, tx *evm.Tx) bool { return g.meter == nil || g.meter.HasSpareGas(client, tx) },
 		Payer:       func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
 		Charged:     func(string, *evm.Tx) protocol.Payer { return g.payer },
@@ -287,7 +293,14 @@ func (d *node) startGateway(waiting int) {
 	g.adoptOrphans()
 }
 
+func (g *gateway) isInquiring(_ string, tx *evm.Tx) bool {
+	return g.inquiry.tx != nil && g.inquiry.tx.Hash == tx.Hash
+}
+
 func (g *gateway) admit(client string, tx *evm.Tx, predicted *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+	if g.isInquiring(client, tx) && g.n.now >= g.inquiry.endsAt {
+		return func(*entry.Outcome) {}, nil
+	}
 	if s := g.sponsorOf(tx); s != nil {
 		return s.admit()
 	}

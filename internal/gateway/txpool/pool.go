@@ -83,6 +83,8 @@ type Config struct {
 	MayLead func(client string, tx *evm.Tx, nonces uint64) bool
 	// HasSpareGas, if set, says whether a client that is catching up may ask Admit. It needs Charged.
 	HasSpareGas func(client string, tx *evm.Tx) bool
+	// IsInquiring, if set, says whether Admit has postponed a transaction only to ask other nodes about it.
+	IsInquiring func(client string, tx *evm.Tx) bool
 	// Payer, if set, names the stake that a transaction would take. A client has one for each of its sponsors.
 	Payer func(client string, tx *evm.Tx) string
 	// Charged, if set, follows Admit, and says whom that has charged.

@@ -69,3 +69,15 @@ func TestThoseThatNowWaitForAGroupPassTheirTurnAtTheStakeOn(t *testing.T) {
 	longestOf(waiting)
 	n.isLeftEmpty()
 }
+
+func TestAJobThatAwaitsAnInquiryDoesNotQueueBehindThoseThatLackRoom(t *testing.T) {
+	n := start(t, setup{})
+	g := n.gateways[0]
+	g.quota = protocol.Postponed
+	for range 200 {
+		g.take(n.newAccount().into(0, 0))
+	}
+	n.pass(promptly)
+	g.inquiry.tx, g.inquiry.endsAt = n.newAccount().into(0, 0), n.now+10*ms
+	g.take(g.inquiry.tx).runs(100 * ms)
+}
