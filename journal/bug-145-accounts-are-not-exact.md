@@ -288,3 +288,13 @@ A recovery now finds the highest number that has paid for a later entry or, afte
 It is left to the restore, so that a repeated recovery can still find the real team. It is done under rules 3, since before them the second release may restore some of the sequencers.
 
 To skip a fixed range would have needed thousands of such teams, and still been a guess. `TestARecoveryGivesALostTeamsNumberToNoOtherTeam`, on real processes, fails without the fix. After a gap, a recovery reads each snapshot's owners once more.
+
+## Two regressions from asking the hosts for owners
+A tester of quotas found both, with a team at its quota and no fault.
+
+| How it showed | Cause | Fix | Test that fails without it |
+|---|---|---|---|
+| After 65,536 transactions, none ran for 28 to 49 s | Each inquiry kept its place for a minute | It is forgotten once its answer has lapsed | `TestATeamAtItsQuotaMayMoveAnyNumberOfSlots` |
+| Allowed calls took 2 to 6 s beside calls that were refused | A job that asked the hosts queued behind all that waited for a credit | It tries again by itself, after 5 ms and then twice as long each time | `TestAJobThatAwaitsAnInquiryDoesNotQueueBehindThoseThatLackRoom` |
+
+Each such try costs a run. By arithmetic, the table now has room for 26,000 such transactions a second at a gateway.

@@ -14,3 +14,7 @@ A read of state at those tags waits for the latest block to end, and reads there
 
 ## Cost
 On a busy network such a read takes up to 100 ms longer, and waits while the log saves nothing.
+
+## A regression: a new account's nonce
+A tester of this fix asked for an unused account's nonce at `finalized` while its group was down, and mostly got a time-out. The block's end lies past the head that the read began with, and only a read at that very head asked the sequencers in place of the group.
+Any later read now does too. `TestANewAccountsFinalizedNonceNeedsNoGroup` fails without that.

@@ -41,3 +41,19 @@ Backlogs together now get only half of it. While one waits at a gateway, the pay
 A tester of that fix had a back end keep its sponsor's bucket full. A wallet that had met a pause of 6 s then got no gas for a minute, even for new transactions.
 New ones no longer wait for spare gas, and ten of a payer's backlog ask the quota each second in any case. `TestAClientThatIsCatchingUpGetsGasWhileOthersKeepTheBucketFull` fails without that.
 So, by reading, a backlog can still fill the bucket for other gateways if each of its transactions takes about a tenth of a second's quota, or if it lay in a paused gateway's sockets.
+
+## Three more ways to fill the bucket
+A tester saw a sponsored wallet's call take 4.1 s after a group's pause. On the scripted network that, and both cases above, repeat in every run. The tester's own case was not run again.
+
+| How it showed | Cause | Mend |
+|---|---|---|
+| A call that came just after the return waited for 4.8 s, and now for 3 ms | The backlog's last 2 s counted as new, and took the address's share. The call was postponed once, and so joined the backlog's end | What has waited for a group or a nonce is never new |
+| Refusals at another gateway, after a gateway's pause | What lay in the sockets counted as new | A job's age includes that time |
+| The same, with transactions of a fifth of a second's quota | Ten a second went without spare gas | Those turns get a tenth of the rate, and at least one comes in 20 s |
+
+`TestANewCallDoesNotWaitForTheGasOfABacklog` and `TestNoKindOfBacklogGetsAnythingRefusedAtAnotherGateway` fail without the mends.
+The backlog itself still takes 3 to 6 s after a pause of 10 s at 42% of the quota, since it gets no more than the quota. Its large transactions wait longer while others keep the bucket full.
+
+## Still open
+Backlogs at four gateways fill the bucket before they hear of each other, and a fifth then refuses: `TestBacklogsAtFourGatewaysGetNothingRefusedAtAFifth`, in `gateway/quota`, is expected to fail.
+To divide the spare gas among the gateways was not built. With twenty of them, a backlog at one would get a tenth of the rate or less.

@@ -1,6 +1,6 @@
 # Bug 465: a wallet was shut out for good when others added state
 
-**Fixed.** A tester of teams found it.
+**Fixed, but for the last paragraph's case.** A tester of teams found it.
 
 ## How it showed
 An address filled its half of a sponsor's quota, and two others then filled a third. Every transaction of the first was refused from then on, even one that only cleared its own slots.
@@ -23,3 +23,4 @@ A 64th was tried first, but let a misleading address take 68% of a quota at thre
 `TestAnAddressPastItsShareIsStoppedOnlyForAddingMuchMore` fails without the mend.
 
 It costs that 256th at each gateway, and after each restart. An honest address whose lost races add more than that in all (40 slots of a quota of 1 MiB) is still stopped at that gateway, until some state is cleared or the quota is raised.
+`TestAnAddressThatHasLostManyRacesMayStillClearItsState` shows that, and is expected to fail. No fix was built: a misleading address's transactions are also predicted to clear state.

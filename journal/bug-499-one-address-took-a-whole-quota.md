@@ -14,3 +14,8 @@ What an address has added at a gateway, and the accounts do not have yet, may be
 
 ## Cost
 Near its share, an address gets two transactions a second that add state through each gateway, and none while an earlier one waits there for a group. It can still pass its share by one transaction for each gateway.
+
+## A regression: a call that waits for a group
+A tester of this fix paused a group while an address had a saved call in it. That address could then add no slot in any other group, since it waited for accounts that can't have the call until the group returns.
+One transaction may now always go beside charges that are over a second old (`team.lingering`). Those still count against the share at their gateway.
+`TestStateThatLingersHoldsUpNoOtherTransactionOfItsAddress` fails without that. In an outage an address can get one more transaction a second ahead of the accounts at each gateway, within its stake.

@@ -419,9 +419,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |
 | [461](bug-461-a-stopped-launcher-killed-bystanders.md) | A launcher that stopped killed other children of its process | fixed |
 | [462](bug-462-finalized-was-mid-block.md) | A snapshot at `finalized` was in the middle of a block | fixed |
-| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed |
+| [463](bug-463-a-backlog-was-refused-for-gas.md) | A pause got a team refused for a quota that it never reached | fixed, but for backlogs at several gateways: [known issue](../docs/known-issues.md) |
 | [464](bug-464-a-draining-socket-went-deaf.md) | A draining WebSocket ignored calls for up to 30 s | fixed |
-| [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed |
+| [465](bug-465-others-shut-a-wallet-out.md) | A wallet was shut out for good when others added state | fixed, but after dozens of lost races: [known issue](../docs/known-issues.md) |
 | [466](bug-466-a-share-is-not-given-back.md) | A wallet does not get its share back when others clear its state | open |
 | [467](bug-467-a-first-key-is-ignored.md) | A network's first key was ignored for a WebSocket's whole life | fixed |
 | [468](bug-468-a-revoked-key-sponsors.md) | `weft_sponsor` was saved after its key had been revoked | fixed |
@@ -454,6 +454,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [489](bug-489-history-on-a-narrow-line.md) | History and backups never got a page of the log that took over 3 s | fixed |
 | [490](bug-490-a-backup-just-after-a-drop.md) | A backup failed as "too far behind" just after a drop | fixed |
 | [498](bug-498-a-credit-before-its-settlement.md) | A wallet got no share back for its own clearing, if its gateway died | fixed |
+| [515](bug-515-a-polled-filter-was-deleted.md) | A filter that was polled in time was deleted | fixed |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
 | [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
 | [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |

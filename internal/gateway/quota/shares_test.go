@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -242,4 +243,37 @@ func TestStateThatLingersHoldsUpNoOtherTransactionOfItsAddress(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnAddressThatHasLostManyRacesMayStillClearItsState(t *testing.T) {
+	known.Bug(t, 465).FailsWith("has had its share of the state")
+	n := newNetwork(1, cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 1 << 20})
+	for i, bytes := range []int64{500_000, 250_000, 100_000} {
+		n.runs(wallet(i), &dapp, storing(bytes))
+		n.syncAll()
+	}
+	for range 50 {
+		n.send(wallet(0), &dapp, storing(0), storing(100))
+		n.syncAll()
+	}
+	if refusal := n.send(wallet(0), &dapp, storing(-10_000), storing(-10_000)); refusal != "" {
+		t.Error(refusal)
+	}
+}
+
+// Each takes the spare gas that it sees, before it has heard of the others'.
+func TestBacklogsAtFourGatewaysGetNothingRefusedAtAFifth(t *testing.T) {
+	known.Bug(t, 463).FailsWith("is over its quota")
+	n, call := newNetwork(5, cluster.Quota{}), use{gas: 21_000, tx: &evm.Tx{Message: evm.Message{To: &dapp}}}
+	n.change(t, protocol.TeamChange{Name: "a", Add: true, GasPerSecond: new(int64(1_000_000))})
+	all := n.meters
+	for i, m := range all[:4] {
+		for n.meters = all[i : i+1]; m.HasSpareGas("a", call.tx) && n.runs("a", &dapp, call); {
+		}
+	}
+	n.meters = all[4:]
+	n.syncAll()
+	if refusal := n.send("a", &dapp, call, call); refusal != "" {
+		t.Error(refusal)
+	}
 }
