@@ -1,6 +1,6 @@
 # Bug 318: dear calls that were sent in an outage were refused
 
-**Fixed.** It came with the fix of [bug 288](bug-288-a-backlog-of-dear-calls.md), whose reviewer found it. The refusals were true, but P5 says that such calls are only delayed.
+**Fixed, but for outages of under a second.** It came with the fix of [bug 288](bug-288-a-backlog-of-dear-calls.md), whose reviewer found it. The refusals were true, but P5 says that such calls are only delayed.
 
 ## How it showed
 On the scripted network, one sender sent 600 calls of 24 ms each while their group was down. It returned 12 s later, and 459 were then told to try again.
@@ -21,6 +21,8 @@ A burst is still taken for an overload if the group returns before any of it has
 `TestADearChainThatIsSentInAnOutageIsOnlyDelayed`, in `gateway/txpool`, fails without the fix. No second reviewer has attacked it.
 With the fix, `overload` kept its promises with seed 5 and `-strict`, in one run on four cores.
 
-## The short outage is no bug
+## What is left: a short outage
 On the scripted network, a burst of 700 dear calls had 378 refused with no outage at all, 377 after one of 0.2 s, and 388 after 0.5 s. After 1, 2 and 4 s it had none refused.
 So what is refused after an outage of under a second is the burst's own overload. A chain of nonces had 271, 277 and 394 refused.
+
+At the very edge the outage does decide. A chain of 318 calls runs whole without one, and loses its end after one of 0.5 s: `TestAShortOutageGetsNoneOfADearChainRefused` is expected to fail. No fix was built for that.

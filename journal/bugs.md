@@ -322,7 +322,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [315](bug-315-a-poll-ended-early.md) | A poll was empty or short, though earlier receipts had events for it | fixed |
 | [316](bug-316-a-flipped-bit-in-a-relays-code.md) | One flipped bit in a relay's archive made its node panic at every start | fixed |
 | [317](bug-317-empty-batches-decided-a-repeated-recovery.md) | A repeated recovery preferred a deposed leader's empty batches to a receipt | fixed |
-| [318](bug-318-a-burst-in-an-outage-was-refused.md) | The fix of bug 288 refused most of a chain of dear calls that was sent while its group was down | fixed |
+| [318](bug-318-a-burst-in-an-outage-was-refused.md) | The fix of bug 288 refused most of a chain of dear calls that was sent while its group was down | fixed, but for outages of under a second: [known issue](../docs/known-issues.md) |
 | [319](bug-319-a-kept-archive-could-not-go-on.md) | `weft restore` left an archive host a store that could not catch up, and reported success | fixed |
 | [320](bug-320-a-failed-write-ends-a-node.md) | A failed write of a blob file ends its node with a panic | fixed |
 | [321](bug-321-another-shape-is-no-damage.md) | A record of an unknown shape is taken for damage | fixed |
@@ -455,6 +455,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [490](bug-490-a-backup-just-after-a-drop.md) | A backup failed as "too far behind" just after a drop | fixed |
 | [498](bug-498-a-credit-before-its-settlement.md) | A wallet got no share back for its own clearing, if its gateway died | fixed |
 | [515](bug-515-a-polled-filter-was-deleted.md) | A filter that was polled in time was deleted | fixed |
+| [518](bug-518-a-key-starves-its-wallets.md) | A key that fills its quota starves the wallets that its team sponsors | open |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
 | [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
 | [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |

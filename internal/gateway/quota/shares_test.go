@@ -277,3 +277,16 @@ func TestBacklogsAtFourGatewaysGetNothingRefusedAtAFifth(t *testing.T) {
 		t.Error(refusal)
 	}
 }
+
+func TestAGreedyKeyLeavesItsTeamsWalletsSomeGas(t *testing.T) {
+	known.Bug(t, 518).FailsWith("no wallet got any gas")
+	n := newNetwork(2, cluster.Quota{})
+	n.change(t, protocol.TeamChange{Name: "a", Add: true, GasPerSecond: new(int64(1_000_000)), Sponsor: []common.Address{dapp}})
+	for ; n.ms < 60_000; n.tick() {
+		n.runs("a", &dapp, use{gas: 100_000})
+		if n.ms > 0 && n.ms%103 == 0 && n.runs(wallet(int(n.ms)), &dapp, use{gas: 21_000}) {
+			return
+		}
+	}
+	t.Error("no wallet got any gas")
+}

@@ -130,3 +130,28 @@ func TestADearChainThatIsSentInAnOutageIsOnlyDelayed(t *testing.T) {
 		s.runs(2 * time.Minute)
 	}
 }
+
+// The chain is about as long as can be kept, and the group returns before any of it has been parked.
+func TestAShortOutageGetsNoneOfADearChainRefused(t *testing.T) {
+	known.Bug(t, 318).FailsWith("after an outage of 500ms")
+	for _, outage := range []time.Duration{0, 500 * ms} {
+		t.Run(outage.String(), func(t *testing.T) {
+			n := startDear(t, 1)
+			n.gateways[0].take(n.newAccount().call(0, dearMint, nil)).runs(time.Second)
+			n.pass(3 * time.Second)
+			n.down[0] = outage > 0
+			a := n.newAccount()
+			var all []*submission
+			for nonce := range uint64(318) {
+				all = append(all, n.gateways[0].take(a.call(nonce, dearMint, nil)))
+			}
+			n.pass(outage)
+			n.down[0] = false
+			for _, s := range all {
+				if s.await(2 * time.Minute); s.err != nil {
+					t.Fatalf("after an outage of %v, a call got %v", outage, s.err)
+				}
+			}
+		})
+	}
+}
