@@ -45,4 +45,5 @@ So a sequencer without a snapshot first derives its stored records with the file
 **Cost.** Such a log's records are derived up to three times at a start.
 
 **No fix at the start for the rest.** If the first transaction without a key is in the very last batch, and power was lost before the archive had it, every file of the sequencers is the same under both quotas. The marked test shows that, and stays.
-Two cases still stop as forked, which undoing the edit mends: a sequencer that gets those records only from the leader, and an edit of the other limits after `weft team set anonymous` in those 20 s. Both were only read.
+A sequencer that gets that transaction only from a leader with the other quota still stops as forked. A tester showed that, and that to undo the edit is not enough: the sequencer has derived the wrong batch before the leader's hash comes, and its memo keeps that.
+By reading, so does an edit of the other limits after `weft team set anonymous` in those 20 s.

@@ -79,4 +79,4 @@ The same holds if an earlier release has run since `end` was written. `TestDamag
 A tester took a lone sequencer to this release and back, cut its power, and damaged a byte early in its newest segment. This release then went on without three transactions that had receipts.
 The `end` from its first run was whole, so it counted as the last, and the search for sound records beyond the damage was left out.
 
-**Fix.** `end` counts as the last only if no later segment is there. `TestDamageIsNoticedAfterAReturnToAnEarlierRelease` fails without that. The cost is that the search also runs after a crash just as a segment begins.
+**Fix.** `end` counts as the last only if no later segment is there. `TestDamageIsNoticedAfterAReturnToAnEarlierRelease` fails without that, and the tester's case now waits. The cost is that the search also runs after a crash just as a segment begins.

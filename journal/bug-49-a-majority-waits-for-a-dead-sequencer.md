@@ -205,7 +205,7 @@ The memo names both, and a voter that is no holder vouches only if neither can h
 
 **Tests.** These fail without the fix: `TestASequencerThatSaysItMayRebootMay`, `TestALateAnswerLeavesNoMomentWithoutAPledge` and `TestAPledgeThatWasMadeFarBehindIsRenewed`.
 `TestAReplacedPledgeBindsUntilItIsSpent` and `TestAMemoProvesNothingOnceALifeElsewhereHasReliedOnItsReplacedPledge` each fail without their half of the new rule.
-`TestRandomRebootsWhilePledgesAreReplaced` and `TestABareQuorumOutlivesOldDisksWhileNotariesAreLate` add late notaries to the random runs with old disks.
+`TestRandomRebootsWhilePledgesAreReplaced` and `TestABareQuorumOutlivesOldDisksWhileNotariesAreLate` add late notaries to the random runs with old disks. The first passed 100 seeds, in which 345 lives relied on a pledge.
 The test with real processes has lost its mark, and passed 100 runs of both sizes, five at a time.
 
 **Cost.** Each message between holders carries one more pledge. A pledge whose notaries have all gone binds 5 s longer. Beside a holder that runs `c2f7ea0e` the gauge stays 0.
