@@ -469,7 +469,7 @@ func (n *network) awaitSealing(receipt gjson.Result) {
 
 func TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull(t *testing.T) {
 	n := start(t, 0, cluster.HistorySettings{})
-	old := n.send(newSender()(&common.Address{1}, nil))
+	old := n.remember("eth_sendRawTransactionSync", newSender()(&common.Address{1}, nil)) // any further read could come after the retention
 	n.until("the relay prunes a receipt", func() bool { return !n.relayHas(old) })
 	n.until("the gateway forgets it", func() bool {
 		_, err := n.try("eth_getTransactionReceipt", old.Get("transactionHash").Str)
