@@ -40,4 +40,6 @@ Both tests fail without that.
 
 ## What is left
 - Another group's store passes if it has no keys, or if its first key was ever moved. `TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused` is expected to fail.
+  One fix is left to try: ask history whether the group has an entry between the store's last result and its position, as a restore does.
+- A lost log's store passes if history has dropped its last position, since nothing else has that entry.
 - A sequencer that hears no other takes any archive. An archive from before a recovery passes if it has pruned the recovery's end, or if the recovery kept unconfirmed blocks, unless the folder's proof gives it away.

@@ -22,6 +22,7 @@ An earlier release wrote each file once. That holds for [the identity](bug-420-a
   It is also refused after an earlier recovery, which may have taken a revocation that no segment has. The teams then need the operator to sponsor what they have made with factories ([bug 409](bug-409-a-recovery-forgot-who-deployed.md)).
 
 `TestAnEarlierReleasesBackupOutlivesADamagedSmallFile`, `TestAFlippedBitInAnOnlyCopyIsMendedByItsChecksum`, `TestAFlippedBitInTheOnlyClusterFileIsReadPast` and `TestLostTeamsAreMadeAgainFromAllOfHistory` fail without the fix. It costs nothing unless a file is damaged.
+On backups that each earlier release's binary had made, a flipped bit in `teams` or `cluster.json` stopped the recovery before the fix, and not after. The search of a cluster file of 9 kB took about 7 s on three busy cores.
 
 ## Still open
 If more of an only copy is gone, and history can't make it again, nothing holds those bytes, so no fix is possible. `TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop` is expected to fail.

@@ -473,6 +473,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [510](bug-510-a-recovery-on-an-old-list.md) | A recovery ignored the survivors' newer list of nodes | fixed |
 | [511](bug-511-a-large-record-in-a-shared-queue.md) | One large transaction stalls the log if each sequencer has one slow queue | narrowed: [known issue](../docs/known-issues.md) |
 | [514](bug-514-a-memo-was-swept.md) | Another network deleted a running sequencer's memo | fixed |
+| [512](bug-512-a-hole-in-the-unsealed-batches.md) | A recovery ended silently at a missing object of unsealed batches | fixed |
+| [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
 
 ## Earlier bugs
 

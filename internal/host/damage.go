@@ -166,7 +166,7 @@ func (h *host) adoptMended() error {
 	h.env.Log.Warn("the host replaces its damaged store with a copy", "aside", h.path(AsideFolder))
 	h.life.corrupt.Inc()
 	h.life.copied.Inc()
-	if err := h.move(mendFolder, copyFolder); err != nil {
+	if err := h.move(mendFolder, CopyFolder); err != nil {
 		return err
 	}
 	return h.move(StateFolder, AsideFolder)

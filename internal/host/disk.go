@@ -20,8 +20,8 @@ import (
 const (
 	// StateFolder is the store in use.
 	StateFolder = node.StateStore
-	// copyFolder is a whole store, which has been read through. It replaces that one at the next start.
-	copyFolder = "state.copy"
+	// CopyFolder is a whole store, which has been read through. It replaces that one at the next start.
+	CopyFolder = "state.copy"
 	// mendFolder is a copy that is made while a damaged store is in use.
 	mendFolder = "state.mend"
 	// AsideFolder is the last store that could not be trusted. Nothing reads it.
@@ -35,7 +35,7 @@ func (h *host) path(folder string) string { return h.env.FS.PathJoin(h.env.Dir, 
 // An empty disk becomes a store at the genesis, which is merely a very old one:
 // like any other, it answers only for the positions that it has.
 func (h *host) useStore(ctx context.Context, copied bool) error {
-	if err := h.move(copyFolder, StateFolder); err != nil {
+	if err := h.move(CopyFolder, StateFolder); err != nil {
 		return err
 	}
 	scrubber := database.NewScrubber(h.env.FS, h.path(StateFolder), h.env.Log)

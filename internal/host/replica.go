@@ -192,7 +192,7 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 }
 
 func (r *replica) watch(ctx context.Context) error {
-	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
+	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(CopyFolder)) })
 	var due entry.Position // the log's end at the previous look
 	var lag entry.Position // behind that
 	var losing int         // the looks since the lag last shrank

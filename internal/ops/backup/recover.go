@@ -421,6 +421,9 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		r.Known = max(r.Known, o.ref.Last)
 	}
 	r.Known, r.Logs = max(r.Known, p.reached[p.base.Log], p.reached[former.Log]), len(p.survivors)
+	for _, run := range p.unsealed {
+		r.Known = max(r.Known, run[len(run)-1].Last)
+	}
 	for _, survivor := range p.remnants {
 		r.Known = max(r.Known, survivor.archive.Head().Position)
 	}

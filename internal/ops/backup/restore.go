@@ -71,6 +71,9 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	if err != nil {
 		return 0, err
 	}
+	if err := target.adoptCopy(); err != nil {
+		return 0, err
+	}
 	present := target.in(host.StateFolder)
 	if present.exists() {
 		if err := present.stat(); err != nil { // it may be further than the backup
@@ -98,14 +101,10 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
 				"to do without it, move it away and run this again. The trouble: %w", present.path, damage)
 		}
-		aside := target.in(host.AsideFolder)
-		for n := uint64(2); aside.stat() == nil; n++ { // an earlier run may have put the last copy of something there
-			aside = target.numbered(host.AsideFolder+"-", n)
-		}
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
-		if err := present.moveTo(aside); err != nil {
+		if err := present.moveTo(target.nextAside()); err != nil {
 			return 0, err
 		}
 	}
@@ -113,6 +112,31 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		return 0, err
 	}
 	return position, state.moveTo(present)
+}
+
+// nextAside returns where in a host's folder a store can be set aside. An earlier run may have put the last copy of something in the usual place.
+func (f folder) nextAside() folder {
+	aside := f.in(host.AsideFolder)
+	for n := uint64(2); aside.stat() == nil; n++ {
+		aside = f.numbered(host.AsideFolder+"-", n)
+	}
+	return aside
+}
+
+// adoptCopy makes a finished copy of a replica the host's store. Otherwise its next start would put that in place of the restored one.
+func (f folder) adoptCopy() error {
+	present, copied := f.in(host.StateFolder), f.in(host.CopyFolder)
+	if !copied.exists() {
+		return nil
+	}
+	err := copied.stat()
+	if err == nil && present.exists() {
+		err = present.moveTo(f.nextAside())
+	}
+	if err != nil {
+		return err
+	}
+	return copied.moveTo(present)
 }
 
 // mayReachFurtherBack reports whether a store has older state than another, or it can't be told.

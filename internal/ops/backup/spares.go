@@ -146,6 +146,7 @@ func openUnflipped(dir string, log *slog.Logger) *Backup {
 		return nil
 	}
 	saved := b.root().in(cluster.FileName)
+	log.Warn("the backup's cluster file is of no use, so each bit is tried; that may take minutes", "file", saved.path)
 	b.Cluster, _ = unflip(context.Background(), saved, func(data []byte) (*cluster.File, error) {
 		file, err := cluster.Decode(saved.path, data)
 		if err == nil && (&Backup{Cluster: file}).settings() != id.Settings {
