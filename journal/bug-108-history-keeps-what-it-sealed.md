@@ -108,6 +108,6 @@ A record that the first release's history had sealed wrongly was still given out
 Each history node audits the records of rules 1 once, on one core, and notes its progress in its folder. Until the audit has passed a record, the node runs it before it gives its receipt, its events or its block's list.
 So a wrong receipt is an error, and a restore goes on. A search can't meet an event that a wrong record lacks; it fails once the audit has got there.
 
-`TestAWrongReceiptOfTheFirstReleaseIsAnError` fails without the fix. It replaces the marked test, which demanded that the restore fails. The first release's stored network, in `lab/upgrade`, gets no dispute.
+`TestAWrongReceiptOfTheFirstReleaseIsAnError` fails without the fix. It replaces the marked test, which demanded that the restore fails. The first release's stored network, in `lab/upgrade`, still gives all the answers that its test asks for.
 
 The audit costs as much processor time as those entries took to seal. A faulty node that audits makes right receipts errors, until the operator deletes its notes.

@@ -33,5 +33,6 @@ The backup's scrub puts a mended copy in place. It also renews parity that is da
 
 `TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot`, `TestADamagedSnapshotBringsItsGroupBackAfterADrop` and `TestABackupMendsTheSnapshotOfALostGroup` fail without the fix.
 The first version failed two of them: the recovery mended its copy, and then read the side of the log from the damaged original.
+On real processes, a flipped bit in a snapshot after a drop stopped the recovery before the fix. With it, the recovery and the restore succeeded.
 
 A snapshot takes a sixteenth more disk, and is read once more when it is taken. To mend one takes disk for a copy.
