@@ -27,4 +27,6 @@ On backups that each earlier release's binary had made, a flipped bit in `teams`
 ## Still open
 If more of an only copy is gone, and history can't make it again, nothing holds those bytes, so no fix is possible. `TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop` is expected to fail.
 
+A tester flipped a bit of a port in the cluster file. Several bits make that file valid, so the recovery stops, and names the place to edit.
+
 The search takes only files of up to 64 KiB. Gzip's checksum is of the plain text, so each try inflates the file, and the time grows with the square of its size. It was not tried on the ledger, which has all code, nor on snapshots.

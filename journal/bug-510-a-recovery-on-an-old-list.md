@@ -12,3 +12,7 @@ It takes the list with the highest version that a survivor of the same log has i
 
 ## Test and cost
 `TestARecoveryTakesASurvivorsNewerListOfNodes` fails without the fix. A newer list also replaces an operator's edits of the backup's list; `--machines` still decides the addresses.
+
+## Review
+A tester found a regression. A repeated recovery also took a late survivor's list of the log before, in place of the machines that the first run had chosen. It then probed only the dead machines, and took the backup from a running network.
+Only a list of the backup's present log counts now, and both lists are probed. So a survivor that turns up late brings its transactions, but not its list. `TestALateSurvivorsListDoesNotReplaceThatOfARecovery` fails without that.

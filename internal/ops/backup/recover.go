@@ -144,7 +144,10 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 		return nil, err
 	}
 	listed, listedBy := b.newestList(id, options.Logs)
-	if err := errors.Join(b.checkGroups(), checkStopped(ctx, listed)); err != nil {
+	if err = errors.Join(b.checkGroups(), checkStopped(ctx, b.Cluster)); err == nil && listed != b.Cluster {
+		err = checkStopped(ctx, listed)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := b.mendTeams(ctx); err != nil {

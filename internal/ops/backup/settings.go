@@ -110,16 +110,16 @@ func (b *Backup) WithNewestNodes(survivors []NodeFolder) *cluster.File {
 
 // newestList returns the backup's cluster file with any newer list of nodes that a survivor has, and that survivor's folder.
 // On an old list the new network would lack the nodes that were added since, and wait for machines that are gone.
+// An earlier log's list does not count, since the recovery that ended that log may have chosen other machines.
 func (b *Backup) newestList(id identity, survivors []NodeFolder) (file *cluster.File, from string) {
 	file = b.Cluster
 	for _, given := range survivors {
 		folders, _ := nodeFolders(folder{given.FS, given.Dir}) // the recovery reports that
 		for _, f := range folders {
 			roster := node.RosterOfFolder(node.Config{Cluster: b.Cluster, FS: f.fs, Dir: f.path, Log: b.Log})
-			if roster == nil || roster.Version <= file.Version {
+			if roster == nil || roster.Log != id.Log || roster.Version <= file.Version {
 				continue
 			}
-			isCurrent := roster.Log == id.Log || id.Former != nil && roster.Log == id.Former.Log
 			newer := *b.Cluster
 			newer.Version, newer.Nodes = roster.Version, slices.Clone(roster.Nodes)
 			for i, n := range newer.Nodes {
@@ -130,7 +130,7 @@ func (b *Backup) newestList(id identity, survivors []NodeFolder) (file *cluster.
 			if newer.Validate() != nil { // another node may have such a port now
 				newer.Nodes = roster.Nodes
 			}
-			if isCurrent && newer.Validate() == nil {
+			if newer.Validate() == nil {
 				file, from = &newer, f.path
 			}
 		}
