@@ -78,6 +78,8 @@ A light run that finds the turn taken fetches one piece at a time meanwhile. No 
 **Review.** A reviewer found no deadlock or leak by reading: no run waits for a turn, and each gives its own back when it ends or becomes a long one. A heavy run that waits for its place keeps the code that it has looked at, but its executor did so before.
 The first test fails if a run does not use what was kept. Both passed five times with the race detector and 30 times without. The case on real processes was not run again.
 
-## Still open
-A host must still load each such entry's code once, and a read of events waits for all the group's earlier entries, even those that can't emit what it asks for. So eight at once still cost seconds, and the README keeps its row.
-`TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry` shows that wait, and is expected to fail. To answer around unfinished entries was not built: a mistake there would skip events.
+## The third fix: events wait only for entries that can emit them
+A read of events waited for all the group's earlier entries. But an entry can emit an event only from an address on which it has a claim to write or to log, or else it is void.
+So the host now waits only for the entries in the range that have such a claim on one of the filter's addresses (`host/logs.go`). The executor and the host use one function for that rule, `Claim.AllowsLogs`.
+
+`TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry` has lost its mark. It was not tried on real processes. A read still waits for an entry that may emit what it asks for, as it must.

@@ -2,7 +2,10 @@ package host
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -13,15 +16,12 @@ import (
 // logs takes the newest events from memory. Gateways that follow events ask for
 // those many times a second, and to store them first would cost a write each time.
 func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
-	unstored, executed := e.unstoredResults(request.First, request.Last)
-	// This is read second, so whatever had left memory is within it.
-	storedThrough, started := e.store.Position()
-	if !executed || !started {
-		if err := e.stored(ctx, request.Last); err != nil {
-			return nil, err
-		}
-		storedThrough = request.Last
+	unstored, err := e.unstoredResults(ctx, request)
+	if err != nil {
+		return nil, err
 	}
+	// This is read second, so whatever had left memory is within it.
+	storedThrough, _ := e.store.Position()
 	// However many clients search, they leave the host's other cores to transactions.
 	e.searching.Lock()
 	defer e.searching.Unlock()
@@ -64,27 +64,46 @@ func (e *engine) search(request *protocol.LogsRequest, storedThrough entry.Posit
 	return page, nil
 }
 
-// unstoredResults returns the results with events, from first to last, that the store may lack.
-// If some entry up to last has yet to run, executed is false.
-func (e *engine) unstoredResults(first, last entry.Position) (results []protocol.Result, executed bool) {
+// unstoredResults returns the results that the store may lack, and that may have events for a request. It waits for no other entry.
+func (e *engine) unstoredResults(ctx context.Context, request *protocol.LogsRequest) (results []protocol.Result, _ error) {
 	type finished struct {
 		entry   *entry.Entry
 		outcome *entry.Outcome
 	}
 	var found []finished
-	e.mu.Lock()
-	tasks, through := e.graph.Prefix()
-	for _, t := range tasks {
-		if p := t.Entry.Position; first <= p && p <= last && len(t.Outcome.Logs) > 0 {
-			found = append(found, finished{t.Entry, t.Outcome})
+	mayEmit, next := emittersFor(&request.Filter), request.First // found has all before next
+	err := e.until(ctx, func() (missing entry.Position) {
+		if request.Last > e.graph.Watermark() {
+			return request.Last
 		}
+		for _, t := range e.graph.Unstored(next, request.Last) {
+			switch p := t.Entry.Position; {
+			case t.Outcome == nil && slices.ContainsFunc(t.Entry.Claims, mayEmit):
+				e.graph.Urge(t)
+				missing = p // the last is likely to end last
+			case missing == 0:
+				if next = p + 1; t.Outcome != nil && len(t.Outcome.Logs) > 0 {
+					found = append(found, finished{t.Entry, t.Outcome})
+				}
+			}
+		}
+		return missing
+	})
+	if err != nil {
+		return nil, err
 	}
 	e.mu.Unlock()
-	if through < last {
-		return nil, false
-	}
 	for _, f := range found {
 		results = append(results, protocol.ResultOf(f.entry, f.outcome, e.env.Self.Group))
 	}
-	return results, true
+	return results, nil
+}
+
+// emittersFor returns a test of whether a claim lets its entry emit an event from one of a filter's addresses.
+func emittersFor(filter *protocol.Filter) func(entry.Claim) bool {
+	asked := make(map[common.Address]bool, len(filter.Addresses))
+	for _, address := range filter.Addresses {
+		asked[address] = true
+	}
+	return func(c entry.Claim) bool { return c.AllowsLogs() && (len(asked) == 0 || asked[c.Address]) }
 }

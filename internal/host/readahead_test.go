@@ -19,7 +19,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/lab/known"
 )
 
 // inspector takes the EXTCODESIZE of each address in its calldata, one to a word.
@@ -194,7 +193,6 @@ func TestRunsTakeTurnsToReadAheadAndWaitForNone(t *testing.T) {
 
 // The entry can emit no event of the contract that is asked about. Its code stands for 48 MiB, and never comes.
 func TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry(t *testing.T) {
-	known.Bug(t, 304).MayFailWith("is not ready for position")
 	ctx, cancel := context.WithCancel(t.Context())
 	e, to := idleEngine(ctx, t, nodetest.New(t, cluster.Shape{Sequencers: 1})), common.Address{0xc0}
 	if err := e.store.Apply(nil, 1); err != nil {

@@ -218,7 +218,7 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 // group in the log. That it happens to be one is not enough: placement must decide no verdict.
 func (s *state) mayLog(log *entry.Log) bool {
 	for i := range s.entry.Claims {
-		if c := &s.entry.Claims[i]; c.Address == log.Address && (c.Write || c.Kind == entry.Logs) {
+		if c := &s.entry.Claims[i]; c.Address == log.Address && c.AllowsLogs() {
 			log.Group = c.Group
 			return true
 		}

@@ -90,6 +90,12 @@ func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 	return g.own[:g.executed:g.executed], through
 }
 
+// Unstored returns the group's own tasks from one position to another, finished or not, that the store may lack.
+func (g *Graph) Unstored(first, last entry.Position) []*Task {
+	tasks := g.own[sort.Search(len(g.own), func(i int) bool { return g.own[i].Entry.Position >= first }):]
+	return tasks[:sort.Search(len(tasks), func(i int) bool { return tasks[i].Entry.Position > last })]
+}
+
 // Stored notes that the store has the first n tasks of Prefix, and takes them out of the list that it returned.
 func (g *Graph) Stored(n int) {
 	for _, t := range g.own[:n] {

@@ -72,6 +72,9 @@ type Claim struct {
 	Lead   Group    // with a Writer: its participant that is likeliest to finish first
 }
 
+// AllowsLogs reports whether the claim lets its entry emit events from its address. An entry that emits one without such a claim is void.
+func (c *Claim) AllowsLogs() bool { return c.Write || c.Kind == Logs }
+
 // MayCreate reports whether the claim allows a contract to be created at its address, unless that has sent. One without code gets only a nonce.
 func (c *Claim) MayCreate() bool { return c.Write && (c.Kind == Code || c.Kind == Nonce) }
 
