@@ -27,5 +27,8 @@ Many addresses can still fill the spare room too, but only by an overload of the
 Another tester ran the first case twice on real processes. All of the newcomer's heavy calls committed, as did those of the first and the last address that had filled the room. The test fails without the fix.
 The counting of what waits for a group was only read. Nobody tried to fill the spare room.
 
-## Still open
-`TestAFewAddressesLeaveANewcomerSomeSpareRoom` fills the spare room too, and is expected to fail. No fix was tried: it is [bug 157](bug-157-many-addresses.md) in another limit.
+## The second fix: the spare room is shared anew
+A dozen addresses in turn could fill the spare room too, since a job kept its place there for as long as it was slow. Now a job that can be refused must be within its client's share at each look, once a second. So those who came first give room back, and some stays free.
+`TestAFewAddressesLeaveANewcomerSomeSpareRoom` has lost its mark. It was not tried on real processes. Each address still gets a share of its own, which is [bug 157](bug-157-many-addresses.md).
+
+**Cost.** A job that was spared at first may be refused a second later.

@@ -290,10 +290,12 @@ func (j *job) isStranded() bool {
 }
 
 // maySpare reports whether a job lacks room only because of stranded ones, whoever has sent those, and there is spare room for it.
-// It is asked again in each backlogAge, so no stranded job keeps any of that.
+// It is asked again in each backlogAge. So no stranded job keeps any of that, and those who came first keep no more than their share.
 func (r *room) maySpare(j *job) bool {
-	own, moving := &j.client.footprint, tally{r.staying.total - r.stranded, r.staying.size}
-	return !j.isStranded() && (j.footprint.spare > 0 || moving.admits(own.staying-own.stranded) && r.spare.admits(own.spare))
+	own, held := &j.client.footprint, j.footprint.spare
+	moving, others := tally{r.staying.total - r.stranded, r.staying.size}, tally{r.spare.total - held, r.spare.size}
+	isCrowdedOut := held > 0 || moving.admits(own.staying-own.stranded)
+	return !j.isStranded() && isCrowdedOut && others.admits(own.spare-held)
 }
 
 func (p *Pool) lookAgainLater(j *job) {

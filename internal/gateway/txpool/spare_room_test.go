@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/lab/known"
 )
 
 // startStranded returns two gateways, with group 1 down. The client's transactions for that have all its room at the first.
@@ -112,7 +111,6 @@ func TestNorIsAnotherClientsTransactionShedForWhatWaitsForAGroup(t *testing.T) {
 }
 
 func TestAFewAddressesLeaveANewcomerSomeSpareRoom(t *testing.T) {
-	known.Bug(t, 256).FailsWith("the gateway is (full|overloaded)")
 	n, full, _ := startStranded(t)
 	for _, group := range []entry.Group{1, 0} { // the first round takes the ordinary room, and the second the spare room
 		if group == 0 {
