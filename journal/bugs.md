@@ -260,7 +260,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [253](bug-253-a-bare-majority-on-slow-links.md) | With a bare majority on slow links, one large transaction stopped the log | fixed |
 | [254](bug-254-a-backlog-that-no-poll-gets-through.md) | A filter with a long backlog did not get on while its group was down | fixed |
 | [255](bug-255-history-behind-a-link.md) | A repeated recovery kept a dev network's history in an abandoned folder, and did not say so | fixed |
-| [256](bug-256-others-waiting-transactions-leave-no-room.md) | Others' transactions that wait for a group left a client no room | fixed, but for addresses that fill the spare room too: [known issue](../docs/known-issues.md) |
+| [256](bug-256-others-waiting-transactions-leave-no-room.md) | Others' transactions that wait for a group left a client no room | fixed |
 | [257](bug-257-a-host-ready-after-a-pause.md) | A host that went on after a pause, beside a cut-off relay, said that it was ready | fixed |
 | [258](bug-258-pebble-on-a-full-disk.md) | Pebble crashed on a full disk, at each start too, and left a compaction running | fixed |
 | [259](bug-259-no-exit-on-a-full-disk.md) | A node on a full disk did not exit on SIGTERM | fixed |
@@ -308,7 +308,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [301](bug-301-nodes-could-begin-moves-and-change-teams.md) | A node's certificate could begin a move, and a gateway's or lane's could change teams | fixed |
 | [302](bug-302-waits-on-too-few-cores.md) | The check's bounds on waits broke on too few cores | [known issue](../docs/known-issues.md) |
 | [303](bug-303-two-archive-hosts-changed-machines-at-once.md) | Two archive hosts that counted on each other could both change machines at once | fixed |
-| [304](bug-304-code-was-fetched-one-piece-at-a-time.md) | A transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s | [known issue](../docs/known-issues.md) |
+| [304](bug-304-code-was-fetched-one-piece-at-a-time.md) | A transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s | fixed |
 | [305](bug-305-access-lists-differed.md) | `eth_createAccessList` listed new accounts, missed keys, and answered for calls that can't run | fixed |
 | [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed |
 | [307](bug-307-a-tracer-crashed-on-a-guessed-nonce.md) | `prestateTracer` crashed on a creation from a contract at an earlier position | fixed |
@@ -456,6 +456,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [498](bug-498-a-credit-before-its-settlement.md) | A wallet got no share back for its own clearing, if its gateway died | fixed |
 | [515](bug-515-a-polled-filter-was-deleted.md) | A filter that was polled in time was deleted | fixed |
 | [518](bug-518-a-key-starves-its-wallets.md) | A key that fills its quota starves the wallets that its team sponsors | open |
+| [519](bug-519-a-lane-kept-an-old-payer.md) | A lane kept the old payer of a transaction that was offered again | fixed |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
 | [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
 | [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |

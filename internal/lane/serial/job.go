@@ -119,7 +119,7 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 
 // takeTwin takes an offer whose nonce a job has already.
 func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
-	if twin.gateway == g && twin.Hash == offer.Hash { // its gateway has lost patience, and forgotten the old ticket
+	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer { // its gateway has lost patience, and forgotten the old ticket
 		l.Counts.Repeated++
 		twin.Ticket, twin.Term, twin.credited = offer.Ticket, offer.Term, true
 		l.returnCredit(twin)
