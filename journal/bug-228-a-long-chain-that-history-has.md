@@ -25,3 +25,6 @@ The fix at first went by an entry's age, and so could take an input from a fork'
 
 ## Still open
 Without history, a chain is still followed link by link. No fix was tried. `TestALongChainIsFetchedInPagesWhileHistoryIsAway` is expected to fail.
+
+## An attempt that is not in
+[A patch](patches/chain-in-pages.patch) fetches a spared chain in pages. It fails two older tests, and its own test of the relay.

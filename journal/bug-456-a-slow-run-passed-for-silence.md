@@ -21,3 +21,7 @@ One more step after each that sends a fetch. A slow call still runs on the lane'
 ## What is open
 The tester's call now had its receipt after 15 s, and meanwhile calls of an unrelated busy contract waited for up to 1.2 s. To end that, a heavy run must leave the lane's loop, which was not tried.
 `TestASlowCallInTheLaneHoldsUpNoOtherBusyContract` shows it, and is expected to fail.
+
+## An attempt that is not in
+[A patch](patches/heavy-runs-off-the-loop.patch) makes heavy runs off the lane's loop, and the marked test passes with it. It also has the fix of bug 519, which is in.
+An earlier form of it looped until a test had taken 83 GB. The last form has had no run in the simulation, under the race detector or on real processes.

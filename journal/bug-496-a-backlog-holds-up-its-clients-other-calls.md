@@ -14,3 +14,6 @@ None was tried. A flow could be held to a part of its client's bytes.
 
 ## Test
 `TestAClientWithManyUnfinishedAttemptsStillCallsAnotherContract`, in `gateway/txpool`, is expected to fail.
+
+## An attempt that is not in
+[A patch](patches/active-bytes-by-flow.patch) shares a client's active bytes between its flows. It probably breaks `TestNoncesBehindAGapLeaveTheirClientItsCores`, which was not traced.

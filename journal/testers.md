@@ -42,48 +42,70 @@ Each of the three worked for an hour.
 
 Each bug's page says what became of its break. One stays: amid an upgrade, an empty host of the second release still counts as heard (96).
 
+## On `c2f7ea0e`
+
+Each of the three worked for over an hour.
+
+| Part | Found | Held |
+|---|---|---|
+| The core, against every promise | 514, and that in a burst one sender keeps 11,219 waiting transactions, not 8,192 | 17 seeds with 454 faults and 1,605 moves. All 78,650 transactions and 34,514 reads matched. 169 promises were kept, 13 of them on weak evidence, and 6 broken. The other 8 need more machines, 32 free cores or systemd |
+| Clients, keys and quotas | 515, 516, and four regressions: three waits near a quota of state, and a `finalized` nonce that needed its group | The fixes of 125, 244, 254, 327, 426, 439, 458, 480, 491 and 500. 49,293 transactions under 98 faults and moves matched every filter and subscription |
+| The operator's tools | 506, 508, 511, 520 | The fixes of 35, 326, 409, 415, 416, 435, 485, 487, 489 and 490. 116 kills or losses of power amid a restore or recovery, 60 amid a backup, and 228 damaged files |
+
+Not reached: the fixes of 75, 108, 488 and 492. [The strict check](checks-of-version-3.md) of the same commit found 501 and 503.
+
+A developer also ran again the 83 Go tests that had first shown the bugs of `d9dab741`. 76 passed, and three were skipped for want of a small disk or an old binary. One is bug 313, and two showed 506 and 507.
+In that of 423, the recovery asked for the file `ledger` to be deleted, which the test does not do.
+
+## On the fixes of those finds
+
+| Part | Broken | Held | Not reached |
+|---|---|---|---|
+| The log | 414, with a loss, and 507: both are mended. 400 in a rolling upgrade | 49 in about 125 restarts; 57, 96, 168, 174, 175, 506 | |
+| History and backups, for only ten minutes | 510 by regression, which is mended; 452 | 9, 415, 483, 508, 509. Folders and backups of three earlier builds opened whole | 108 and 266 with wrong data; buckets |
+| Gateways and hosts | 29, 306, 501 | 502, 515 | 177, 491 |
+LASTROW
 ## Is no fix possible?
 
-A reader who had written none of them checked the arguments on the pages of the open losses and wrong answers.
-Those of 4, 33, 86, 96, 107, 147, 177, 313 and 325 are sound. These have a fix left to try, which nobody has built:
+Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.
+The nine fixes that the first reader proposed have been built. The second found these left to try:
 
 | Bug | Left to try |
 |---|---|
-| 175 | If only the processes stopped, resume the reckoning from the machine's uptime |
-| 29 | A gateway that wakes asks the others about its unsent jobs too |
-| 414 | Count a last record as damage if one flipped bit makes its checksum fit |
-| 452 | Mend one bit by the checksum, or rebuild the teams from history |
-| 483 | Keep parity blocks for snapshots |
-| 415 | Compare an unmarked archive's first tenure with the log's |
-| 266 | Ask history for old hashes, and compare more than 262,144 results |
-| 400 | Try both quotas against the archive's hashes |
-| 108 | Let the restore go on, and note a dispute, so that the receipt is an error |
+| 96 | Have hosts and relays keep a memo of their proof, as sequencers do |
+| 175 | Let other roles' machines measure an outage too |
+| 29 | Ask the other gateways before submitting any old unsent job, and not only after a pause |
+| 108 | Audit a search's whole range, and let the audit pass gaps |
+| 414 | Search records of up to 32 KiB for one wrong byte |
+| 415 | For an empty store, ask history for an entry that it should have had |
+| 452 | Mend one bit in the ledger, in snapshots and in large files too |
+| 483 | Keep the parity's index twice |
+| 400 | Choose the quota by hosts' proofs or the leader's hash too |
 
 ## Leads
 
 Seen, but not traced or not mended:
-- A tied vote comes before a host's own second run, so two hosts stop and wait for the third. Alone, the wrong one finds its fault in 2 s.
-- A call that records `gasleft()` and caps the gas that it forwards is estimated at 10.1 million gas. The second release gave 26,852.
-- A key that fills its team's quota starves that team's sponsored wallets.
-- A wallet that falls back from a tentative sponsor may not deploy (seen once).
-- After a group's pause, a sponsored wallet's call took 4.1 s on a busy machine, against 0.45 s in the second release (463).
+- A wallet that falls back from a tentative sponsor may not deploy (seen by two testers).
 - Ponder stays behind if it reads state for each event.
 - With seed 75 of the simulation with old disks, a gateway waited 31 s for a predicted block.
 - One restart of a relay in 89 held sends up for 9.5 s.
-- A relay that fills while history is away was still full 30 s after history's return.
 - In three of five disputes, `weft verify` named no wrong host, which had set its store aside meanwhile.
 - After a drop in a bucket and a recovery, old state came back only by copying an archive host's store by hand.
 - While a drop keeps a damaged segment (484), a new backup fails on it, though it does not need it (seen once).
 - On half a core and under the race detector, a console never got an answer from any of 400 nodes.
+- In a burst, a sender passes its bound on waiting transactions, since those whose signatures are unchecked don't count. With a small `limits.waiting`, its client's other senders are then refused.
+- State that is cleared at one gateway gives no room at once at another, so a team at its quota is refused there.
+- Under overload with resends, three in four refusals became "unknown", since another gateway had a copy.
+- After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever.
+- Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
+- A backlog offers each transaction to the lane 5 to 13 times.
 
 Only read:
-- A recovery ignores the survivors' newer list of nodes. A drop misses an archive host that is added while it runs.
-- A host that abstains gives up its store at one opposing vote. A lone host that restarts stays unchecked.
+- A host's later set-aside deletes a `state.aside` that may be a last copy.
+- A lone host that restarts stays unchecked.
 - A pledge that is made far behind may be useless. A wiped sequencer waits for hosts that never ran.
-- After slow warm-ups a host may lag for 17 s before it copies (492). Other traffic may keep a hung page's call alive (491).
+- After slow warm-ups a host may lag for 17 s before it copies (492).
 - A last store may open despite other damage than a missing blob (35). An old snapshot may be refused after two recoveries (415).
-- An idle node of the second release may count as empty after the upgrade (96).
-- Code is fetched only from the first relay. The lane may keep an old payer for a twin.
 
 Ruled out by reading: that a rebuilt host makes gateways send recent reads to history. A copy keeps its source's old results, and hosts prune only what history has sealed.
 
@@ -91,5 +113,5 @@ Not tried: loss of power during a restore.
 
 ## Open, and not yet among the known issues
 
-These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, 32, 185, 318, and what is left of 463 and 465.
+These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, 185 and 517.
 What is left of 60 is bug 302. What is left of 1 and 258 breaks no promise, by one reader's account.

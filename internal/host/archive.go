@@ -22,7 +22,7 @@ import (
 // Only if it has nothing, and history has dropped the start, does it make do with an archive that begins later.
 func (r *replica) catchUpArchive(ctx context.Context, ahead []peer) error {
 	if oldest := r.store.Oldest(); oldest > 0 {
-		r.env.Log.Warn("this archive host began from a pruned store; give it an empty disk to have all of the past", "oldest", oldest)
+		r.env.Log.Warn("this archive host began from a pruned store; if no history has been dropped, give it an empty disk to have all of the past", "oldest", oldest)
 	}
 	whole := slices.DeleteFunc(slices.Clone(ahead), func(p peer) bool { return !p.Archive || p.Oldest > r.store.Oldest() })
 	if len(whole) > 0 && !slices.ContainsFunc(ahead, r.worthApplying) {

@@ -97,7 +97,7 @@ func (r *replica) mend(ctx context.Context) error {
 func (r *replica) standIns(ctx context.Context, evenDamaged bool) (sources []*peers.Member) {
 	durable := r.store.Durable()
 	replicas := slices.DeleteFunc(r.survey(ctx, durable), func(p peer) bool {
-		return !p.usable() || p.Damaged && !evenDamaged || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > 0)
+		return !p.usable() || p.Damaged && !evenDamaged || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > r.store.Oldest())
 	})
 	for _, archive := range []bool{false, true} { // an archive host's store is far larger
 		for _, p := range replicas {

@@ -32,6 +32,7 @@ type stage struct {
 	cut           atomic.Pointer[entry.Entry]      // the relay has put this in the place of the one that it had
 	prunedThrough uint64                           // the last block that the relay has pruned; it has spared those of its entries
 	hung          bool                             // group 1 answers only pings; otherwise it has pruned everything
+	fetched       sync.Map                         // the positions whose entries the relay has given
 	askedFor      sync.Map                         // the positions that group 1 was asked for
 	asked         atomic.Int64                     // and how often
 }
@@ -107,6 +108,7 @@ func (s *stage) playRelay(server *rpc.Server) {
 				e = cut
 			}
 			reply.Entries = append(reply.Entries, e)
+			s.fetched.Store(p, true)
 		}
 		return reply, nil
 	})

@@ -20,7 +20,8 @@ func TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd(t *testing.T) {
 			s.sealed.Store(sealed)
 			s.start(t, append(log, link(links, links-1, 0))...)
 			s.expectRight(links, false)
-			if _, followed := s.askedFor.Load(entry.Position(1)); followed == sealed {
+			_, asked := s.askedFor.Load(entry.Position(1)) // a group that was slow once is not asked again
+			if _, followed := s.fetched.Load(entry.Position(1)); followed == sealed || asked && sealed {
 				t.Errorf("the host has asked for %d links", s.asked.Load())
 			}
 		})
@@ -39,7 +40,7 @@ func TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned(t *testing.T) {
 			s.sealed.Store(true)
 			s.start(t, log...)
 			s.expectRight(3, false)
-			if _, followed := s.askedFor.Load(entry.Position(1)); !followed {
+			if _, followed := s.fetched.Load(entry.Position(1)); !followed {
 				t.Error("the host has taken history's word")
 			}
 		})

@@ -29,7 +29,7 @@ type cost struct{ seconds, cpuSeconds float64 }
 var unknownCost = cost{seconds: 60, cpuSeconds: 60 * coresInSet}
 
 // needsIdleCores matches tests that use little CPU, but whose nodes time each other. A neighbour's burst of work would slow the wrong node.
-var needsIdleCores = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog`)
+var needsIdleCores = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog|OneHeavyTransaction|ManyWaitsForOneTransaction`)
 
 // needsTwoSets matches tests that bound waits under a load which nearly fills four slow cores.
 var needsTwoSets = regexp.MustCompile(`^Test(CallsThatReadTheBlockDoNotStopARealLane|ALoneEntry|RandomFaultsBesideTheAbuser|ADappBesideAStranger|Indexers)$`)

@@ -29,8 +29,13 @@ func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
 			t.Errorf("without %s it recovers %d positions of %d, and says nothing", point, recovery.Position, r.Last())
 		}
 		mustSucceed(t, machine.RemoveAll(point))
-		options.UntilGap = strings.HasSuffix(point, "/relay") // on a slow machine the Raft log has been cut short by now
 		_, err = afterPowerLoss(b).RecoverWith(t.Context(), options)
+		if err != nil && strings.HasSuffix(point, "/relay") { // on a slow machine the Raft log has been cut short, so the refusal may be true
+			options.UntilGap = true
+			if short, failure := afterPowerLoss(b).RecoverWith(t.Context(), options); failure == nil && short.Position < r.Last() {
+				continue
+			}
+		}
 		mustSucceed(t, err)
 	}
 }

@@ -29,11 +29,7 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
 			n.Weft("node", "add", "archive-0", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
 			counter := n.deployCounter()
-			for range 60 { // code that nobody calls, for the bit to lie in
-				code := make([]byte, 10_000)
-				_, _ = rand.Read(code[1:])
-				n.send(testnet.NewAccount().Sign(nil, program.New().ReturnViaCodeCopy(code).Bytes()))
-			}
+			n.deployIdleCode()
 			for size := 0; name == "UnnoticedRot" && size < limits.ListBytes; size += 100_000 { // more than history replays at once
 				n.send(testnet.NewAccount().Sign(&common.Address{1}, make([]byte, 100_000)))
 			}
@@ -65,15 +61,12 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 
 			n.Do(launch.Kill, "archive-0")
 			dir := launch.NodeFolder(n.Dir, "archive-0")
-			blobs, _ := filepath.Glob(filepath.Join(dir, "state", "*.blob")) // they have that code; in a table, the bit could hit the counter itself
-			size := func(path string) int { info, _ := os.Stat(path); return int(info.Size()) }
-			largest := slices.MaxFunc(blobs, func(a, b string) int { return size(a) - size(b) })
-			n.flipIn(largest, func(size int) int { return size / 3 })
+			n.flipIdleCode(dir)
 			if name == "UnnoticedRot" { // history's scrub has yet to come there
 				rotten := segmentWith(n.store(), lost)
 				n.EditFile(func(file *cluster.File) { file.RetentionSeconds = 3600 }) // so that the scrub begins as late as it usually does
 				n.Do(launch.Kill, "history-0")
-				n.Must(os.WriteFile(rotten, make([]byte, size(rotten)), 0o644))
+				n.Must(os.WriteFile(rotten, make([]byte, bytesIn(rotten)), 0o644))
 				n.Do(launch.Start, "history-0")
 			}
 			n.Do(launch.Start, "archive-0")
@@ -83,4 +76,20 @@ func TestADamagedArchiveHostIsKeptWhileHistoryHasAGap(t *testing.T) {
 			check("after the bit")
 		})
 	}
+}
+
+func bytesIn(path string) int { info, _ := os.Stat(path); return int(info.Size()) }
+
+func (n *network) deployIdleCode() {
+	for range 60 { // code that nobody calls, for the bit to lie in
+		code := make([]byte, 10_000)
+		_, _ = rand.Read(code[1:])
+		n.send(testnet.NewAccount().Sign(nil, program.New().ReturnViaCodeCopy(code).Bytes()))
+	}
+}
+
+func (n *network) flipIdleCode(hostFolder string) {
+	blobs, _ := filepath.Glob(filepath.Join(hostFolder, "state", "*.blob")) // they have that code; in a table, the bit could hit the counter itself
+	largest := slices.MaxFunc(blobs, func(a, b string) int { return bytesIn(a) - bytesIn(b) })
+	n.flipIn(largest, func(size int) int { return size / 3 })
 }

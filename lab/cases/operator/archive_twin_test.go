@@ -3,6 +3,8 @@
 package operator_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,6 +17,26 @@ import (
 // The one archive host began from a backup, and history has dropped its start. So nobody has more of the past than that host.
 func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+	n.addLateArchives(t)
+}
+
+func TestADamagedArchiveHostCopiesATwinThatBeginsAsLate(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+	n.deployIdleCode()
+	n.addLateArchives(t)
+	dir := launch.NodeFolder(n.Dir, "archive-0")
+	n.Do(launch.Kill, "archive-0")
+	n.flipIdleCode(dir)
+	n.Do(launch.Start, "archive-0")
+	n.Until("it has replaced its store", func() bool {
+		_, err := os.Stat(filepath.Join(dir, "state.aside"))
+		return err == nil
+	})
+	n.MustBeReady("archive-0", testnet.Patience)
+}
+
+// addLateArchives restores one archive host from a backup, drops history's start, and has a second copy the first.
+func (n *network) addLateArchives(t *testing.T) {
 	counter := n.deployCounter()
 	first := n.count(counter)
 	n.awaitForgotten(first)
