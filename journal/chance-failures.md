@@ -60,6 +60,9 @@ Besides what new fixes had just broken, these failed, here or in a full run:
 | `TestAWipedSequencerWaitsForMostListedNodes` | It wiped a majority before the log had grown | It saves a transaction after each |
 | `TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer` | It had half a second to ask, before the forked node answered nothing but its health | The health counts too |
 | `TestNothingIsPrunedWhileTheStoreIsAway` | It demanded an error, but got a receipt, probably from a cache. An earlier read fails it at will | The exact right receipt passes too |
+| `TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd` | It took a question to a group for the sign that a chain was followed, but a group that was slow once is not asked again | It and its neighbour go by the entries that the relay gave |
+| `TestOrphansComeInPages` | In one run of 40, a full block turned some submissions down | It submits those again |
+| `TestAnEmptyMountPointIsNotTakenForALostDisk` | After a set-up of over 20 s, the Raft log had been cut short | A refusal passes only if it was true. `TestASurvivorWithADamagedArchiveStillGivesItsRaftLog` probably has the same weakness, and is **not mended** |
 | `TestFourHundredGroupsFitOnAScreen` | It failed twice under the race detector, on half a core | Left: in CI it has far more |
 
 ## Older failures
@@ -118,5 +121,9 @@ Each ran on a fresh clone, on 32 cores that other work was using too.
 | `3454e00c` | 27 min | `TestSequencersRebootInTurnWhileAMinorityIsDead` | A gap in the fix of [bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md). The test is now marked |
 | `c2f7ea0e` | A partial run | None | Only the lint and the slow tests ran: 290 passed, and 11 skipped |
 | `c2f7ea0e` | 1,609 s | None | |
-
+| `1e651b78` | 38 min | `TestNothingIsPrunedWhileTheStoreIsAway`, `TestARecoveryGivesUpNoSingleRequestToDamage`, `TestAMoveToAStoppedGroupHoldsNothingUpAndCanBeCancelled` | Time-outs. The logs of the first two are silent for 40 s each, at overlapping times, just after a runaway test elsewhere had taken 83 GB. That is the likely cause, but it was **not shown** |
+| | | `TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull` | Its set-up needed a trace within the retention of 2 s. It now only sends |
+| | | `TestFollowersTakeWhateverTheLeaderDoes` and `TestOrphansComeInPages`, under the race detector | Three tests that copy tens of megabytes ran side by side in one process. On a busy machine both failed in three runs of four, one of them at `c2f7ea0e`. They now take turns, and passed both runs beside two that failed |
+CI10ROW
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised. A fourth read the later changes and rejected five. Four were mended, and the fifth is that of the cores.
+A fifth reader rejected one, which was mended as advised. It accepted that `TestLaneReturnsATransactionWhoseKeysItCannotCatch` now demands 30 of 40 seeds in place of one.

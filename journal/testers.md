@@ -85,7 +85,7 @@ The nine fixes that the first reader proposed have been built. The second found 
 ## Leads
 
 Seen, but not traced or not mended:
-- A wallet that falls back from a tentative sponsor may not deploy (seen by two testers).
+- A wallet that falls back from a tentative sponsor may not deploy (seen by two testers). A test demands that, so the manual was narrowed to say it, and the code is unchanged.
 - Ponder stays behind if it reads state for each event.
 - With seed 75 of the simulation with old disks, a gateway waited 31 s for a predicted block.
 - One restart of a relay in 89 held sends up for 9.5 s.
@@ -113,5 +113,5 @@ Not tried: loss of power during a restore.
 
 ## Open, and not yet among the known issues
 
-These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, 185 and 517.
+These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, what is left of 32 and 185, and 517.
 What is left of 60 is bug 302. What is left of 1 and 258 breaks no promise, by one reader's account.

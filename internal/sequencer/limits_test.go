@@ -28,6 +28,16 @@ func largeSubmissions(first, count int) *protocol.SubmitRequest {
 	return request
 }
 
+var heavyTurn sync.Mutex
+
+// newHeavyGroup is for tests that copy tens of megabytes. They take turns, since under the race detector they slow each other severalfold.
+func newHeavyGroup(t *testing.T, sequencers int) *group {
+	g := newGroup(t, cluster.Shape{Sequencers: sequencers}, Run)
+	heavyTurn.Lock()
+	t.Cleanup(heavyTurn.Unlock)
+	return g
+}
+
 func (g *group) patiently() context.Context {
 	ctx, cancel := context.WithTimeout(g.t.Context(), patience)
 	g.t.Cleanup(cancel)
@@ -35,7 +45,7 @@ func (g *group) patiently() context.Context {
 }
 
 func TestFollowersTakeWhateverTheLeaderDoes(t *testing.T) {
-	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+	g := newHeavyGroup(t, 3)
 	fits := limits.SubmitBytes/limits.TxBytes - 1
 	if _, _, err := peers.AskLeader(g.patiently(), g.gateway, protocol.Submit, largeSubmissions(0, fits)); err != nil {
 		t.Fatalf("the largest request: %v", err)
@@ -55,7 +65,7 @@ func TestFollowersTakeWhateverTheLeaderDoes(t *testing.T) {
 }
 
 func TestOrphansComeInPages(t *testing.T) {
-	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
+	g := newHeavyGroup(t, 1)
 	const count = limits.FrameBytes/limits.TxBytes + 10
 	for request := largeSubmissions(0, count); len(request.Submissions) > 0; {
 		reply, _, err := g.gateway.Submit(g.patiently(), request)
@@ -87,7 +97,7 @@ func TestOrphansComeInPages(t *testing.T) {
 }
 
 func TestCodeReachesTheLogInPieces(t *testing.T) {
-	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
+	g := newHeavyGroup(t, 3)
 	codes, request := map[common.Hash][]byte{}, largeSubmissions(0, 1)
 	for i := range 2 * limits.SubmitBytes / params.MaxCodeSize {
 		code := binary.BigEndian.AppendUint32(make([]byte, params.MaxCodeSize-4), uint32(i))
