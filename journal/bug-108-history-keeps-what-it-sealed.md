@@ -1,6 +1,6 @@
 # Bug 108: history keeps what it sealed before a node was seen to compute wrongly
 
-**Fixed** by [the second fix](#the-second-fix-no-block-is-sealed-without-its-settlements). It is outside the fault model: nodes crash, pause and lose disks, but here one computes wrongly. It is from the inventory of documented limits.
+**Fixed** by [the second fix](#the-second-fix-no-block-is-sealed-without-its-settlements), but for [records that the audit has not reached](#what-is-still-open). It is outside the fault model: nodes crash, pause and lose disks, but here one computes wrongly. It is from the inventory of documented limits.
 
 ## How it showed
 - An entry is sealed before its settlement comes, and the two differ. History stopped and said so, but went on giving its own receipt, which is not the one that the client had.
@@ -111,3 +111,10 @@ So a wrong receipt is an error, and a restore goes on. A search can't meet an ev
 `TestAWrongReceiptOfTheFirstReleaseIsAnError` fails without the fix. It replaces the marked test, which demanded that the restore fails. The first release's stored network, in `lab/upgrade`, still gives all the answers that its test asks for.
 
 The audit costs as much processor time as those entries took to seal. A faulty node that audits makes right receipts errors, until the operator deletes its notes.
+
+## What is still open
+A reviewer read that a search audits only the records in which it finds an event. If a wrong record lacks the event, the search succeeds without it until the audit gets there.
+The audit stops at a gap, at damage, and at a record that it can't run, so that may be never. A record that can't be run is also given unchecked.
+
+`TestASearchDoesNotMissAnEventThatTheFirstReleaseLeftOut` is expected to fail. No fix has been tried.
+To refuse every search of unaudited records would fail honest networks' reads after an upgrade. A search could instead run the records of its range, a page at a time, and the audit could pass gaps.

@@ -36,3 +36,8 @@ The first version failed two of them: the recovery mended its copy, and then rea
 On real processes, a flipped bit in a snapshot after a drop stopped the recovery before the fix. With it, the recovery and the restore succeeded.
 
 A snapshot takes a sixteenth more disk, and is read once more when it is taken. To mend one takes disk for a copy.
+
+## What is still open
+A reviewer found that worse damage after a drop still stops a recovery from the backup alone: the loss of all of a snapshot's tables, or one flipped bit in a table and one in the parity's index. The manual had promised that two flipped bits are mended.
+
+`TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables` is expected to fail. No fix has been tried. A second copy of the index would mend the two bits. The lost tables need a second copy of the snapshot.

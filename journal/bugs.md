@@ -113,7 +113,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
 | [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
 | [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | open |
-| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed |
+| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed, but for the first release's unaudited records: [known issue](../docs/known-issues.md) |
 | [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
 | [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
 | [111](bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |
@@ -445,7 +445,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [482](bug-482-events-got-sends-refused.md) | A stranger's events got a subscriber's sends refused | fixed |
 | [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |
 | [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still makes room | open: [known issue](../docs/known-issues.md) |
-| [483](bug-483-one-bit-of-a-backup-after-a-drop.md) | After a drop, one flipped bit stopped a recovery from the backup alone | fixed |
+| [483](bug-483-one-bit-of-a-backup-after-a-drop.md) | After a drop, one flipped bit stopped a recovery from the backup alone | fixed, but for damage that parity can't mend: [known issue](../docs/known-issues.md) |
 | [484](bug-484-a-drop-deleted-a-damaged-segment.md) | A drop deleted a damaged segment of which no index had been made | fixed |
 | [485](bug-485-an-archive-hosts-unread-damage.md) | A drop or a removal trusted an archive host that had not read its store | fixed |
 | [486](bug-486-history-sealed-wrong-inputs.md) | History sealed inputs that their writer never wrote | fixed |

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/lab/known"
 )
 
 // afterADrop returns a new backup, for which all that history has sealed so far is dropped. The next segment is a minute away.
@@ -102,6 +103,23 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T)
 	files, _ := b.FS.List(snapshot)
 	flipBit(t, b.FS, snapshot+"/"+files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, ".sst") })])
 	_, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+}
+
+func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing.T) {
+	known.Bug(t, 483).FailsWith("the state of group 0 only as of position 0")
+	r, b := afterADrop(t)
+	backUp(t, r, b)
+	wipeAll(r)
+	snapshot := pathWith(t, b, b.Dir, "/group-0-")
+	files, err := b.FS.List(snapshot)
+	mustSucceed(t, err)
+	for _, name := range files {
+		if strings.HasSuffix(name, ".sst") {
+			mustSucceed(t, b.FS.Remove(snapshot+"/"+name))
+		}
+	}
+	_, err = b.Recover(t.Context(), nil)
 	mustSucceed(t, err)
 }
 
