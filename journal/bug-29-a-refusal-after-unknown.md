@@ -112,3 +112,10 @@ Such jobs wait a round trip longer, or 0.5 s if another gateway is silent. The a
 | A copy that had left for the lane or the log | No gateway can call it back. Only the tombstones above could stop it |
 | The refusing gateway is silent, has restarted, or has refused 65,536 more | Only it knew. To wait for it would let one gateway stop the others |
 | The holder was cut off from the other gateways, and not paused | It can't ask while the cut lasts, and nothing tells it that it has missed a question |
+
+## Still open: a pause drops a resend
+A tester was told to try again by one gateway, and sent the same bytes to another, which was then paused for 1 s. That one dropped them, and answered "unknown" after under 2 s of a time-out of 30 s, in three runs of three.
+Before the third narrowing there was a receipt, so this is its regression. The pool does not know that the refusal came before the request. The answer would have to give the refusal's age, which changes a message, and was not built.
+`TestAResendAfterARefusalRunsThoughItsGatewayThenPauses` shows it, and is marked.
+
+The tester also restarted the refusing gateway during the pause. The earlier copy then ran, in three runs of three, as the table says.

@@ -65,3 +65,7 @@ If that has just the try's effects, the try's own choices changed nothing. Other
 
 `TestAnEstimateIsCloseForAContractThatCapsTheGasThatItForwards` gave 1.0 to 10.3 million without it, and now gives under 30,000. Each such try costs six more runs, three with a tracer.
 A path holds 262,144 turns and 4,096 readings of the gas. A call that passes those, or also throws dice, can still be given its whole cap, which is enough.
+
+## Still open: a choice by division
+A tester had a contract compute `n = gasleft() / 4e6`, and store `div(n, n)` in one word with its gas. With the estimate of 26,405 it stored 0, and with all the gas 1.
+That word is left out because it records the gas, and `evm.Choices` sees only comparisons and branches. No fix was tried. `TestAnEstimateCoversAChoiceThatIsMadeByDivision` shows it, and is marked.

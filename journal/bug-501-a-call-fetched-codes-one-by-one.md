@@ -18,4 +18,11 @@ Fetching the code of every hash that the call has read would not do. If the gate
 On real processes, the call of 18 s now took 0.8 s. Each ran once, on busy cores. `all-at-once` was not run again.
 
 ## Cost
-A call that lacks more than eight codes may fetch some that it does not need. A call that needs a new key or a contract's answer before each next code still runs once for each.
+A call that lacks more than eight codes may fetch some that it does not need.
+
+## The residue: plain Solidity calls
+A tester called 2,040 contracts with `P(a[i]).f()`, at a gateway that had just restarted. `eth_call` timed out after 30 s, and a send took 34 s. Solidity reverts if a call returns nothing, so a run that went on without one code found no other.
+
+After such a run, the call now fetches codes as it goes, under the same limits as for keys (`dryrun/run.go`). Such a run has guessed nothing, so it waits only for code that it needs.
+`TestACallThatNeedsEachContractsAnswerDoesNotRunAgainForEach` allows 30 runs for 600 contracts, and fails without it.
+Those codes cost a round trip each. A call whose client has no memory to spare, or that finds no place among the waiting runs, still runs again for each code meanwhile.

@@ -34,7 +34,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [26](bug-26-arguments-that-were-ignored.md) | Calls ignored arguments, gave overridden code a wrong nonce, and mixed two blocks | fixed |
 | [27](bug-27-status-and-verify-pass-unchecked.md) | `weft status` and `weft verify` passed for what they had not checked | fixed |
 | [28](bug-28-a-spared-entry-raises-an-alarm.md) | A host with an old disk raised the alarm that a settlement differs | fixed |
-| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | open for a copy that is in a proxy or on its way to the log, and for gateways that do not hear each other |
+| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | open for a copy that is in a proxy or on its way to the log, and for gateways that restart or do not hear each other. A pause can drop a resend |
 | [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | fixed |
 | [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
 | [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
@@ -310,7 +310,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [303](bug-303-two-archive-hosts-changed-machines-at-once.md) | Two archive hosts that counted on each other could both change machines at once | fixed |
 | [304](bug-304-code-was-fetched-one-piece-at-a-time.md) | A transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s | fixed |
 | [305](bug-305-access-lists-differed.md) | `eth_createAccessList` listed new accounts, missed keys, and answered for calls that can't run | fixed |
-| [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed |
+| [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed, but for a choice by arithmetic in the word that holds the gas: [known issue](../docs/known-issues.md) |
 | [307](bug-307-a-tracer-crashed-on-a-guessed-nonce.md) | `prestateTracer` crashed on a creation from a contract at an earlier position | fixed |
 | [308](bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | fixed |
 | [309](bug-309-unknown-hashes-and-empty-positions.md) | An unknown hash as `fromBlock`, and an empty position, got an answer and no error | fixed |

@@ -27,6 +27,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 const randomCalls = 1000
@@ -376,5 +377,21 @@ func TestAnEstimateIsCloseForAContractThatCapsTheGasThatItForwards(t *testing.T)
 				t.Errorf("with a cap of %d, and a target that %s, the estimate is %d", limit, name, gas)
 			}
 		}
+	}
+}
+
+// Its flag is a quotient divided by itself, so it neither compares nor branches.
+func TestAnEstimateCoversAChoiceThatIsMadeByDivision(t *testing.T) {
+	known.Bug(t, 306).FailsWith("the contract found too little gas")
+	u := newUser(t)
+	code := program.New().Push(4_000_000).Op(vm.GAS, vm.DIV, vm.DUP1, vm.DIV)
+	chooser := u.deploy(code.Op(vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.SSTORE))
+	gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": chooser}))
+	u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: chooser, Gas: gas}))
+	switch word := number(u.call("eth_getStorageAt", chooser, "0x0", "latest")); {
+	case word == 0:
+		t.Error("it stored nothing")
+	case word&0xff != 1:
+		t.Errorf("with the estimate of %d, the contract found too little gas", gas)
 	}
 }

@@ -100,3 +100,27 @@ func TestACallWaitsForNothingThatItMeetsOnlyForLackOfCode(t *testing.T) {
 		})
 	}
 }
+
+// As Solidity does, the caller fails at once if a contract returns nothing. So going on without a code finds no other.
+func TestACallThatNeedsEachContractsAnswerDoesNotRunAgainForEach(t *testing.T) {
+	const codes = 600
+	for _, knowsHashes := range []bool{false, true} {
+		for _, look := range []vm.OpCode{vm.CALLDATALOAD, vm.SLOAD} {
+			synctest.Test(t, func(t *testing.T) {
+				l := library{}
+				r, p := On(l, 1), program.New().Op(vm.PUSH0)
+				for i := range codes {
+					address := common.Address{17: 1, 18: byte(i >> 8), 19: byte(i)}
+					l[address] = program.New().Push(i).Op(look, vm.ISZERO, vm.PUSH0, vm.MSTORE).Return(0, 32).Bytes()
+					if knowsHashes {
+						r.memory.witnessed(entry.Key{Address: address, Kind: entry.Code}, entry.Witness{Value: crypto.Keccak256Hash(l[address])})
+					}
+					p.StaticCall(nil, address, 0, 0, 0, 0).Op(vm.POP).Push(32).Op(vm.PUSH0, vm.PUSH0, vm.RETURNDATACOPY, vm.PUSH0, vm.MLOAD, vm.ADD)
+				}
+				if runs := expectSum(t, r, p, codes); runs > codes/20 {
+					t.Errorf("with %v and knowsHashes=%v, it ran %d times", look, knowsHashes, runs)
+				}
+			})
+		}
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A call that chases pointers gains one key a round, until its guide has loaded them. After guessingRounds
-	// it fetches firstWaits keys as it goes before it guesses the rest, and twice as many each time after that.
+	// it fetches firstWaits keys or codes as it goes before it guesses the rest, and twice as many each time after that.
 	guessingRounds = 8
 	firstWaits     = 16
 	// Such a run keeps its memory while it waits, and gas can buy tens of megabytes. So only this
@@ -36,7 +36,7 @@ func (v *View) Do(ctx context.Context, env evm.Env, run Run) (*evm.Result, error
 	defer v.runner.cores.leave(c.client)
 	for round, waits, guessedWell := 0, firstWaits, true; ; round++ {
 		c.round = round
-		if round >= guessingRounds && !guessedWell && c.mayWait() {
+		if round >= guessingRounds && (!guessedWell || v.chasesCode()) && c.mayWait() {
 			c.waits, waits = waits, min(2*waits, 1<<16)
 		}
 		result := c.runOnce(env, run)
@@ -97,7 +97,7 @@ func bytesOf(r *evm.Result) int {
 	return bytes
 }
 
-// mayWait reports whether the next run may fetch keys as it goes. If so, that run must call endWaits.
+// mayWait reports whether the next run may fetch keys and codes as it goes. If so, that run must call endWaits.
 func (c *call) mayWait() bool {
 	waiting, bytes := c.view.runner.waiting, fastRunBytes
 	if c.view.slow {
@@ -130,7 +130,7 @@ type call struct {
 	view   *View
 	client *client
 	round  int
-	waits  int   // how many more keys this run is to fetch as it goes
+	waits  int   // how many more keys or codes this run is to fetch as it goes
 	turn   *turn // nil while it has no core
 	err    error
 
@@ -182,25 +182,53 @@ func (c *call) Get(k entry.Key) (common.Hash, bool) {
 	if c.err != nil {
 		return common.Hash{}, false
 	}
-	if c.waits == 0 || len(v.wantCode) > 0 {
+	if !c.fetchesAsItGoes() {
 		return v.value(k)
 	}
 	value, ok := v.certain(k)
 	if ok {
 		return value, true
 	}
-	cores := v.runner.cores
-	cores.end(c.turn, v.mostGas())
-	c.turn = nil
-	c.waits--
-	c.load(k)
-	if value, c.err = v.Get(c.ctx, k); c.err == nil {
-		c.turn, c.err = cores.take(c.ctx, c.client, v.slow)
-	}
-	v.startRound(c.round)
-	return value, c.err == nil
+	ok = c.waitFor(func() (err error) {
+		c.load(k)
+		value, err = v.Get(c.ctx, k)
+		return err
+	})
+	return value, ok
 }
 
 func (c *call) Code(address common.Address, hash common.Hash) ([]byte, bool) {
-	return c.view.codeAtHand(address, hash)
+	v := c.view
+	if c.err != nil {
+		return nil, false
+	}
+	if !c.fetchesAsItGoes() {
+		return v.codeAtHand(address, hash)
+	}
+	code, ok := v.runner.code.Get(hash)
+	if ok {
+		return code, true
+	}
+	ok = c.waitFor(func() (err error) {
+		v.runner.guide.Load(c.client.name, address)
+		code, err = v.awaitCode(c.ctx, address, hash)
+		return err
+	})
+	return code, ok
+}
+
+// fetchesAsItGoes is true only while the run has seen nothing but the truth, so the call needs whatever it lacks.
+func (c *call) fetchesAsItGoes() bool { return c.waits > 0 && len(c.view.wantCode) == 0 }
+
+// waitFor gives up the run's core during a fetch. It reports whether the run can go on.
+func (c *call) waitFor(fetch func() error) bool {
+	v, cores := c.view, c.view.runner.cores
+	cores.end(c.turn, v.mostGas())
+	c.turn = nil
+	c.waits--
+	if c.err = fetch(); c.err == nil {
+		c.turn, c.err = cores.take(c.ctx, c.client, v.slow)
+	}
+	v.startRound(c.round)
+	return c.err == nil
 }

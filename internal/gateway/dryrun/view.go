@@ -237,3 +237,8 @@ func (v *View) codeAtHand(address common.Address, hash common.Hash) ([]byte, boo
 	v.wantCode = append(v.wantCode, codeRef{address, hash})
 	return nil, v.lacked >= singleCodes && len(v.wantCode) < codesAtOnce
 }
+
+// chasesCode reports whether the last run found few codes by going on without one, as when it needs each contract's answer.
+func (v *View) chasesCode() bool {
+	return v.lacked > singleCodes && len(v.wantCode) > 0 && len(v.wantCode) < codesAtOnce
+}

@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 // refuseInPause has the second gateway refuse a copy of what the first holds, while that is paused.
@@ -47,5 +48,20 @@ func TestAResendAfterARefusalRunsAtTheGatewayThatHasWoken(t *testing.T) {
 	n.pass(promptly)
 	again := g.take(first.request.Tx)
 	g.holdAnswers[others] = false
+	again.runs(time.Second)
+}
+
+func TestAResendAfterARefusalRunsThoughItsGatewayThenPauses(t *testing.T) {
+	known.Bug(t, 29).FailsWith("another has refused a copy of it")
+	n := start(t, setup{gateways: 2})
+	g, tx := n.gateways[0], n.newAccount().into(0, 0)
+	n.gateways[1].quota = &protocol.Refusal{Message: "over the quota", Retry: true}
+	n.gateways[1].take(tx).isRefused(time.Second, "quota")
+	n.toldRefused, g.holdAnswers[others] = append(n.toldRefused, tx.Hash), true
+	again := g.take(tx)
+	n.pass(promptly)
+	g.paused = true
+	n.pass(time.Second)
+	g.paused, g.holdAnswers[others] = false, false
 	again.runs(time.Second)
 }
