@@ -123,7 +123,9 @@ Each ran on a fresh clone, on 32 cores that other work was using too.
 | `c2f7ea0e` | 1,609 s | None | |
 | `1e651b78` | 38 min | `TestNothingIsPrunedWhileTheStoreIsAway`, `TestARecoveryGivesUpNoSingleRequestToDamage`, `TestAMoveToAStoppedGroupHoldsNothingUpAndCanBeCancelled` | Time-outs. The logs of the first two are silent for 40 s each, at overlapping times, just after a runaway test elsewhere had taken 83 GB. That is the likely cause, but it was **not shown** |
 | | | `TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull` | Its set-up needed a trace within the retention of 2 s. It now only sends |
-| | | `TestFollowersTakeWhateverTheLeaderDoes` and `TestOrphansComeInPages`, under the race detector | Three tests that copy tens of megabytes ran side by side in one process. On a busy machine both failed in three runs of four, one of them at `c2f7ea0e`. They now take turns, and passed both runs beside two that failed |
-CI10ROW
+| | | `TestFollowersTakeWhateverTheLeaderDoes` and `TestOrphansComeInPages`, under the race detector | Three tests that copy tens of megabytes ran side by side in one process. On a busy machine both failed in three runs of four, one of them at `c2f7ea0e`. Taking turns, they passed both runs beside two that failed. They now run alone |
+| `7e198390` | Stopped amid the slow tests | `TestOrphansComeInPages`, under the race detector | The same, before that mend |
+
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised. A fourth read the later changes and rejected five. Four were mended, and the fifth is that of the cores.
 A fifth reader rejected one, which was mended as advised. It accepted that `TestLaneReturnsATransactionWhoseKeysItCannotCatch` now demands 30 of 40 seeds in place of one.
+On its advice, the two tests of the pool that no longer skip on a busy machine share their cores with no other. A sixth reader accepted the later changes.

@@ -98,6 +98,7 @@ Seen, but not traced or not mended:
 - Under overload with resends, three in four refusals became "unknown", since another gateway had a copy.
 - After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever.
 - Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
+- A recovery that meets a hole in the unsealed batches always says that it is "after position 0" (512).
 - A backlog offers each transaction to the lane 5 to 13 times.
 
 Only read:

@@ -26,3 +26,12 @@ A disk with slower syncs will pay more for the second one. No fix was measured b
 | Offered 30,000: receipts a second | 24,168; 27,864; 25,829 | 26,312; 26,434; 27,371 |
 
 The median receipt still takes about 1 ms longer. The other figures differ by less than the runs do. Polls, pruning and restores also have new costs, which their bugs' pages name, and which were not measured here.
+
+## With parity, detours and confirmed pledges
+
+| At 10,000 tx/s, in the same way | `d9dab741` | `7e198390` |
+|---|---|---|
+| p50, ms | 19.2; 18.3; 17.8 | 18.4; 18.9; 18.2 |
+| p99, ms | 85; 86; 130 | 104; 98; 126 |
+
+These differ by less than the runs do. The highest rate was not measured again.

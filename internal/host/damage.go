@@ -80,7 +80,7 @@ func (r *replica) mend(ctx context.Context) error {
 		if err := errors.Join(snapshot.Withdraw(r.env), r.env.FS.RemoveAll(r.path(mendFolder))); err != nil {
 			return err
 		}
-		standIns := r.standIns(ctx, true)
+		standIns := r.standIns(ctx, true, r.store.Oldest())
 		err := snapshot.Fetch(ctx, r.env, standIns, r.path(mendFolder), nil)
 		if err == nil {
 			return errMended
@@ -93,11 +93,11 @@ func (r *replica) mend(ctx context.Context) error {
 	}
 }
 
-// standIns returns the replicas whose stores hold all that this one's is sure to keep.
-func (r *replica) standIns(ctx context.Context, evenDamaged bool) (sources []*peers.Member) {
+// standIns returns the replicas whose stores hold all that this one's is sure to keep. An archive must reach back to oldest.
+func (r *replica) standIns(ctx context.Context, evenDamaged bool, oldest entry.Position) (sources []*peers.Member) {
 	durable := r.store.Durable()
 	replicas := slices.DeleteFunc(r.survey(ctx, durable), func(p peer) bool {
-		return !p.usable() || p.Damaged && !evenDamaged || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > r.store.Oldest())
+		return !p.usable() || p.Damaged && !evenDamaged || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > oldest)
 	})
 	for _, archive := range []bool{false, true} { // an archive host's store is far larger
 		for _, p := range replicas {
@@ -144,7 +144,7 @@ func (r *replica) replaysGenesis(ctx context.Context, historian *peers.Member) b
 
 // isLastCopy reports whether a read has broken the store, and nothing could take its place. Then what is left of it must stay in use.
 func (r *replica) isLastCopy(ctx context.Context) bool {
-	return database.IsCorruption(r.store.Err()) && len(r.standIns(ctx, false)) == 0 && !r.historyIsWhole(ctx) && !r.canStartOver(ctx, nil)
+	return database.IsCorruption(r.store.Err()) && len(r.standIns(ctx, false, 0)) == 0 && !r.historyIsWhole(ctx) && !r.canStartOver(ctx, nil)
 }
 
 // canReplaceUnopened is for a store that does not open, so that nobody knows how far it reaches.

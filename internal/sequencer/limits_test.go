@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -28,14 +29,9 @@ func largeSubmissions(first, count int) *protocol.SubmitRequest {
 	return request
 }
 
-var heavyTurn sync.Mutex
-
-// newHeavyGroup is for tests that copy tens of megabytes. They take turns, since under the race detector they slow each other severalfold.
+// newHeavyGroup is for tests that copy tens of megabytes. They run alone, since under the race detector other tests slow them severalfold.
 func newHeavyGroup(t *testing.T, sequencers int) *group {
-	g := newGroup(t, cluster.Shape{Sequencers: sequencers}, Run)
-	heavyTurn.Lock()
-	t.Cleanup(heavyTurn.Unlock)
-	return g
+	return startGroup(t, nodetest.New(t, cluster.Shape{Sequencers: sequencers, Gateways: 1}), Run)
 }
 
 func (g *group) patiently() context.Context {
