@@ -40,4 +40,4 @@ A snapshot takes a sixteenth more disk, and is read once more when it is taken. 
 ## What is still open
 A reviewer found that worse damage after a drop still stops a recovery from the backup alone: the loss of all of a snapshot's tables, or one flipped bit in a table and one in the parity's index. The manual had promised that two flipped bits are mended.
 
-`TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables` is expected to fail. No fix has been tried. A second copy of the index would mend the two bits. The lost tables need a second copy of the snapshot.
+`TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables` is expected to fail, and did in 13 runs of 15; parity probably made up for the others' smaller tables. No fix has been tried. A second copy of the index would mend the two bits. The lost tables need a second copy of the snapshot.

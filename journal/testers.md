@@ -64,7 +64,8 @@ In that of 423, the recovery asked for the file `ledger` to be deleted, which th
 | The log | 414, with a loss, and 507: both are mended. 400 in a rolling upgrade | 49 in about 125 restarts; 57, 96, 168, 174, 175, 506 | |
 | History and backups, for only ten minutes | 510 by regression, which is mended; 452 | 9, 415, 483, 508, 509. Folders and backups of three earlier builds opened whole | 108 and 266 with wrong data; buckets |
 | Gateways and hosts | 29, 306, 501 | 502, 515 | 177, 491 |
-LASTROW
+| The last fixes | The words of the refusal of 512 | 172, 304, 513, 519, and the mends of 510 and of the three waits near a quota | 256, 520, and the mends of 414, 501 and 507 |
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.
@@ -98,7 +99,7 @@ Seen, but not traced or not mended:
 - Under overload with resends, three in four refusals became "unknown", since another gateway had a copy.
 - After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever.
 - Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
-- A recovery that meets a hole in the unsealed batches always says that it is "after position 0" (512).
+- A recovery that meets a hole in the unsealed batches always says that it is "after position 0" (512). If their first object is missing, it names the loss but does not ask for `--until-gap`.
 - A backlog offers each transaction to the lane 5 to 13 times.
 
 Only read:

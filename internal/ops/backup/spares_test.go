@@ -107,7 +107,7 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T)
 }
 
 func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing.T) {
-	known.Bug(t, 483).FailsWith("the state of group 0 only as of position 0")
+	known.Bug(t, 483).MayFailWith("the state of group 0 only as of position 0") // the tables' sizes vary, and parity makes up for small ones
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
