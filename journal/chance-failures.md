@@ -62,7 +62,7 @@ Besides what new fixes had just broken, these failed, here or in a full run:
 | `TestNothingIsPrunedWhileTheStoreIsAway` | It demanded an error, but got a receipt, probably from a cache. An earlier read fails it at will | The exact right receipt passes too |
 | `TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd` | It took a question to a group for the sign that a chain was followed, but a group that was slow once is not asked again | It and its neighbour go by the entries that the relay gave |
 | `TestOrphansComeInPages` | In one run of 40, a full block turned some submissions down | It submits those again |
-| `TestAnEmptyMountPointIsNotTakenForALostDisk` | After a set-up of over 20 s, the Raft log had been cut short | A refusal passes only if it was true. `TestASurvivorWithADamagedArchiveStillGivesItsRaftLog` probably has the same weakness, and is **not mended** |
+| `TestAnEmptyMountPointIsNotTakenForALostDisk`, and five more that recover from a Raft log alone | After a set-up of over 20 s, a snapshot had cut the Raft log short. With a snapshot every 0.3 s, `TestASurvivorWithADamagedArchiveStillGivesItsRaftLog` and `TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup` failed too | Their sequencer takes no snapshot by the clock (`NewWithWholeRaftLog`). The first test excuses no refusal any more |
 | `TestFourHundredGroupsFitOnAScreen` | It failed twice under the race detector, on half a core | Left: in CI it has far more |
 
 ## Older failures

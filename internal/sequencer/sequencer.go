@@ -84,6 +84,13 @@ type sequencer struct {
 // Run is a sequencer. It stops if its disk fails.
 func Run(ctx context.Context, env *node.Env) error { return run(ctx, env, usualCompaction) }
 
+// RunUncompacted is Run for tests that need the whole Raft log, however slow their machine is.
+func RunUncompacted(ctx context.Context, env *node.Env) error {
+	c := usualCompaction
+	c.after = 24 * time.Hour
+	return run(ctx, env, c)
+}
+
 func run(ctx context.Context, env *node.Env, c compaction) error {
 	log, table, stored, err := openDisk(ctx, env)
 	if err != nil {

@@ -73,25 +73,30 @@ func New(t *testing.T, groups, retentionSeconds int) *Rig {
 
 // NewKeepingForAbsent is New with relays that keep as much for absent hosts as they do by default. In other rigs they keep nothing.
 func NewKeepingForAbsent(t *testing.T, groups, retentionSeconds int) *Rig {
-	return start(t, groups, 0, 0, retentionSeconds, "", func(f *cluster.File) { f.AbsentHostMiB = nil })
+	return start(t, sequencer.Run, groups, 0, 0, retentionSeconds, "", func(f *cluster.File) { f.AbsentHostMiB = nil })
 }
 
 // NewWithEmpty is New with some more groups, which host nothing until it is moved there.
 func NewWithEmpty(t *testing.T, groups, empty, retentionSeconds int) *Rig {
-	return start(t, groups, empty, 0, retentionSeconds, "")
+	return start(t, sequencer.Run, groups, empty, 0, retentionSeconds, "")
 }
 
 // NewWithHistory is NewWithEmpty with a history node, whose store is its own unless one is given.
 func NewWithHistory(t *testing.T, groups, empty, retentionSeconds int, store ...string) *Rig {
-	return start(t, groups, empty, 1, retentionSeconds, cmp.Or(store...))
+	return start(t, sequencer.Run, groups, empty, 1, retentionSeconds, cmp.Or(store...))
+}
+
+// NewWithWholeRaftLog is New with a history node, and a sequencer that never replaces the start of its Raft log by a snapshot.
+func NewWithWholeRaftLog(t *testing.T, groups, retentionSeconds int) *Rig {
+	return start(t, sequencer.RunUncompacted, groups, 0, 1, retentionSeconds, "")
 }
 
 // NewWithHistories is New with several history nodes, each with a store of its own.
 func NewWithHistories(t *testing.T, groups, historyNodes, retentionSeconds int) *Rig {
-	return start(t, groups, 0, historyNodes, retentionSeconds, "")
+	return start(t, sequencer.Run, groups, 0, historyNodes, retentionSeconds, "")
 }
 
-func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int, store string, edits ...func(*cluster.File)) *Rig {
+func start(t *testing.T, runSequencer node.Role, groups, empty, historyNodes, retentionSeconds int, store string, edits ...func(*cluster.File)) *Rig {
 	t.Parallel()
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3, History: historyNodes})
 	c.File.Groups, c.File.RetentionSeconds, c.File.History.Store = groups, retentionSeconds, store
@@ -106,7 +111,7 @@ func start(t *testing.T, groups, empty, historyNodes, retentionSeconds int, stor
 			c.File.Genesis[address] = cluster.Account{Code: counter, Nonce: 1}
 		}
 	}
-	for _, env := range c.StartAll(cluster.Sequencer, sequencer.Run) {
+	for _, env := range c.StartAll(cluster.Sequencer, runSequencer) {
 		r.envs[env.Self.Name] = env
 	}
 	for _, env := range c.StartAll(cluster.History, history.Run) {

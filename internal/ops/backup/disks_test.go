@@ -56,7 +56,7 @@ func TestARestoreCopiesWhatItMayNotLink(t *testing.T) {
 }
 
 func TestARecoveryEndsAtDamageOnlyOnTheOperatorsWord(t *testing.T) {
-	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	b := newBackup(t, r)
 	logs := outrunHistory(t, r, b)
 	mustSucceed(t, logs[0].FS.RemoveAll(nodetest.Dir+"/relay"))
@@ -108,7 +108,7 @@ func TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery(t *testing.T) {
 func TestARecoveryGivesUpNoSingleRequestToDamage(t *testing.T) {
 	for _, file := range []string{"raft/log-", "raft/snapshot-"} {
 		t.Run(file, func(t *testing.T) {
-			r := hosttest.NewWithHistory(t, 2, 0, 600)
+			r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 			b := newBackup(t, r)
 			r.Run(20)
 			backUp(t, r, b)

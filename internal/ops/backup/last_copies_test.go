@@ -60,7 +60,7 @@ func TestARecoveryKeepsWhatHistoryHadNotSealed(t *testing.T) {
 
 // Damage may be why the log was lost. A sequencer has the log twice, so one damaged file costs nothing.
 func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
-	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	original := newBackup(t, r)
 	survivor := outrunHistory(t, r, original)[0].FS.(*vfs.MemFS)
 	names, err := survivor.List(nodetest.Dir + "/relay")

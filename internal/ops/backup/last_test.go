@@ -12,7 +12,7 @@ import (
 )
 
 func TestALostHeartbeatStopsNoRecovery(t *testing.T) {
-	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	b := newBackup(t, r)
 	r.Run(20)
 	r.Check()

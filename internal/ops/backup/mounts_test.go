@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +11,7 @@ import (
 )
 
 func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
-	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	b := newBackup(t, r)
 	survivor := outrunHistory(t, r, b)[0]
 	for _, point := range []string{"/machine/nodes/sequencer-0", "/machine/nodes/sequencer-0/raft", "/machine/nodes/sequencer-0/relay"} {
@@ -30,12 +29,6 @@ func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
 		}
 		mustSucceed(t, machine.RemoveAll(point))
 		_, err = afterPowerLoss(b).RecoverWith(t.Context(), options)
-		if err != nil && strings.HasSuffix(point, "/relay") { // on a slow machine the Raft log has been cut short, so the refusal may be true
-			options.UntilGap = true
-			if short, failure := afterPowerLoss(b).RecoverWith(t.Context(), options); failure == nil && short.Position < r.Last() {
-				continue
-			}
-		}
 		mustSucceed(t, err)
 	}
 }

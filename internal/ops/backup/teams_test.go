@@ -48,7 +48,7 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 		{"from a relay", true, false, false, 600}, {"from a Raft log", true, false, true, 600},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			r := hosttest.NewWithHistory(t, 2, 0, c.retention)
+			r := hosttest.NewWithWholeRaftLog(t, 2, c.retention)
 			b := newBackup(t, r)
 			changeTeams(t, r, protocol.TeamChange{Name: "a", Add: true, NewKeys: stolen, Sponsor: contract})
 			r.Run(100)
