@@ -80,3 +80,14 @@ A tester took a lone sequencer to this release and back, cut its power, and dama
 The `end` from its first run was whole, so it counted as the last, and the search for sound records beyond the damage was left out.
 
 **Fix.** `end` counts as the last only if no later segment is there. `TestDamageIsNoticedAfterAReturnToAnEarlierRelease` fails without that, and the tester's case now waits. The cost is that the search also runs after a crash just as a segment begins.
+
+## One wrong byte
+A reviewer noted that the odds against a search for a byte were those of 1 MiB. Up to 32 KiB they are at most one in 500, as accepted for a bit.
+
+**Fix.** The same pass now finds a wrong byte in such a record. It does not count where a crash explains it: if the record has only zeros from there on, or at most eight bytes in that sector.
+Without that exception, a write that was torn just before its end would stop a lone sequencer.
+
+**Tests.** `TestAnyWrongByteOfAnEarlierReleasesLastRecordIsNoticed` fails without the fix. `TestAWriteThatIsTornBeforeItsLastByteIsNoDamage` has the exception. It was not run on real processes.
+
+**Why the rest has no fix.** The only evidence is a checksum of 32 bits. Two wrong bytes at any places explain one torn record in 13 at 100 bytes, and most from 400 bytes on, by reckoning.
+Four bytes in a row explain every one. So a wider search soon calls ordinary crashes damage, and a lost sector is the very bytes of one.

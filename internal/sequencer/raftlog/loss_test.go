@@ -217,6 +217,31 @@ func TestAnyFlippedBitOfAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
 	}
 }
 
+func TestAnyWrongByteOfAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
+	for size, stride := range map[int]int{100: 1, 32000: 101} {
+		m, fs, segment, last := leftByEarlierRelease(t, false, size)
+		data, _ := fs.UnsafeGetFileDataBuffer(segment)
+		for at := last; at < len(data); at += stride {
+			for _, flipped := range []byte{0x03, 0x5a, 0xff} {
+				if data[at] ^= flipped; !m.wouldLose(fs) {
+					t.Fatalf("byte %d of %d is wrong by %#x, and the log passes for whole", at-last, len(data)-last, flipped)
+				}
+				data[at] ^= flipped
+			}
+		}
+	}
+}
+
+// In a file that is used again, a sector that was not written has its old bytes.
+func TestAWriteThatIsTornBeforeItsLastByteIsNoDamage(t *testing.T) {
+	empty, _, _, _ := leftByEarlierRelease(t, false, 0)
+	m, fs, segment, _ := leftByEarlierRelease(t, false, 513-empty.log.size)
+	data, _ := fs.UnsafeGetFileDataBuffer(segment)
+	if data[512] ^= 0x5a; m.wouldLose(fs) {
+		t.Error("a torn write passes for damage")
+	}
+}
+
 func TestAnEarlierReleasesTornWriteIsNoDamage(t *testing.T) {
 	m, fs, segment, last := leftByEarlierRelease(t, false, 2000)
 	data, _ := fs.UnsafeGetFileDataBuffer(segment)
