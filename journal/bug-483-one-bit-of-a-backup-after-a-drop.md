@@ -37,7 +37,17 @@ On real processes, a flipped bit in a snapshot after a drop stopped the recovery
 
 A snapshot takes a sixteenth more disk, and is read once more when it is taken. To mend one takes disk for a copy.
 
-## What is still open
-A reviewer found that worse damage after a drop still stops a recovery from the backup alone: the loss of all of a snapshot's tables, or one flipped bit in a table and one in the parity's index. The manual had promised that two flipped bits are mended.
+## The third fix: the parity's index is kept twice
+A reviewer flipped one bit in a table and one in the parity's index, and lost the group. The index has the files' names and the blocks' checksums, so nothing can be mended without it.
 
-`TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables` is expected to fail, and did in 13 runs of 15; parity probably made up for the others' smaller tables. No fix has been tried. A second copy of the index would mend the two bits. The lost tables need a second copy of the snapshot.
+It now has a copy in a file of its own, `blocks.index`. A copy inside the parity file could share a sector with the first, and would have changed that file's format. The scrub renews parity that lacks either copy.
+A trailer of zeros also passed its checksum, as an empty index. It now counts as damage, so that the spare is used.
+
+`TestASnapshotIsMendedThoughItsParitysIndexIsDamaged` fails without the fix. The copy takes about 11 bytes for each block.
+
+## What is still open, and why no fix is possible
+After a drop, a snapshot is all that the backup has of the entries before it. If more of its bytes are gone than its parity has, many states fit what is left, and no code can tell which was the group's.
+More parity, or a second copy, moves that bound and does not remove it: whatever deletes a snapshot's tables can delete a copy on the same disk. A copy on another disk is a second backup, which the manual advises.
+The recovery refuses, and names the group. It gives no wrong state.
+
+`TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables` is expected to fail. At first it passed in 2 runs of 15, probably because parity made up for small tables. It now removes the parity too.

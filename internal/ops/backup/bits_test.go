@@ -20,14 +20,18 @@ import (
 
 // damageOnlyCopy changes one of the backup's files, and removes its spare, which no earlier release wrote. It returns what the file held.
 func damageOnlyCopy(t *testing.T, b *backup.Backup, name string, change func([]byte)) []byte {
-	path := b.Dir + "/" + name
-	file, err := b.FS.Open(path)
+	mustSucceed(t, b.FS.RemoveAll(b.Dir+"/"+name+".spare"))
+	return damageFile(t, b.FS, b.Dir+"/"+name, change)
+}
+
+func damageFile(t *testing.T, disk vfs.FS, path string, change func([]byte)) []byte {
+	file, err := disk.Open(path)
 	mustSucceed(t, err)
 	whole, err := io.ReadAll(file)
-	mustSucceed(t, errors.Join(err, file.Close(), b.FS.RemoveAll(path+".spare")))
+	mustSucceed(t, errors.Join(err, file.Close()))
 	data := bytes.Clone(whole)
 	change(data)
-	file, err = b.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err = disk.Create(path, vfs.WriteCategoryUnspecified)
 	mustSucceed(t, err)
 	_, err = file.Write(data)
 	mustSucceed(t, errors.Join(err, file.Sync(), file.Close()))

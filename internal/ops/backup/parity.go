@@ -17,9 +17,13 @@ func (f folder) parityFolder() folder { return f.in("parity") }
 
 func (f folder) parityFile() folder { return f.parityFolder().in("blocks") }
 
-// writeParity writes that of a snapshot to a file.
+func (f folder) spareIndex() folder { return folder{f.fs, f.path + parity.SpareSuffix} }
+
+// writeParity writes that of a snapshot to a file, and the spare index beside it.
 func (f folder) writeParity(ctx context.Context, to folder) error {
-	return to.write(func(w io.Writer) error { return parity.Write(ctx, f.fs, f.path, w) })
+	return to.spareIndex().write(func(spare io.Writer) error {
+		return to.write(func(w io.Writer) error { return parity.Write(ctx, f.fs, f.path, w, spare) })
+	})
 }
 
 // protect gives parity to a snapshot that has just been read through, and that nobody else uses yet.
@@ -50,7 +54,8 @@ func (k *keeper) renewParity(ctx context.Context, snapshot folder) error {
 	}
 	made := k.work.in("parity")
 	defer made.remove()
-	err := errors.Join(made.make(), snapshot.writeParity(ctx, made.in("new")))
+	from, to := made.in("new"), snapshot.parityFile()
+	err := errors.Join(made.make(), snapshot.writeParity(ctx, from))
 	k.changing.Lock()
 	defer k.changing.Unlock()
 	if !snapshot.exists() { // it has been published or removed meanwhile
@@ -59,7 +64,7 @@ func (k *keeper) renewParity(ctx context.Context, snapshot folder) error {
 	if err != nil {
 		return fmt.Errorf("writing the parity of %s: %w", snapshot.path, err)
 	}
-	return errors.Join(snapshot.parityFolder().make(), made.in("new").moveTo(snapshot.parityFile()))
+	return errors.Join(snapshot.parityFolder().make(), from.moveTo(to), from.spareIndex().moveTo(to.spareIndex()))
 }
 
 // copyMended makes a copy of a damaged snapshot with its parity, and reports whether the copy is whole.

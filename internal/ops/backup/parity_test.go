@@ -54,3 +54,17 @@ func TestABackupMendsTheSnapshotOfALostGroup(t *testing.T) {
 		t.Errorf("the group is restored up to position %d of %d: %v", position, r.Last(), err)
 	}
 }
+
+func TestASnapshotIsMendedThoughItsParitysIndexIsDamaged(t *testing.T) {
+	r, b := afterADrop(t)
+	backUp(t, r, b)
+	wipeAll(r)
+	snapshot := pathWith(t, b, b.Dir, "/group-0-")
+	damageFile(t, b.FS, pathWith(t, b, snapshot, ".sst"), func(data []byte) { data[0] ^= 0xff })
+	damageFile(t, b.FS, snapshot+"/parity/blocks", func(data []byte) { clear(data[len(data)-100:]) })
+	recovery, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
+	bringBack(t, r, b)
+	checkSums(t, r, recovery.Position)
+}

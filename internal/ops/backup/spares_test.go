@@ -107,7 +107,7 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T)
 }
 
 func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing.T) {
-	known.Bug(t, 483).MayFailWith("the state of group 0 only as of position 0") // the tables' sizes vary, and parity makes up for small ones
+	known.Bug(t, 483).FailsWith("the state of group 0 only as of position 0")
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
@@ -115,8 +115,8 @@ func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing
 	files, err := b.FS.List(snapshot)
 	mustSucceed(t, err)
 	for _, name := range files {
-		if strings.HasSuffix(name, ".sst") {
-			mustSucceed(t, b.FS.Remove(snapshot+"/"+name))
+		if strings.HasSuffix(name, ".sst") || name == "parity" { // which makes up for small tables
+			mustSucceed(t, b.FS.RemoveAll(snapshot+"/"+name))
 		}
 	}
 	_, err = b.Recover(t.Context(), nil)

@@ -5,6 +5,7 @@
 // Neighbouring blocks are in different stripes, so that covers a run of damage, or a lost file, of up to 6% of the folder.
 //
 // A parity file has the two parity blocks of each stripe, an index in JSON, and that index's length and checksum.
+// Nothing can be mended without the index, so a second file has those last three parts again.
 package parity
 
 import (
@@ -51,8 +52,11 @@ func (x *index) newStripe() (reedsolomon.Encoder, [][]byte) {
 	return code, reedsolomon.AllocAligned(dataShards+parityShards, int(x.BlockBytes))
 }
 
-// Write writes the parity file of a folder. It leaves out the folders inside.
-func Write(ctx context.Context, disk vfs.FS, dir string, to io.Writer) error {
+// SpareSuffix, after a parity file's name, gives that of its spare index.
+const SpareSuffix = ".index"
+
+// Write writes the parity file of a folder, and its spare index. It leaves out the folders inside.
+func Write(ctx context.Context, disk vfs.FS, dir string, to, spare io.Writer) error {
 	files, err := listFiles(disk, dir)
 	if err != nil {
 		return err
@@ -79,7 +83,7 @@ func Write(ctx context.Context, disk vfs.FS, dir string, to io.Writer) error {
 	}
 	encoded, _ := json.Marshal(x) // it holds only names and numbers
 	trailer := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
-	_, err = to.Write(binary.BigEndian.AppendUint32(slices.Concat(encoded, trailer), crc32.ChecksumIEEE(encoded)))
+	_, err = io.MultiWriter(to, spare).Write(binary.BigEndian.AppendUint32(slices.Concat(encoded, trailer), crc32.ChecksumIEEE(encoded)))
 	return err
 }
 
@@ -88,41 +92,58 @@ type File struct {
 	index
 	disk vfs.FS
 	file vfs.File
+	// unspared says why one copy of the index is of no use, if it is not.
+	unspared error
 }
 
-// Open reads a parity file's index.
+// Open reads a parity file's index or, failing that, its spare.
 func Open(disk vfs.FS, path string) (*File, error) {
-	file, err := sector.AsZeros(disk).Open(path)
-	if err != nil {
-		return nil, err
+	encoded, err := readIndex(disk, path)
+	spare, unspared := readIndex(disk, path+SpareSuffix)
+	switch {
+	case err != nil && unspared != nil:
+		return nil, fmt.Errorf("%s: %w", path, err)
+	case err != nil:
+		encoded, unspared = spare, err
+	case unspared == nil && !slices.Equal(encoded, spare):
+		unspared = errors.New("the spare index is that of another parity file")
 	}
-	f := &File{disk: disk, file: file}
-	if err := f.readIndex(); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	f := &File{disk: disk, unspared: unspared}
+	if err := json.Unmarshal(encoded, &f.index); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if f.file, err = sector.AsZeros(disk).Open(path); err != nil {
+		return nil, err
 	}
 	return f, nil
 }
 
-func (f *File) readIndex() error {
-	info, err := f.file.Stat()
+// readIndex returns the one at a file's end.
+func readIndex(disk vfs.FS, path string) ([]byte, error) {
+	file, err := sector.AsZeros(disk).Open(path)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
 	}
 	trailer, end := make([]byte, trailerBytes), info.Size()-trailerBytes
 	if end < 0 {
-		return errDamaged
+		return nil, errDamaged
 	}
-	if _, err := f.file.ReadAt(trailer, end); err != nil {
-		return err
+	if _, err := file.ReadAt(trailer, end); err != nil {
+		return nil, err
 	}
 	encoded := make([]byte, min(int64(binary.BigEndian.Uint32(trailer)), end))
-	if _, err := f.file.ReadAt(encoded, end-int64(len(encoded))); err != nil {
-		return err
+	if _, err := file.ReadAt(encoded, end-int64(len(encoded))); err != nil {
+		return nil, err
 	}
-	if crc32.ChecksumIEEE(encoded) != binary.BigEndian.Uint32(trailer[4:]) {
-		return errDamaged
+	if len(encoded) == 0 || crc32.ChecksumIEEE(encoded) != binary.BigEndian.Uint32(trailer[4:]) { // zeros have the checksum of nothing
+		return nil, errDamaged
 	}
-	return json.Unmarshal(encoded, &f.index)
+	return encoded, nil
 }
 
 // Close closes the file.
@@ -134,8 +155,11 @@ func (f *File) readParity(block []byte, stripe, shard int) bool {
 	return crc32.ChecksumIEEE(block) == f.Sums[stripe][shard]
 }
 
-// Check fails unless the parity file is whole, and a folder has files of the same names and sizes as it was made from. It does not read those.
+// Check fails unless the parity file and its spare index are whole, and a folder has files of the same names and sizes as it was made from. It does not read those.
 func (f *File) Check(dir string) error {
+	if f.unspared != nil {
+		return f.unspared
+	}
 	if files, err := listFiles(f.disk, dir); err != nil {
 		return err
 	} else if !slices.Equal(files, f.Files) {

@@ -33,8 +33,9 @@ func protected(t *testing.T) (dir string, files map[string][]byte, made []byte) 
 		must(t, os.WriteFile(filepath.Join(dir, name), files[name], 0o600))
 	}
 	must(t, os.Mkdir(dir+"/inner", 0o700))
-	var written bytes.Buffer
-	must(t, parity.Write(t.Context(), vfs.Default, dir, &written))
+	var written, spare bytes.Buffer
+	must(t, parity.Write(t.Context(), vfs.Default, dir, &written, &spare))
+	must(t, os.WriteFile(dir+"/inner/parity"+parity.SpareSuffix, spare.Bytes(), 0o600))
 	must(t, os.WriteFile(dir+"/inner/parity", written.Bytes(), 0o600))
 	return dir, files, written.Bytes()
 }
@@ -49,9 +50,9 @@ func invert(t *testing.T, path string, from, to int) {
 }
 
 func TestDamageIsMendedOrRefused(t *testing.T) {
-	for _, damage := range []string{"none", "a byte", "6% in a row", "a lost file", "a short file", "bad sectors", "the parity too", "too much"} {
+	for _, damage := range []string{"none", "a byte", "6% in a row", "a lost file", "a short file", "bad sectors", "the parity too", "the index too", "no spare index", "too much"} {
 		t.Run(damage, func(t *testing.T) {
-			dir, files, _ := protected(t)
+			dir, files, made := protected(t)
 			disk := vfs.Default
 			switch damage {
 			case "a byte":
@@ -68,6 +69,12 @@ func TestDamageIsMendedOrRefused(t *testing.T) {
 			case "the parity too":
 				invert(t, dir+"/1", 3, 4)
 				invert(t, dir+"/inner/parity", 3, 4)
+			case "the index too":
+				invert(t, dir+"/1", 3, 4)
+				invert(t, dir+"/inner/parity", len(made)-100, len(made)-99)
+			case "no spare index":
+				invert(t, dir+"/1", 3, 4)
+				must(t, os.Remove(dir+"/inner/parity"+parity.SpareSuffix))
 			case "too much":
 				invert(t, dir+"/2", 0, 300_000)
 			}
@@ -106,6 +113,10 @@ func TestAParityFileThatIsDamagedOrStaleFailsItsCheck(t *testing.T) {
 		}
 		invert(t, dir+"/inner/parity", at, at+1)
 	}
+	if invert(t, dir+"/inner/parity"+parity.SpareSuffix, 0, 1); check() == nil {
+		t.Error("damage to the spare index has passed")
+	}
+	invert(t, dir+"/inner/parity"+parity.SpareSuffix, 0, 1)
 	if must(t, os.WriteFile(dir+"/new", nil, 0o600)); check() == nil {
 		t.Error("a new file has passed")
 	}
