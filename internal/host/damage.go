@@ -169,5 +169,5 @@ func (h *host) adoptMended() error {
 	if err := h.move(mendFolder, CopyFolder); err != nil {
 		return err
 	}
-	return h.move(StateFolder, AsideFolder)
+	return h.moveAside()
 }

@@ -108,7 +108,7 @@ func (h *host) setAside(why error) error {
 	} else {
 		h.life.corrupt.Inc()
 	}
-	return errors.Join(snapshot.Withdraw(h.env), h.move(StateFolder, AsideFolder))
+	return errors.Join(snapshot.Withdraw(h.env), h.moveAside())
 }
 
 // move puts one folder, if it exists, in the place of another.

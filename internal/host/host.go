@@ -33,6 +33,8 @@ type host struct {
 	objections objections
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
+	// replacing says that a store has been set aside, and the next has yet to catch up.
+	replacing bool
 	// wrongAt is where a second run has refuted a store that was then set aside.
 	wrongAt entry.Position
 	// differing has a position whose settlement has the same inputs as the host's run, and another result.

@@ -217,6 +217,9 @@ func (r *replica) watch(ctx context.Context) error {
 		}
 		if lag == 0 && due > e.settlements.began {
 			r.mayLagFor = 0
+			if e.current() {
+				r.noteReplaced()
+			}
 		}
 		if r.outrun.Store(losing >= outrunLooks); lagging > r.mayLagFor && r.canCopy(ctx, due) {
 			r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
