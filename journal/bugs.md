@@ -477,6 +477,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [511](bug-511-a-large-record-in-a-shared-queue.md) | One large transaction stalls the log if each sequencer has one slow queue | narrowed: [known issue](../docs/known-issues.md) |
 | [514](bug-514-a-memo-was-swept.md) | Another network deleted a running sequencer's memo | fixed |
 | [512](bug-512-a-hole-in-the-unsealed-batches.md) | A recovery ended silently at a missing object of unsealed batches | fixed |
+| [522](bug-522-a-sender-passed-its-bound.md) | In a burst, one sender took all of its client's room | fixed |
+| [523](bug-523-the-manual-promised-a-deployment.md) | The manual promised a deployment that the anonymous quota forbids | the manual is corrected |
 | [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
 
 ## Earlier bugs

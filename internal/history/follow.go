@@ -120,11 +120,16 @@ func (a *assembler) searchAhead(head protocol.Head, more func(after protocol.Hea
 			if err := head.CheckNext(b); err != nil {
 				return err
 			}
-			head = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}
+			head = headAt(b)
 			a.settle(b)
 		}
 	}
 	return nil
+}
+
+// headAt returns as much of the head of a log that ends with a batch as its readers need.
+func headAt(b *entry.Batch) protocol.Head {
+	return protocol.Head{Seq: b.Seq, Position: b.Last, Hash: b.Hash, Rules: b.Rules}
 }
 
 // follow yields the blocks after one. If every relay has pruned the next, it goes on from the oldest that one has.
@@ -170,7 +175,7 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 			if err := last.CheckNext(b); err != nil {
 				return err // which drops what is not sealed yet
 			}
-			last = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}
+			last = headAt(b)
 			for _, watch := range watchers {
 				watch(b)
 			}

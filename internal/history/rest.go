@@ -89,7 +89,7 @@ func (r *Rest) fetch(ctx context.Context, t *tailer) (end uint64, _ error) {
 			return 0, err
 		}
 		r.add(b)
-		r.last, r.bytes = protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}, r.bytes+b.Msgsize()
+		r.last, r.bytes = headAt(b), r.bytes+b.Msgsize()
 	}
 	return reply.End, nil
 }

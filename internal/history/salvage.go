@@ -50,7 +50,7 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 	}
 	w := s.newSalvager()
 	a := assembler{tenures: end.Tenures}
-	head, committedSeq := protocol.Head{Seq: end.Seq, Hash: end.Hash}, end.Seq
+	head, committedSeq := protocol.Head{Seq: end.Seq, Position: end.Last, Hash: end.Hash}, end.Seq
 	ahead := func(after protocol.Head) ([]*entry.Batch, error) {
 		batches, _, err := s.Next(after)
 		return batches, cmp.Or(err, ctx.Err())
@@ -65,7 +65,7 @@ func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 			if err := head.CheckNext(b); err != nil {
 				return err
 			}
-			if head = (protocol.Head{Seq: b.Seq, Hash: b.Hash, Rules: b.Rules}); committed {
+			if head = headAt(b); committed {
 				committedSeq = b.Seq
 			}
 			a.add(b)

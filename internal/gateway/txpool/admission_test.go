@@ -187,6 +187,21 @@ func TestOneSenderCannotTakeAllItsClientsRoom(t *testing.T) {
 	atMost(n, "waiting", g.Status().Jobs, txpool.MaxSenderJobs)
 }
 
+func TestASendersBoundHoldsThoughItsSignaturesAreCheckedLate(t *testing.T) {
+	n := start(t, setup{})
+	g, a := n.gateways[0], n.newAccount()
+	n.down[1], n.perGas, g.holdAnswers[coreWork] = true, 0, true
+	for nonce := range uint64(txpool.MaxSenderJobs + 100) {
+		g.take(a.call(nonce, addressIn(1, "idle"), nil))
+	}
+	n.pass(shedWithin)
+	g.holdAnswers[coreWork] = false
+	n.pass(shedWithin)
+	if waiting := g.Status().Jobs; waiting != txpool.MaxSenderJobs {
+		t.Errorf("%d wait, not %d", waiting, txpool.MaxSenderJobs)
+	}
+}
+
 func TestManyClientsSharesOfTheRoomEndSomewhere(t *testing.T) {
 	n := start(t, setup{waiting: 10})
 	n.down[1] = true

@@ -229,6 +229,7 @@ func (p *Pool) taskDone(t *Task, q *fair.Queue[*job]) {
 			return
 		}
 		p.joinSender(j)
+		p.applySendersBound(j)
 	}
 	if t.run != nil {
 		p.ran(j, &draft{run: t.run, reads: t.reads}, took)

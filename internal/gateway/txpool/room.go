@@ -210,7 +210,7 @@ func (p *Pool) keepOrShed(j *job) {
 	case why == "": // it can't be taken back now, but may come to wait again
 		p.lookAgainLater(j)
 		return
-	case j.sender != nil && j.tx.Nonce-j.sender.first().tx.Nonce >= maxSenderJobs:
+	case j.isBeyondSendersBound():
 		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
 		return
 	case r.staying.admits(c.footprint.staying):
@@ -238,6 +238,18 @@ func (p *Pool) keepOrShed(j *job) {
 	r.setSpare(j, 0)
 	r.backlog++
 	j.noteDisplaceable()
+}
+
+func (j *job) isBeyondSendersBound() bool {
+	return j.sender != nil && j.tx.Nonce-j.sender.first().tx.Nonce >= maxSenderJobs
+}
+
+// applySendersBound follows the check of a job's signature. It takes back room that was given while the sender was unknown.
+func (p *Pool) applySendersBound(j *job) {
+	if j.footprint.staying > 0 && j.isBeyondSendersBound() {
+		p.room.leaveBacklog(j)
+		p.lookAgainLater(j)
+	}
 }
 
 func (j *job) isDisplaceable() bool {

@@ -8,6 +8,12 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
+// A series is all of a log's unsealed batches in one store.
+type series struct {
+	log, firstSeq uint64
+	last          entry.Position
+}
+
 // checkBeyond fails if something that is damaged or incomplete shows that the log went on after a head.
 func (p *plan) checkBeyond(head protocol.Head) error {
 	for _, r := range p.remnants {
@@ -21,13 +27,22 @@ func (p *plan) checkBeyond(head protocol.Head) error {
 		next := slices.IndexFunc(run, func(b *entry.Batch) bool { return b.Seq > head.Seq })
 		hasHole := next > 0 && run[next-1].Seq == head.Seq && run[next].Seq > head.Seq+1
 		if last := run[len(run)-1].Last; hasHole && last > head.Position {
-			return fmt.Errorf("%w: the unsealed batches reach position %d, but some are missing after position %d", errUnreachable, last, head.Position)
+			return unsealedBeyond(head, last, "some are missing")
+		}
+	}
+	for _, s := range p.fromSealed {
+		if s.log == p.base.Log && s.firstSeq > head.Seq+1 && s.last > head.Position {
+			return unsealedBeyond(head, s.last, "some are missing")
 		}
 	}
 	for _, seen := range p.pastDamage {
 		if seen.Log == p.base.Log && seen.Position > head.Position {
-			return fmt.Errorf("%w: the unsealed batches reach position %d, but are damaged after position %d", errUnreachable, seen.Position, head.Position)
+			return unsealedBeyond(head, seen.Position, "are damaged")
 		}
 	}
 	return nil
+}
+
+func unsealedBeyond(head protocol.Head, last entry.Position, flaw string) error {
+	return fmt.Errorf("%w: the unsealed batches reach position %d, but %s after position %d", errUnreachable, last, flaw, head.Position)
 }

@@ -2,13 +2,16 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
@@ -126,6 +129,36 @@ func TestARecoveryGivesUpNoSingleRequestToDamage(t *testing.T) {
 			}
 			_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs, UntilGap: true})
 			mustSucceed(t, err)
+		})
+	}
+}
+
+func TestARecoverySaysWhereHistorysUnsealedBatchesLackAnObject(t *testing.T) {
+	for missing, name := range []string{"the first", "the second"} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.NewWithHistory(t, 2, 0, 600)
+			b := newBackup(t, r)
+			r.Run(100)
+			backUp(t, r, b)
+			r.Stop("history-0")
+			sealed, store := catalogOf(t, b), objects.Folder(b.FS, "/survivor")
+			end, err := sealed.EndOf(t.Context(), sealed.End())
+			mustSucceed(t, errors.Join(err, b.FS.RemoveAll("/backup/history/"+history.UnsealedDirectory)))
+			_, err = vfs.Clone(b.FS, b.FS, "/backup/history", "/survivor")
+			mustSucceed(t, err)
+			var rest history.Rest
+			for range 3 {
+				r.Run(20)
+				mustSucceed(t, rest.Save(t.Context(), r.Operator, store, sealed.End().Log, end, 0))
+			}
+			listed, err := store.List(t.Context(), history.UnsealedDirectory, "")
+			mustSucceed(t, err)
+			mustSucceed(t, store.Delete(t.Context(), listed[missing].Name))
+			wipeAll(r)
+			_, refusal := b.Recover(t.Context(), []objects.Store{store})
+			recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Stores: []objects.Store{store}, UntilGap: true})
+			mustSucceed(t, err)
+			mustFail(t, refusal, fmt.Sprintf("missing after position %d:", recovery.Position))
 		})
 	}
 }

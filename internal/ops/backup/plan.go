@@ -134,7 +134,7 @@ func (p *plan) gather(ctx context.Context) error {
 
 // readUnsealed returns the last batches that the stores have of a log. Those that are damaged are left out.
 func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entry.Batch, _ error) {
-	for _, store := range slices.Concat(r.stores, r.recent) {
+	for i, store := range slices.Concat(r.stores, r.recent) {
 		run, err := history.ReadUnsealed(ctx, store, log)
 		if isDamage(err) {
 			r.Log.Warn("going without some batches that history had not sealed", "store", store, "error", err)
@@ -146,6 +146,9 @@ func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entr
 		}
 		if len(run) > 0 {
 			runs = append(runs, run)
+			if isCopy := i >= len(r.stores) || i == 0 && r.copiesHistory(); !isCopy {
+				r.fromSealed = append(r.fromSealed, series{log, run[0].Seq, run[len(run)-1].Last})
+			}
 		}
 	}
 	return runs, nil

@@ -115,6 +115,7 @@ type recovery struct {
 	doubtful    entry.Position   // from which on hosts may have computed with wrong values
 
 	pastDamage []protocol.Proof // how far each series of unsealed batches goes that has a damaged object
+	fromSealed []series         // that history itself has saved. It deletes a batch only once that is sealed, whereas a backup's segments may trail
 }
 
 // Recover is RecoverWith when only stores of history have survived.
