@@ -16,12 +16,15 @@ A first attempt remembered them after every return, and failed two tests of long
 `TestALaneDoesNotTakeItsOwnSlowRunForAGroupsSilence`, in `gateway/txpool`, fails without the fix. `TestASavedCallKeepsItsHoldsWhenItsGroupKeepsPausing` fails without its second half.
 
 ## Cost
-One more step after each that sends a fetch. A slow call still runs on the lane's loop, so others wait for its runs until it has ended.
+One more step after each that sends a fetch.
 
-## What is open
-The tester's call now had its receipt after 15 s, and meanwhile calls of an unrelated busy contract waited for up to 1.2 s. To end that, a heavy run must leave the lane's loop, which was not tried.
-`TestASlowCallInTheLaneHoldsUpNoOtherBusyContract` shows it, and is expected to fail.
+## The second fix: heavy runs leave the loop
+The tester's call now had its receipt after 15 s. But it still ran on the lane's loop, and calls of an unrelated busy contract waited for up to 1.2 s.
 
-## An attempt that is not in
-[A patch](patches/heavy-runs-off-the-loop.patch) makes heavy runs off the lane's loop, and the marked test passes with it. It also has the fix of bug 519, which is in.
-An earlier form of it looped until a test had taken 83 GB. The last form has had no run in the simulation, under the race detector or on real processes.
+Another core now makes each heavy run and each scout, and is suspended whenever it needs the lane's map (`lane/serial/errand.go`). A heavy job's hold stops only the writers of the keys that it has read, and other heavy jobs (`heavy.go`).
+An earlier form of this looped until a test had taken 83 GB.
+
+**Tests.** `TestASlowCallInTheLaneHoldsUpNoOtherBusyContract` fails without the fix. A case like the tester's ran on real processes, once with each build, on three cores that were busy with other work.
+An unrelated mint waited for up to 337 ms without the fix, and 60 ms with it. With only 50 mints a second, at one gateway, the builds did not differ. A run under the race detector reported nothing, but had no scout. The tester's own script was not run again.
+
+**Cost.** A heavy run waits for a step of the loop at each key that the lane has, and that its last run did not read. The writers of its keys wait meanwhile. Not measured.

@@ -413,7 +413,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | open; the procedure is mended |
 | [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
 | [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
-| [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed; others still wait for such a run |
+| [456](bug-456-a-slow-run-passed-for-silence.md) | A lane took its own slow run for a group's silence | fixed |
 | [457](bug-457-no-trace-over-the-code-limit.md) | A transaction that failed for its codes has no trace | fixed |
 | [458](bug-458-large-genesis-code-never-moves.md) | A move of the genesis's large contracts never ended | fixed |
 | [460](bug-460-any-listener-stopped-a-recovery.md) | Any listener on an old port stopped a recovery | fixed |

@@ -27,6 +27,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const codeCacheBytes = 256 << 20
@@ -151,4 +152,14 @@ func (w *world) Lap(uint64) time.Duration {
 	before := w.lapAt
 	w.lapAt = loop.Now()
 	return w.lapAt - before
+}
+
+func (w *world) Aside(work func() uint64, done func(time.Duration)) {
+	remote.Background(w.World, func() (time.Duration, error) {
+		workers.Spare()
+		defer workers.EndSpare()
+		began := loop.Now()
+		work()
+		return loop.Now() - began, nil
+	}, func(took time.Duration, _ error) { done(took) })
 }

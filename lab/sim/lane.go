@@ -161,6 +161,17 @@ func (o laneWorld) Lap(gas uint64) time.Duration {
 	return took
 }
 
+func (o laneWorld) Aside(work func() uint64, done func(time.Duration)) {
+	var took time.Duration
+	o.loop.charge(eventTime)
+	o.background(func() {
+		if gas := work(); gas > 0 {
+			took = o.w.timeOf(gas)
+			o.spend(took)
+		}
+	}, func() { done(took) })
+}
+
 // laneCores are the serial.Cores of a lane. Its loop waits for the one that has most to do.
 type laneCores struct {
 	loop   *loop

@@ -525,3 +525,8 @@ func (l *lane) Lap(gas uint64) time.Duration {
 	l.freeAt += took
 	return took
 }
+
+func (l *lane) Aside(work func() uint64, done func(time.Duration)) {
+	took := time.Duration(work()) * l.n.perGas
+	l.afterWork(took, func() { done(took) })
+}

@@ -31,7 +31,7 @@ const (
 	mostLead = 30 * time.Second
 	// After so many missed blocks a job may become urgent.
 	missesToUrge = 2
-	// After setbacksToLane, even a heavy job goes to the lane, which it holds up.
+	// After setbacksToLane, even a heavy job goes to the lane, where it holds up the writers of its keys.
 	setbacksToLane = 2
 )
 

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/lab/known"
 )
 
 // startSlowCall saves a call that takes 0.4 s to run, and follows five links from the value of a counter that is kept busy.
@@ -49,7 +48,6 @@ func TestASavedCallKeepsItsHoldsWhenItsGroupKeepsPausing(t *testing.T) {
 }
 
 func TestASlowCallInTheLaneHoldsUpNoOtherBusyContract(t *testing.T) {
-	known.Bug(t, 456).FailsWith("a stranger's wait")
 	n, call := startSlowCall(t)
 	stop := n.stream(20*ms, hot, nil)
 	call.runs(45 * time.Second)

@@ -33,6 +33,7 @@ type cell struct {
 	mark  mark
 	// reserved means that only the job that has the reservation may add a write of it to the chain.
 	reserved bool
+	locked   bool // likewise, for the job that has the heavy hold
 
 	witnessed bool
 	site      cache.Site // where base was guessed, until the witness has come
@@ -161,7 +162,7 @@ func (l *Lane) sweepCells() {
 	for _, s := range l.senders.byTag {
 		l.table.keep(s.cell)
 	}
-	for _, c := range l.reserved.cells {
+	for _, c := range slices.Concat(l.reserved.cells, l.heavy.cells) {
 		l.table.keep(c)
 	}
 	l.table.rotate()

@@ -124,7 +124,7 @@ func (c *chain) aimAt(now time.Duration) time.Duration {
 func (l *Lane) predict(j *job, p prediction) time.Duration {
 	c := &l.chain
 	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
-	isHeld, stands := l.hold.job == j, p.Run != nil && p.stands()
+	isHeld, stands := l.isHeld(j), p.Run != nil && p.stands()
 	var gas uint64 // that the loop has run
 	var cost time.Duration
 	if p.Run != nil && !isHeld {
@@ -143,7 +143,36 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 	} else if !isHeld {
 		l.Counts.Stood++
 	}
-	if isHeld && p.IsWhole() {
+	l.addToChain(a, p)
+	lap := l.world.Lap(gas)
+	took := p.Cost(lap)
+	if !stands {
+		j.took = lap
+	}
+	if isHeld && !l.isHeld(j) { // the clock has not moved, so the hold's end did not count its run
+		j.client.owe(l.clock.Now(), took)
+	}
+	if isHeld && stands {
+		l.queue.Charge(j.client.id, int64(took))
+		return took
+	}
+	if l.chargeRun(j, cost+took); !isHeld {
+		l.pace(j)
+	}
+	return took
+}
+
+// chargeRun has a job's client pay for its last run, in place of the estimate.
+func (l *Lane) chargeRun(j *job, cost time.Duration) {
+	j.client.cost += (cost - j.client.cost) / 32
+	l.queue.Charge(j.client.id, int64(cost-j.cost))
+	j.cost = cost
+}
+
+// addToChain appends an attempt with a run, or else sets its job aside or returns it.
+func (l *Lane) addToChain(a *attempt, p prediction) {
+	c, j := &l.chain, a.job
+	if l.isHeld(j) && p.IsWhole() {
 		p = j.keep(p)
 	}
 	if l.reserved.job == j {
@@ -152,7 +181,7 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 	l.noteStructure(j, p.cells)
 	j.Keys, j.cells = nil, nil
 
-	mayGuess := (l.hold.job != j || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
+	mayGuess := (!l.isHeld(j) || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
 	if l.adopt(a, p, mayGuess) {
 		j.stage, j.attempt, j.kept = chained, a, prediction{}
 		j.sender.unfinished++
@@ -164,25 +193,6 @@ func (l *Lane) predict(j *job, p prediction) time.Duration {
 		}
 		l.wake(j.sender.at(j.Tx.Nonce + 1))
 	}
-	lap := l.world.Lap(gas)
-	took := p.Cost(lap)
-	if !stands {
-		j.took = lap
-	}
-	if isHeld && l.hold.job != j { // the clock has not moved, so the hold's end did not count its run
-		j.client.owe(l.clock.Now(), took)
-	}
-	if isHeld && stands {
-		l.queue.Charge(j.client.id, int64(took))
-		return took
-	}
-	cost += took
-	j.client.cost += (cost - j.client.cost) / 32
-	l.queue.Charge(j.client.id, int64(cost-j.cost))
-	if j.cost = cost; !isHeld {
-		l.pace(j)
-	}
-	return took
 }
 
 // noteStructure compares the run that has just been made with that of the job's gateway. If it has gone on to another slot
@@ -235,7 +245,7 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 	j.freeOfBlock(run, cells)
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
-		l.hold.hasRenewed = true
+		l.holdOf(j).hasRenewed = true
 	}
 	switch {
 	case group == absent && fetches == nil:
@@ -256,7 +266,7 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 	case run.Result.Crashed():
 		l.giveBack(j, protocol.TryAgain, nil)
 		return false
-	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run):
+	case j.Exact && l.holdOf(j).awaitWriters(cells), l.awaitBlock(j, run):
 		return false
 	case !l.isAdmitted(j, run, fetches):
 		return false
@@ -347,7 +357,7 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 		after := l.log.Usable
 		if j.Exact && c.last == nil && c.witness.AsOf != entry.Forever {
 			after = max(after, j.mustReach[c.key])
-			if !l.hold.hasRenewed {
+			if !l.holdOf(j).hasRenewed {
 				after = max(after, c.baseAt)
 			}
 		}
@@ -417,9 +427,9 @@ func (l *Lane) awaitOrRetry(j *job, fetches []*fetch.Fetch) {
 }
 
 // awaitWriters has the hold for an exact attempt wait, if the chain writes any of its keys.
-func (l *Lane) awaitWriters(cells []*cell) bool {
-	l.hold.writer = lastWriter(cells)
-	return l.hold.writer != nil
+func (h *hold) awaitWriters(cells []*cell) bool {
+	h.writer = lastWriter(cells)
+	return h.writer != nil
 }
 
 // lastWriter returns an attempt that is the last in the chain to write one of the cells, or nil.

@@ -109,16 +109,38 @@ func (c *client) lapse(now time.Duration) {
 func (c *client) makeUp(now time.Duration) { c.lapses.Add(now, -lapseFor/goodPerLapse) }
 
 // A hold is the lane's serving one job alone, while that waits for the network. Its client pays for the time.
+// A heavy job has a narrower one: see heavyHold.
 type hold struct {
 	job          *job // nil if there is none
 	since, until time.Duration
-	length       time.Duration // from when its job can first run
+	isRunning    bool // another core has its job, so it can't end now
 	// Until the job has its attempt, it waits for these:
 	fetches []*fetch.Fetch
 	writer  *attempt
 	// An exact attempt has its witnesses renewed once in a hold. If writes from outside the lane overtake those, it
 	// is submitted all the same: being turned down makes their keys hot, so that the next hold stops their writers too.
 	hasRenewed bool
+}
+
+// holdOf returns the hold that a job has, or would take.
+func (l *Lane) holdOf(j *job) *hold {
+	if j.Heavy {
+		return &l.heavy.hold
+	}
+	return &l.hold
+}
+
+func (l *Lane) isHeld(j *job) bool { return l.holdOf(j).job == j }
+
+// due returns when the hold next needs a step.
+func (h *hold) due(now time.Duration) time.Duration {
+	switch {
+	case h.job == nil || h.isRunning:
+		return step.Never
+	case h.job.blockAt > now:
+		return min(h.until, h.job.blockAt)
+	}
+	return h.until
 }
 
 func (j *job) needsHold(now time.Duration) bool {
@@ -143,6 +165,10 @@ func (l *Lane) takeHold(j *job) bool {
 		from = max(from, owner.blockAt) // or that would miss its block
 	}
 	switch {
+	case j.Heavy && l.heavy.job != nil:
+		l.heavy.await(j)
+		l.queue.Charge(j.client.id, -int64(j.cost)) // it has not been served
+		return false
 	case l.reserved.job == j:
 	case j.holds >= maxHolds && j.Replaces == 0:
 		l.giveBack(j, protocol.KeysMove, nil)
@@ -156,7 +182,7 @@ func (l *Lane) takeHold(j *job) bool {
 	}
 	l.Counts.Holds++
 	j.holds++
-	l.hold = hold{job: j, since: now, until: now + length, length: length}
+	*l.holdOf(j) = hold{job: j, since: now, until: now + length}
 	return true
 }
 
@@ -212,12 +238,6 @@ func (l *Lane) admitAll(waiting *[]*job) {
 	}
 }
 
-// awaitsChain reports whether the held job has to wait until the chain has been sent. Its long run would make those attempts miss their block.
-func (l *Lane) awaitsChain() bool {
-	j := l.hold.job
-	return j != nil && j.Heavy && j.attempt == nil && len(l.chain.unsent) > 0
-}
-
 // aimHeld chooses a block for the next run of a held job. Its keys may follow its block, and take a few runs to find.
 // So the aim stays for as long as a run can reach it. The next is further out, but within the time for which its keys stand still.
 func (l *Lane) aimHeld(j *job) {
@@ -260,7 +280,7 @@ func (j *job) keep(p prediction) prediction {
 func (l *Lane) keptRun(j *job) prediction {
 	p := j.kept
 	j.kept, j.blockAt = prediction{}, 0
-	if p.Run == nil || l.hold.job != j || l.log.Timing(p.Run, j.aim, l.clock.Now()) == predict.Late {
+	if p.Run == nil || !l.isHeld(j) || l.log.Timing(p.Run, j.aim, l.clock.Now()) == predict.Late {
 		return prediction{}
 	}
 	if l.keepAim(j); l.reserved.job == j && l.log.Timing(p.Run, j.aim, max(j.aim, l.clock.Now())) != predict.InTime { // its block has another ancestry now
@@ -276,7 +296,7 @@ func (l *Lane) keptRun(j *job) prediction {
 func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
 	c, now := &l.chain, l.clock.Now()
 	at := l.log.BlockBegins(j.aim) - c.lead
-	if l.hold.job != j || at <= now || l.log.Timing(run, j.aim, c.aimAt(now)) != predict.Early {
+	if !l.isHeld(j) || at <= now || l.log.Timing(run, j.aim, c.aimAt(now)) != predict.Early {
 		return false
 	}
 	j.blockAt = at
@@ -290,44 +310,48 @@ func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
 	return true
 }
 
-// continueHold returns the held job if that is to be predicted again, and reports whether the hold lasts.
-func (l *Lane) continueHold() (_ *job, isHeld bool) {
-	h := &l.hold
+// continueHold returns the held job if that is to be predicted again. It ends a hold whose time is up.
+func (l *Lane) continueHold(h *hold) *job {
 	j := h.job
-	switch {
-	case l.awaitsChain():
-		h.until = l.clock.Now() + h.length
-		return nil, true
+	if j == nil || h.isRunning {
+		return nil
+	}
+	switch l.repair(); {
+	case h.job != j: // the walk has withdrawn its attempt
+		return nil
 	case l.clock.Now() < h.until:
 	case j.attempt != nil:
 		l.endHold(j)
-		return nil, false
+		return nil
 	case j.holds >= maxHolds && j.Replaces == 0:
 		l.giveBack(j, protocol.KeysMove, nil)
-		return nil, false
+		return nil
 	default:
-		fetches := h.fetches
-		l.endHold(j)
-		l.retry(j, fetches)
-		return nil, false
+		l.retry(j, h.fetches)
+		return nil
 	}
 	if j.attempt != nil || anyOpen(h.fetches) || l.clock.Now() < j.blockAt || h.writer != nil && h.writer.phase != over {
-		return nil, true
+		return nil
 	}
 	if !l.takeTurn(j) {
 		l.endHold(j)
-		return nil, false
+		return nil
 	}
-	return j, true
+	return j
 }
 
-// endHold lets the lane go on, if it holds for this job.
+// endHold lets the others go on, if the lane holds for this job.
 func (l *Lane) endHold(j *job) {
-	if l.hold.job == j {
-		length := l.clock.Now() - l.hold.since
-		l.queue.Charge(j.client.id, int64(length))
-		j.client.owe(l.hold.since, length)
-		l.hold = hold{}
+	h := l.holdOf(j)
+	if h.job != j {
+		return
+	}
+	length := l.clock.Now() - h.since
+	l.queue.Charge(j.client.id, int64(length))
+	j.client.owe(h.since, length)
+	if *h = (hold{}); j.Heavy {
+		l.heavy.unlockAll()
+		l.admitAll(&l.heavy.waiting)
 	}
 }
 

@@ -44,12 +44,13 @@ func (l *Lane) Decode(offered *protocol.Offered) (*Offer, error) {
 type stage uint8
 
 const (
-	atHand   stage = iota // nothing: it is being dealt with, or the lane holds for it
-	early                 // the nonce before its own
-	queued                // the lane's core
-	fetching              // witnesses or code, outside the chain
-	deferred              // the end of a rest between holds, or of a reservation, or its own reservation or block
-	chained               // the end of its attempt
+	atHand      stage = iota // nothing: it is being dealt with, or the lane holds for it
+	early                    // the nonce before its own
+	queued                   // the lane's core
+	fetching                 // witnesses or code, outside the chain
+	deferred                 // the end of a rest between holds, or of a reservation, or its own reservation or block
+	behindHeavy              // the end of the heavy hold
+	chained                  // the end of its attempt
 )
 
 // A job is an offer that the lane has yet to finish or return.
@@ -83,6 +84,7 @@ type job struct {
 	aim, ahead time.Duration // and how far ahead that was when it was chosen
 	block      uint64        // the number that they have read there, or 0
 	kept       prediction    // its last run, which may yet stand
+	lastRead   []*cell       // by its last run, if it is heavy. They may have been dropped
 	blockAt    time.Duration // when the chain will aim at the block of that run, or 0 if it does not wait for that
 
 	furthest int // the most keys that it has had witnesses of in its reservations, before its first guess
@@ -161,8 +163,8 @@ func (l *Lane) dequeue(isAhead bool) (j *job) {
 // stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.
 func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
 	l.Counts.StepsAside++
-	if l.hold.job == j && l.reserved.job != j {
-		l.hold.fetches = fetches
+	if l.isHeld(j) && l.reserved.job != j {
+		l.holdOf(j).fetches = fetches
 		return
 	}
 	l.endHold(j)

@@ -9,6 +9,7 @@
 //
 // No job stops the others for long. One that must go alone gets short holds (client.go), and if it is saved and those
 // are not enough, a reservation, which stops only the writers of its keys (reserve.go). It then finds those in a round trip each (scout.go).
+// The loop makes no heavy run itself (heavy.go).
 //
 // Nothing here can make an answer wrong: the lane only chooses claims. It stores nothing, and two may run at once.
 //
@@ -54,6 +55,8 @@ type World interface {
 	Report(gateway string, report *protocol.ReportRequest)
 	// Lap returns how long the lane's core has worked since the last call. It has run so much gas meanwhile.
 	Lap(gas uint64) time.Duration
+	// Aside has another core do some work, which returns the gas that it has run.
+	Aside(work func() (gas uint64), done func(took time.Duration))
 }
 
 // A Config describes one lane.
@@ -72,7 +75,7 @@ type Config struct {
 type Counts struct {
 	Offers, Finished, Returned, Repeated uint64 // Repeated ones are of jobs that it had already
 
-	Runs             uint64 // on the loop
+	Runs             uint64 // on the loop, or heavy
 	RunsAhead, Stood uint64 // in batches, and those of them that were of use
 	Guesses          uint64 // attempts that entered the chain before their witnesses had come
 	Walks            uint64
@@ -101,6 +104,7 @@ type Lane struct {
 	clients  clients
 	jobs     int
 	hold     hold
+	heavy    heavyHold
 	reserved reservations
 	gateways []*gateway
 	// holdsHad counts those of the saved jobs that have been returned for a group. Otherwise one whose group pauses now and then would never get to its reservation.
@@ -121,6 +125,7 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l.senders.byTag, l.clients.byName = map[uint64]*sender{}, map[string]*client{}
 	l.table.cache, l.holdsHad = config.Cache, lru.NewBasicLRU[common.Hash, int](mostReturned)
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
+	l.heavy.runner = l.newCore().runner
 	return l
 }
 
@@ -148,12 +153,7 @@ func (l *Lane) Flush() time.Duration {
 	if l.jobs > 0 {
 		due = min(due, now+sweepEvery)
 	}
-	if l.hold.job != nil {
-		due = min(due, l.hold.until)
-		if at := l.hold.job.blockAt; at > now {
-			due = min(due, at)
-		}
-	}
+	due = min(due, l.hold.due(now), l.heavy.due(now))
 	if j := l.reserved.job; j != nil && j.blockAt > now {
 		due = min(due, j.blockAt)
 	}
@@ -164,31 +164,39 @@ func (l *Lane) Flush() time.Duration {
 func (l *Lane) work() bool {
 	var spent time.Duration
 	for spent < sliceFor {
-		if took := l.workOnBatch(); took > 0 {
-			spent += took
-			continue
+		j := l.continueHold(&l.heavy.hold)
+		if j == nil {
+			if took := l.workOnBatch(); took > 0 {
+				spent += took
+				continue
+			}
+			j = l.nextJob()
 		}
-		j := l.nextJob()
 		if j == nil {
 			break
 		}
-		l.absorb(j)
-		if l.takesScout(j) {
-			spent += max(l.sendScout(j), time.Microsecond)
-			continue
-		}
-		spent += max(l.predict(j, l.keptRun(j)), time.Microsecond)
+		spent += max(l.serve(j), time.Microsecond)
 	}
 	return spent > 0
+}
+
+// serve predicts a job, or has another core begin to. It returns the time that this took.
+func (l *Lane) serve(j *job) time.Duration {
+	if l.absorb(j); l.takesScout(j) {
+		l.sendScout(j)
+	} else if kept := l.keptRun(j); !j.Heavy || kept.Run != nil && kept.stands() {
+		return l.predict(j, kept)
+	} else {
+		l.beginHeavyRun(j)
+	}
+	return l.world.Lap(0)
 }
 
 // nextJob returns the one to predict now, or nil.
 func (l *Lane) nextJob() *job {
 	l.repair()
-	if l.hold.job != nil {
-		if j, isHeld := l.continueHold(); isHeld {
-			return j
-		}
+	if j := l.continueHold(&l.hold); l.hold.job != nil {
+		return j
 	}
 	for !l.isCongested() {
 		j := l.reserved.due(l.clock.Now())
@@ -202,9 +210,6 @@ func (l *Lane) nextJob() *job {
 			continue
 		}
 		l.returnCredit(j)
-		if l.awaitsChain() {
-			return nil
-		}
 		return j
 	}
 	return nil

@@ -128,6 +128,9 @@ func (l *Lane) walkSent(a *attempt) (gas uint64) {
 func (a *attempt) hasNoPlace() bool { return a.phase == spoiled || a.phase == over && a.place == nil }
 
 func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
+	if a.job.Heavy && !doomed { // too long for the loop, so its old outputs stand in until it has its outcome
+		return 0
+	}
 	l.Counts.Runs++
 	l.Counts.Reruns++
 	j, env := a.job, &a.run.Env

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
@@ -44,21 +46,27 @@ func (s *tableShard) add(c *cell) {
 //
 // The cache hears each update before the table is searched for it. So a new cell either begins with an update, or is found for it.
 func (t *table) cellOf(k *entry.Key, guesser *predict.Runner) *cell {
+	c, _, _ := t.lookUp(k, guesser)
+	return c
+}
+
+// lookUp is cellOf. If the cell is new, it also returns the value that this begins with.
+func (t *table) lookUp(k *entry.Key, guesser *predict.Runner) (c *cell, first common.Hash, isNew bool) {
 	tag := t.cache.Tag(k)
 	s := t.lock(tag)
 	defer s.Unlock()
-	c := s.young[tag]
-	if c != nil && c.key == *k {
-		return c
+	if c = s.young[tag]; c != nil && c.key == *k {
+		return c, first, false
 	}
 	if c = s.old[tag]; c == nil || c.key != *k {
 		if !t.inUse.Load() { // a store would make the cores share a line of memory
 			t.inUse.Store(true)
 		}
 		c = newCell(k, tag, t.cache.Look(k, tag), guesser)
+		first, isNew = c.value, true
 	}
 	s.add(c)
-	return c
+	return c, first, isNew
 }
 
 // find returns the cell with a tag, or nil.
