@@ -121,3 +121,11 @@ Memos come last because one may be of any age. One that is behind the log's last
 **Test.** `TestMachinesThatKeptRunningMeasureAnOutageOfAllProcesses` fails without the fix. The marked test has no memos, and stays.
 
 **Cost.** To restart all processes no longer brings a log that is behind up to the clocks. `weft time confirm` does, and the status asks for it. That includes virtual machines whose uptime did not count a freeze.
+
+## Other roles' machines measure it too
+**Fix.** The memo of hosts, relays and history nodes ([bug 96](bug-96-a-log-goes-on-unheard.md)) has their reckoning too. They give it in a new field, `RecalledMs`, since it must count last: it may be of any age, and has only whole seconds.
+
+**Test.** `TestAnotherRolesMachineMeasuresAnOutage` fails without the fix, for each role. The cost is that of the sequencers' memos, in more cases.
+
+**Why the rest has no fix.** Every monotonic clock that the leader can reach and trust is now asked. If all of those have begun anew, the two stories above are again the same in every disk, memory and clock.
+Gateways and lanes stay out, because clients reach them. To wait for a machine that may have kept running would stop the log for a group that is down.

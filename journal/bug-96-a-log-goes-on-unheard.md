@@ -88,3 +88,16 @@ The cost is that such a node joins only once the log is open. A relay or sequenc
 
 **An idle one counted as empty after the upgrade,** since that release noted no proof before the first transaction. With one more node down, the log then waited after a reboot. This was a reader's lead, and `TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty` showed it.
 A new folder is now marked as empty at its first start, which takes one more sync, and a folder that names a log and has no note is not empty.
+
+## Other roles' machines remember too
+A reviewer noted that only sequencers had a memo, so a host that came back with an old disk vouched for the old log though its machine had kept running.
+
+**Fix** (`platform/node/recollection.go`). Hosts, relays and history nodes keep the proof of their newest transaction in a memo, before they act on it. The leader's canvass judges it like a sequencer's.
+An old or empty disk does not set it back. The next transaction of a log that has opened does, so that a stray branch's proof can't stop the true log long after the node was wiped.
+
+**Test.** `TestAnotherRolesMachineStopsALogThatHasGoneBack` fails without the fix, for each role.
+
+**Cost.** One small write to memory for each batch with a transaction, on each such node; not measured. To put a network back on purpose, the memos must go on every machine.
+
+**Why the rest has no fix.** If every node that answers the canvass has rebooted with an old disk, or never saw the lost records, then each disk and memory in reach is that of a healthy network after a loss of power, with a few nodes down.
+P5 demands that such a network goes on. A node that starts only after the canvass is too late: the positions are given out by then, and its memo is not shown.

@@ -51,22 +51,27 @@ func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
 }
 
 // hearReckonings lets the nodes that kept running say how long the log has stood still. Those that clients reach have no say.
-// If there are none, the sequencers whose machines kept running say it.
+// If there are none, the sequencers' machines that kept running say it, or else the other nodes'.
 func (s *sequencer) hearReckonings(answers []answer, end protocol.Proof) {
-	var running []clock.Moment
+	var running, keepers []clock.Moment
 	now := machine.Now()
-	recalled := []clock.Moment{{Uptime: now, Wall: s.recalledTime(now)}}
+	sequencers := []clock.Moment{{Uptime: now, Wall: s.recalledTime(now)}}
 	for _, a := range answers {
 		switch said := (clock.Moment{Uptime: a.at, Wall: milliseconds(a.ReckonedMs)}); {
 		case a.from.Role == cluster.Sequencer:
-			recalled = append(recalled, said)
-		case keepsData(a.from) && said.Wall != 0:
+			sequencers = append(sequencers, said)
+		case !keepsData(a.from):
+		case said.Wall != 0:
 			running = append(running, said)
+		case a.RecalledMs != 0:
+			keepers = append(keepers, clock.Moment{Uptime: a.at, Wall: milliseconds(a.RecalledMs) + time.Second}) // they hear only whole seconds
 		}
 	}
-	if running == nil {
-		// One that is behind the log has been away during a jump of its time, or has nothing to recall.
-		running = slices.DeleteFunc(recalled, func(m clock.Moment) bool { return m.Wall <= time.Duration(end.Time)*time.Second })
+	for _, recalled := range [][]clock.Moment{sequencers, keepers} {
+		if len(running) == 0 {
+			// One that is behind the log has been away during a jump of its time, or has nothing to recall.
+			running = slices.DeleteFunc(recalled, func(m clock.Moment) bool { return m.Wall <= time.Duration(end.Time)*time.Second })
+		}
 	}
 	s.clock.HearOthers(running)
 }

@@ -103,7 +103,7 @@ func (m *Machine) obey(conditions *json.Decoder) error {
 		if err := m.disk.powerOff(c.KeepPercent); err != nil {
 			panic(err)
 		}
-		_ = node.DropMemos(m.memo) // only sequencers have one
+		_ = node.DropMemos(m.memo) // gateways and lanes have none
 		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	}
 	return nil

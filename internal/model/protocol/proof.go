@@ -43,13 +43,15 @@ type Testimony struct {
 	Roster *Roster // if it may be news to the receiver
 	// Witness is set by a sequencer whose log is known to lack the Proof. It names the node that had it.
 	Witness string
-	// Recalled is set by a sequencer that is asked. It is from its machine's memory, and may be of another log than Proof.
+	// Recalled is set by a sequencer, host, relay or history node that is asked. It is from its machine's memory, and may be of another log than Proof.
 	Recalled Proof
 	// SawGrowth says that the sequencer's machine has not restarted since the log last grew there, so no old disk has set Recalled back.
 	SawGrowth bool `msg:",omitempty"`
 	// ReckonedMs is the log's time as the node last had it from a leader, plus its uptime since; or 0 if it has had none since it started.
 	// A sequencer gives that of its machine's last process.
 	ReckonedMs int64 `msg:",omitempty"`
+	// RecalledMs stands in for a ReckonedMs of 0, in other roles. It is by the machine's memory of an earlier process.
+	RecalledMs int64 `msg:",omitempty"`
 	// Blank says that no leader has answered the node since its disk was empty. Any Proof is then only a copy, of a log that stands still.
 	Blank bool `msg:",omitempty"`
 }

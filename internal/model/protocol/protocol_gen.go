@@ -18229,8 +18229,8 @@ func (z TeamsRequest) Msgsize() (s int) {
 func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.SawGrowth == false {
 		zb0001Len--
@@ -18240,9 +18240,13 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Blank == false {
+	if z.RecalledMs == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Blank == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -18288,6 +18292,11 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.ReckonedMs)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "RecalledMs"
+			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x65, 0x64, 0x4d, 0x73)
+			o = msgp.AppendInt64(o, z.RecalledMs)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Blank"
 			o = append(o, 0xa5, 0x42, 0x6c, 0x61, 0x6e, 0x6b)
 			o = msgp.AppendBool(o, z.Blank)
@@ -18361,6 +18370,12 @@ func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReckonedMs")
 				return
 			}
+		case "RecalledMs":
+			z.RecalledMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecalledMs")
+				return
+			}
 		case "Blank":
 			z.Blank, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -18387,7 +18402,7 @@ func (z *Testimony) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size + 6 + msgp.BoolSize
+	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 6 + msgp.BoolSize
 	return
 }
 

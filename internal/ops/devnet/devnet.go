@@ -159,7 +159,7 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 		}
 	}
 	// The folder has all the nodes, so to start it from an older copy is a choice, and no fault.
-	for _, n := range file.WithRole(cluster.Sequencer) {
+	for _, n := range file.Nodes {
 		node.DropProofMemo(node.MemoPath(certs.Beside(path), n.Name))
 	}
 	return file, certs.Make(certs.Beside(path), file.Nodes)

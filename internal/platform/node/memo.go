@@ -46,11 +46,11 @@ func DropProofMemo(memoPath string) {
 
 // DropMemos deletes both memos of the node that has a MemoPath, as a restart of its machine would.
 func DropMemos(memoPath string) error {
-	if err := os.Remove(memoPath); err != nil {
-		return err
+	err := os.Remove(memoPath)
+	if os.Remove(memoPath+proofSuffix) == nil && errors.Is(err, os.ErrNotExist) {
+		return nil // only a sequencer has the first
 	}
-	os.Remove(memoPath + proofSuffix) // there may be none
-	return nil
+	return err
 }
 
 func (e *Env) openMemo(suffix string) *Memo {

@@ -51,6 +51,7 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 	saved := e.loadProof()
 	e.Network.Reach(saved.Proof)
+	memory := e.openRecollection()
 	beganBlank := saved.Blank
 	current := func() proofNote {
 		return proofNote{e.Network.Reached(), beganBlank && !e.reckoning.hasHeardLeader()}
@@ -59,16 +60,19 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 		now := current()
 		answer := e.Testify(question, now.Proof)
 		answer.Blank = now.Blank
+		memory.addTo(answer)
 		return answer, nil
 	})
 	tasks.Go(func() { e.showProof(ctx) })
 	tasks.Go(func() {
+		defer memory.memo.Close()
 		for more := true; more; {
 			pause := saveProofEvery
 			if saved.Blank && !e.trustsSenders() { // until that is put right, a crash would make the disk pass for empty
 				pause = lookEvery / 5
 			}
 			more = wait.For(ctx, pause)
+			memory.noteTime(e.Server.Log.Load(), &e.reckoning)
 			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
 			if now := current(); (now.Position > saved.Position || now.Blank != saved.Blank) && e.SaveNote(proofFile, now) == nil {
 				saved = now

@@ -30,9 +30,11 @@ func (r *reckoning) hear(head *protocol.Head) {
 func (r *reckoning) hasHeardLeader() bool { return r.seq.Load() != 0 }
 
 // now returns the time since 1970, or 0 until the log has been seen to grow.
-func (r *reckoning) now() time.Duration {
-	if offset := r.offset.Load(); offset != 0 {
-		return time.Duration(offset) + uptime.Now()
+func (r *reckoning) now() time.Duration { return timeBy(r.offset.Load()) }
+
+func timeBy(offset int64) time.Duration {
+	if offset == 0 {
+		return 0
 	}
-	return 0
+	return time.Duration(offset) + uptime.Now()
 }

@@ -14,8 +14,9 @@ type furthest struct {
 	fromHeads atomic.Bool
 	encoded   atomic.Pointer[[]byte]
 
-	mu    sync.Mutex
-	proof protocol.Proof
+	mu            sync.Mutex
+	proof         protocol.Proof
+	onNewPosition func(protocol.Proof)
 }
 
 // Reach notes that the node has seen a batch, and must be called before the node acts on it. A proof that names no log
@@ -32,11 +33,21 @@ func (n *Network) Reach(p protocol.Proof) protocol.Proof {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if p.Seq > f.proof.Seq {
+		if p.Position > f.proof.Position && f.onNewPosition != nil {
+			f.onNewPosition(p)
+		}
 		encoded, _ := p.MarshalMsg(nil) // numbers always encode
 		f.proof = p
 		f.encoded.Store(&encoded)
 	}
 	return p
+}
+
+// OnNewPosition has Reach pass on each proof that covers a further transaction. The function must not wait.
+func (n *Network) OnNewPosition(note func(protocol.Proof)) {
+	n.furthest.mu.Lock()
+	defer n.furthest.mu.Unlock()
+	n.furthest.onNewPosition = note
 }
 
 // Reached returns the newest proof that was given to Reach.

@@ -58,7 +58,9 @@ func goneBackAfter(t *testing.T, runFirst func(n *network, backup string, first 
 	runFirst(n, backup, first)
 	n.Do(launch.Kill, "history-0")
 	n.RollBack(older)
-	n.Must(node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), "sequencer-0"))) // its machine has restarted, or that would stop the log
+	for _, name := range []string{"sequencer-0", "host-0-0", "history-1"} {
+		n.Must(node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), name))) // its machine has restarted, or that would stop the log
+	}
 	n.Do(launch.Start, others)
 	n.AwaitReady(others)
 	return n, backup, first, second
