@@ -47,3 +47,14 @@ So a sequencer without a snapshot first derives its stored records with the file
 **No fix at the start for the rest.** If the first transaction without a key is in the very last batch, and power was lost before the archive had it, every file of the sequencers is the same under both quotas. The marked test shows that, and stays.
 A sequencer that gets that transaction only from a leader with the other quota still stops as forked. A tester showed that, and that to undo the edit is not enough: the sequencer has derived the wrong batch before the leader's hash comes, and its memo keeps that.
 By reading, so does an edit of the other limits after `weft team set anonymous` in those 20 s.
+
+## Other nodes' proofs choose too
+**Fix.** If its own files fit both quotas, and those give different batches, a starting sequencer asks the hosts, relays and history nodes for their proofs. That takes up to a second, in this case alone.
+
+**Tests.** `TestAnEarlierReleasesQuotaIsToldByAHostsProof` fails without the fix. The case was not run on real processes.
+`editAYoungLogsQuota` checked nothing if the old release had had time for a snapshot. It now looks, and begins again.
+
+**The leader's hash was worked through, and not built.** It comes one record after the batch, which the follower has by then given to its relay and its memo. To choose by it, the follower would have to hold that batch back until the next record.
+But the leader may die first, and the follower must apply its whole log before it can lead. Then nothing tells it the quota, so this would only narrow a stop that a wipe mends.
+
+**Why the rest has no fix.** If no node that has seen the last batch answers, all in reach is the same under both quotas. To wait for one would stop an unedited network whose last batch nobody saw.

@@ -1,8 +1,10 @@
 package sequencer
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -11,6 +13,8 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/table"
@@ -76,11 +80,49 @@ func TestAnEarlierReleasesQuotaIsToldByItsHashes(t *testing.T) {
 		}
 		second := keylessRecord(1, protocol.Checkpoint{Seq: batch.Seq, Hash: batch.Hash})
 		for _, now := range []*cluster.File{fileWith(deploy), fileWith(!deploy)} {
-			byRecord := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first, second}})
-			byProof := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first}}, protocol.ProofOf(batch))
+			byRecord := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first, second}}, nil)
+			byProof := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first}}, nil, protocol.ProofOf(batch))
 			if byRecord.Anonymous.Deploy != deploy || byProof.Anonymous.Deploy != deploy {
 				t.Errorf("the log began with %t, but the next record shows %t, and a proof %t", deploy, byRecord.Anonymous.Deploy, byProof.Anonymous.Deploy)
 			}
+		}
+	}
+}
+
+// The sequencer's own files fit both quotas.
+func TestAnEarlierReleasesQuotaIsToldByAHostsProof(t *testing.T) {
+	nonces, err := table.Open(vfs.NewMem(), "/table")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer nonces.Close()
+	c := nodetest.New(t, cluster.Shape{})
+	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
+	host, s := c.Start("host-0-0", idle), &sequencer{ctx: t.Context(), env: c.Start("sequencer-0", idle)}
+	for _, env := range []*node.Env{host, s.env} {
+		roster, _ := env.Roster()
+		if roster.Log = 7; env.Learn(&roster) != nil {
+			t.Fatal("the node follows no log")
+		}
+	}
+	d, only := &deriver{file: c.File, table: nonces}, keylessRecord(0, protocol.Checkpoint{})
+	_, err = d.load(nil)
+	_, batch, _, errDerive := d.derive(consensus.Record{Data: only.Data}, nil)
+	if err := errors.Join(err, errDerive); err != nil {
+		t.Fatal(err)
+	}
+	host.Network.Reach(protocol.ProofOf(batch))
+	askUntilHeard := func() (proofs []protocol.Proof) {
+		for began := time.Now(); len(proofs) == 0 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+			proofs = s.keepersProofs()
+		}
+		return proofs
+	}
+	edited := *c.File
+	edited.Anonymous = &cluster.Quota{Deploy: false}
+	for _, now := range []*cluster.File{c.File, &edited} {
+		if !fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{only}}, askUntilHeard).AnonymousQuota().Deploy {
+			t.Error("the sequencer would derive another batch than the host has seen")
 		}
 	}
 }

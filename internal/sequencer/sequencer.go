@@ -136,7 +136,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.status, s.relayedSeq = s.raft.Status(), embedded.Durable()
 	s.clock = clock.New(s.moment())
 	s.applier = newApplier(s, embedded, c)
-	s.applier.file = fileAsBegun(env.Cluster, table, stored, *s.witness.proof.Load(), embedded.Reached())
+	s.applier.file = fileAsBegun(env.Cluster, table, stored, s.keepersProofs, *s.witness.proof.Load(), embedded.Reached())
 	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
 	env.ReadyUnless(s.lag.NotReady)

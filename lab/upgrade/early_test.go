@@ -11,13 +11,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -36,13 +39,27 @@ func startSmall(t *testing.T, old string, groups int) *rehearsal {
 	return r
 }
 
-// The last release makes its first snapshot after 20 s. Until then, only the cluster file has the anonymous quota.
+// killYoungLog returns a network whose sequencer has no snapshot, and the receipt of a deployment without a key.
+// The last release makes its first snapshot after 20 s, so a slow machine may need several tries.
+func killYoungLog(t *testing.T, old string) (*rehearsal, gjson.Result) {
+	for range 10 {
+		r := startSmall(t, old, 1)
+		receipt := r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
+		saved := r.head().Seq
+		r.Until("a record follows", func() bool { return r.head().Seq > saved+10 })
+		r.Do(launch.Kill, launch.All)
+		stored, err := raftlog.Peek(vfs.Default, filepath.Join(r.Process("sequencer-0").Dir, "raft"))
+		if r.Must(err); len(stored.Snapshot.GetData()) == 0 && len(stored.Entries) > 0 {
+			return r, receipt
+		}
+	}
+	t.Fatal("every log had a snapshot already")
+	return nil, gjson.Result{}
+}
+
+// Until the first snapshot, only the cluster file has the anonymous quota.
 func editAYoungLogsQuota(t *testing.T, old string) {
-	r := startSmall(t, old, 1)
-	before := r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
-	saved := r.head().Seq
-	r.Until("a record follows", func() bool { return r.head().Seq > saved+10 })
-	r.Do(launch.Kill, launch.All)
+	r, before := killYoungLog(t, old)
 	r.EditFile(func(f *cluster.File) {
 		f.Anonymous = new(f.AnonymousQuota())
 		f.Anonymous.Deploy = false
