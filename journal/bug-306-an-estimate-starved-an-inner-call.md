@@ -66,6 +66,22 @@ If that has just the try's effects, the try's own choices changed nothing. Other
 `TestAnEstimateIsCloseForAContractThatCapsTheGasThatItForwards` gave 1.0 to 10.3 million without it, and now gives under 30,000. Each such try costs six more runs, three with a tracer.
 A path holds 262,144 turns and 4,096 readings of the gas. A call that passes those, or also throws dice, can still be given its whole cap, which is enough.
 
-## Still open: a choice by division
+## A choice by arithmetic
 A tester had a contract compute `n = gasleft() / 4e6`, and store `div(n, n)` in one word with its gas. With the estimate of 26,405 it stored 0, and with all the gas 1.
-That word is left out because it records the gas, and `evm.Choices` sees only comparisons and branches. No fix was tried. `TestAnEstimateCoversAChoiceThatIsMadeByDivision` shows it, and is marked.
+`evm.Choices` saw only comparisons and branches. The exact test was blind too, even to such a flag in a word of its own, since it told the contract the try's gas.
+
+No kind of instruction is special now. `evm.Choices` has the result of every computation, and a result that is steady in the probes must be the same in the try.
+The exact test has probes too, which keep to the path and scale each reading of the gas. So the gas of a capped callee still counts as a record. The two searches became one (`gasJudge`, in `ethapi/enough.go`).
+
+`TestAnEstimateCoversAChoiceThatIsMadeByDivision` lost only its mark. All four cases of `TestAnEstimateCoversAChoiceByArithmeticWhereverItIsMade` fail without this.
+On real processes the tester's case now gets 4,038,380, and stores 1. Of that script's 21 other calls, 20 have the same answer as before, and one is 0.3% lower and enough.
+
+A try that differs costs two runs with a tracer in place of six runs, but the tracer does more. So estimates are no faster: one of 2.3 million gas that hides a starved call beside its gas took 3.6 s before and 3.7 s after, and can still time out on a busy machine.
+A steady result of arithmetic on the gas raises the estimate even if the contract makes no use of it.
+
+## What is left, and why
+`gasleft() + 2^24 - 4e6` has bit 24 set only with 4 million gas. One author means that as a flag, and another as a record of the gas with an offset. Their code and runs are the same, so no estimate can be high for the first and close for the second.
+The only rule that serves the first gives all the gas to every contract that records any. Clients that add a margin to an estimate would then pass the limit of a transaction, and be refused.
+`TestAnEstimateCoversAFlagThatIsADigitOfTheGas` shows it, and is marked.
+
+A flag is also missed if its place has results that follow the gas too: in another round of one loop, or by a collision among the 16,384 places. That could be mended by keeping every result of a run apart, which are millions. It was not built.

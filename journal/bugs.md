@@ -310,7 +310,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [303](bug-303-two-archive-hosts-changed-machines-at-once.md) | Two archive hosts that counted on each other could both change machines at once | fixed |
 | [304](bug-304-code-was-fetched-one-piece-at-a-time.md) | A transaction that looked at 2,047 contracts' code held up its group's logs for 3.7 s | fixed |
 | [305](bug-305-access-lists-differed.md) | `eth_createAccessList` listed new accounts, missed keys, and answered for calls that can't run | fixed |
-| [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed, but for a choice by arithmetic in the word that holds the gas: [known issue](../docs/known-issues.md) |
+| [306](bug-306-an-estimate-starved-an-inner-call.md) | With its estimate, a transaction succeeded while an inner call ran out of gas | fixed, but for a flag that is computed only together with a record of the gas: [known issue](../docs/known-issues.md) |
 | [307](bug-307-a-tracer-crashed-on-a-guessed-nonce.md) | `prestateTracer` crashed on a creation from a contract at an earlier position | fixed |
 | [308](bug-308-code-as-a-revert-reason.md) | A deployment that could not store its code had that code as its `revertReason` | fixed |
 | [309](bug-309-unknown-hashes-and-empty-positions.md) | An unknown hash as `fromBlock`, and an empty position, got an answer and no error | fixed |

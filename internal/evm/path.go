@@ -39,6 +39,17 @@ func (p *Path) Hooks() *tracing.Hooks {
 	}}
 }
 
+// Scaled returns a path that has only this one's readings of the gas, each multiplied by part/whole.
+func (p *Path) Scaled(part, whole uint64) *Path {
+	scaled := &Path{readings: map[site][]uint64{}}
+	for at, readings := range p.readings {
+		for _, gas := range readings {
+			scaled.readings[at] = append(scaled.readings[at], gas*part/whole)
+		}
+	}
+	return scaled
+}
+
 // Steer returns a tracer that changes the stack of a run, so that it takes this path's turns, and is told the gas that another run had.
 // Such a run is no run of the EVM, and its result is only to be compared. followed says afterwards whether it took all those turns, and no more.
 func (p *Path) Steer(gasOf *Path) (hooks *tracing.Hooks, followed func() bool) {

@@ -382,7 +382,6 @@ func TestAnEstimateIsCloseForAContractThatCapsTheGasThatItForwards(t *testing.T)
 
 // Its flag is a quotient divided by itself, so it neither compares nor branches.
 func TestAnEstimateCoversAChoiceThatIsMadeByDivision(t *testing.T) {
-	known.Bug(t, 306).FailsWith("the contract found too little gas")
 	u := newUser(t)
 	code := program.New().Push(4_000_000).Op(vm.GAS, vm.DIV, vm.DUP1, vm.DIV)
 	chooser := u.deploy(code.Op(vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.SSTORE))
@@ -392,6 +391,55 @@ func TestAnEstimateCoversAChoiceThatIsMadeByDivision(t *testing.T) {
 	case word == 0:
 		t.Error("it stored nothing")
 	case word&0xff != 1:
+		t.Errorf("with the estimate of %d, the contract found too little gas", gas)
+	}
+}
+
+// Its flag is the sign of a difference.
+func TestAnEstimateCoversAChoiceByArithmeticWhereverItIsMade(t *testing.T) {
+	u := newUser(t)
+	flag := func() *program.Program { return program.New().Op(vm.GAS).Push(400_000).Op(vm.SUB).Push(255).Op(vm.SHR) }
+	packed := func() *program.Program {
+		return flag().Op(vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.PUSH0, vm.LOG1)
+	}
+	withCoins := packed()
+	for bit := range 8 {
+		withCoins.Op(vm.GAS).Push(1<<bit).Op(vm.AND, vm.ISZERO, vm.PUSH0, vm.PUSH0, vm.LOG1)
+	}
+	for name, code := range map[string]*program.Program{
+		"in a word of its own": flag().Op(vm.PUSH0, vm.PUSH0, vm.LOG1),
+		"beside the gas":       packed(),
+		"beside tossed coins":  withCoins,
+		"under a cap":          program.New().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0).Push(u.deploy(packed())).Push(1_000_000).Op(vm.CALL),
+	} {
+		chooser := u.deploy(code)
+		gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": chooser}))
+		receipt := u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: chooser, Gas: gas}))
+		u.nonce++
+		if word := number(receipt.Get("logs.0.topics.0")); word&0xff != 1 || gas > 450_000 {
+			t.Errorf("%s: with the estimate of %d it logged %x", name, gas, word)
+		}
+	}
+}
+
+// The target's gas is the same with any amount above the cap, and so is all that it computes from it. That is no choice.
+func TestAnEstimateIsCloseForACappedCallThatComputesWithItsGas(t *testing.T) {
+	u := newUser(t)
+	target := u.deploy(program.New().Push(1000).Op(vm.GAS, vm.DIV, vm.PUSH0, vm.PUSH0, vm.LOG1))
+	relayer := u.deploy(program.New().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0).Push(target).Push(1_000_000).Op(vm.CALL))
+	if gas := number(u.call("eth_estimateGas", object{"to": relayer})); gas > 30_000 {
+		t.Errorf("the estimate is %d", gas)
+	}
+}
+
+// Its flag is the carry of a sum, so no step of the run yields the flag alone.
+func TestAnEstimateCoversAFlagThatIsADigitOfTheGas(t *testing.T) {
+	known.Bug(t, 306).FailsWith("the contract found too little gas")
+	u := newUser(t)
+	chooser := u.deploy(program.New().Push(1<<24-4_000_000).Op(vm.GAS, vm.ADD, vm.PUSH0, vm.SSTORE))
+	gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": chooser}))
+	u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: chooser, Gas: gas}))
+	if number(u.call("eth_getStorageAt", chooser, "0x0", "latest"))>>24 != 1 {
 		t.Errorf("with the estimate of %d, the contract found too little gas", gas)
 	}
 }

@@ -290,91 +290,19 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 		return 0, failedRun{&evm.Result{Err: result.Err, Output: result.Output}}, nil
 	}
 	// Success is not enough, since a caller may go on after an inner call has run out of gas. A try must have the effects of that run.
-	gas, isAlike, err := s.searchGas(ctx, s.effectsWith, effectsOf(result), max(least, result.PeakGas, result.GasUsed), most)
-	if err != nil || isAlike {
-		return gas, nil, err
-	}
-	// Some words record the gas, and may hide a choice that was made by it. Only a slow run shows the choices themselves.
-	wanted, err := s.choicesWith(ctx, most)
-	if err == nil {
-		gas, _, err = s.searchGas(ctx, s.choicesWith, wanted, gas, most)
-	}
-	return gas, nil, err
-}
-
-// searchGas finds the gas that has the wanted effects, which are those of the most. isAlike means that no record of the gas hides another difference.
-func (s *simulation) searchGas(ctx context.Context, run func(context.Context, uint64) (effects, error), wanted effects, least, most uint64) (gas uint64, isAlike bool, _ error) {
-	prober := gasProber{most: most, all: wanted, last: wanted, changes: make([]uint8, len(wanted.parts))}
-	prober.run = func(gas uint64) (effects, error) { return run(ctx, gas) }
+	judge := &gasJudge{s: s, most: most, wanted: effectsOf(result)}
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
-	short, enough, isAlike := least-1, most, true
+	short, enough := max(least, result.PeakGas, result.GasUsed)-1, most
 	for try, step := short+1, short/32; enough-short > max(1, enough/64); try, step = min(short+step, (short+enough)/2), 2*step {
-		got, err := run(ctx, try)
-		if err != nil {
-			return 0, false, err
-		}
-		isSure := got.equals(&wanted)
-		if !isSure && got.isLike(&wanted) {
-			isSure, err = s.differsOnlyByItsGas(ctx, &got, try, most)
-		}
-		isEnough := isSure
-		if err == nil && !isSure {
-			isEnough, err = prober.isEnough(&got)
-		}
-		if err != nil {
-			return 0, false, err
+		if isEnough, err := judge.isEnough(ctx, try); err != nil {
+			return 0, nil, err
 		} else if isEnough {
-			enough, isAlike = try, isSure
+			enough = try
 		} else {
 			short = try
 		}
 	}
-	return enough, isAlike, nil
-}
-
-// differsOnlyByItsGas reports whether a run with the most gas would have the effects of that with less, if only it were told that run's gas, and chose as before.
-// Then nothing that less gas makes the contract choose matters, as when it passes on all that it has, in place of a cap.
-func (s *simulation) differsOnlyByItsGas(ctx context.Context, got *effects, less, most uint64) (bool, error) {
-	var withLess, withMost evm.Path
-	s.message.Gas = less
-	if _, err := s.observe(ctx, withLess.Hooks); err != nil {
-		return false, err
-	}
-	s.message.Gas = most
-	if _, err := s.observe(ctx, withMost.Hooks); err != nil {
-		return false, err
-	}
-	var followed func() bool
-	result, err := s.observe(ctx, func() (hooks *tracing.Hooks) {
-		hooks, followed = withMost.Steer(&withLess)
-		return hooks
-	})
-	return err == nil && followed() && got.equals(new(effectsOf(result))), err
-}
-
-func (s *simulation) effectsWith(ctx context.Context, gas uint64) (effects, error) {
-	s.message.Gas = gas
-	result, err := s.run(ctx)
-	if err != nil {
-		return effects{}, err
-	}
-	return effectsOf(result), nil
-}
-
-// choicesWith is effectsWith, and counts the run's choices too.
-func (s *simulation) choicesWith(ctx context.Context, gas uint64) (effects, error) {
-	s.message.Gas = gas
-	var made evm.Choices
-	result, err := s.observe(ctx, func() *tracing.Hooks {
-		made = evm.Choices{}
-		return made.Hooks()
-	})
-	if err != nil {
-		return effects{}, err
-	}
-	got := effectsOf(result)
-	got.add(&made)
-	return got, nil
+	return enough, nil, nil
 }
 
 // observe runs with a tracer, perhaps repeatedly. Only the last that newTracer has made counts.
@@ -383,6 +311,11 @@ func (s *simulation) observe(ctx context.Context, newTracer func() *tracing.Hook
 	if _, err := s.run(ctx); err != nil {
 		return nil, err
 	}
+	return s.observeAgain(ctx, newTracer)
+}
+
+// observeAgain is observe for a message that has had its plain run.
+func (s *simulation) observeAgain(ctx context.Context, newTracer func() *tracing.Hooks) (*evm.Result, error) {
 	return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
 		return machine.Trace(env, &s.message, overridden{state, s.overrides}, newTracer())
 	})

@@ -15,6 +15,7 @@ type effects struct {
 		writes, logs, parts int
 	}
 	// parts has a hash of each key that was written and of its value, and of each log's address, topics and words of data.
+	// A run with a tracer adds its evm.Choices, which count in neither shape nor digest.
 	parts        []uint32
 	digest       uint64 // of the writes, in any order, and the logs
 	failedFrames int
@@ -51,13 +52,6 @@ func effectsOf(result *evm.Result) (e effects) {
 	return e
 }
 
-// add has a run's choices count among its effects.
-func (e *effects) add(c *evm.Choices) {
-	for _, place := range c {
-		e.parts, e.digest = append(e.parts, uint32(place)), entry.Mix(e.digest, place)
-	}
-}
-
 // gasProbes are enough that a part with only two values is hardly ever taken for a steady one.
 const gasProbes = 20
 
@@ -70,6 +64,10 @@ type gasProber struct {
 	all, last effects // with the most gas, and in the last probe
 	probes    uint64
 	changes   []uint8 // of each part
+}
+
+func newGasProber(most uint64, all effects, run func(gas uint64) (effects, error)) *gasProber {
+	return &gasProber{run: run, most: most, all: all, last: all, changes: make([]uint8, len(all.parts))}
 }
 
 // isEnough reports whether a run had the effects of that with all the gas, but for such parts. One of those might hide that a call has failed, so no more may.
@@ -98,10 +96,12 @@ func (e *effects) isLike(all *effects) bool {
 	return e.shape == all.shape && e.failedFrames <= all.failedFrames
 }
 
+func (e *effects) hasDone(all *effects) bool { return e.isLike(all) && e.work >= all.work }
+
 func (p *gasProber) probe() error {
 	step := p.most / 2 / gasProbes
 	next, err := p.run(p.most - 1 - p.probes*step - entry.Mix(1, p.probes)%(step/2+1)) // so that its low bits vary too
-	if p.probes++; err != nil || !next.isLike(&p.all) || next.work < p.all.work {
+	if p.probes++; err != nil || !next.hasDone(&p.all) {
 		return err
 	}
 	weight := uint8(1)
