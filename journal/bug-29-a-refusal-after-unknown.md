@@ -111,11 +111,17 @@ Such jobs wait a round trip longer, or 0.5 s if another gateway is silent. The a
 | A copy in a proxy or in the network | The two histories above. `TestNoCopyOfARefusedTransactionRuns` stays marked |
 | A copy that had left for the lane or the log | No gateway can call it back. Only the tombstones above could stop it |
 | The refusing gateway is silent, has restarted, or has refused 65,536 more | Only it knew. To wait for it would let one gateway stop the others |
-| The holder was cut off from the other gateways, and not paused | It can't ask while the cut lasts, and nothing tells it that it has missed a question |
+| The holder was cut off from the other gateways, and not paused | It can't ask while the cut lasts. For a cut that has healed, see the end of this page |
 
-## Still open: a pause drops a resend
+## A regression: a pause dropped a resend
 A tester was told to try again by one gateway, and sent the same bytes to another, which was then paused for 1 s. That one dropped them, and answered "unknown" after under 2 s of a time-out of 30 s, in three runs of three.
-Before the third narrowing there was a receipt, so this is its regression. The pool does not know that the refusal came before the request. The answer would have to give the refusal's age, which changes a message, and was not built.
-`TestAResendAfterARefusalRunsThoughItsGatewayThenPauses` shows it, and is marked.
+Before the third narrowing there was a receipt, so this is its regression. The pool did not know that the refusal came before the request.
+
+`CopiesReply`, which no release has, now gives each refusal's age. A copy is dropped only if the refusal may have come after its last request. The reply's trip counts against the copy, so a resend within that time of its refusal can still get "unknown" after a pause.
+`TestAResendAfterARefusalRunsThoughItsGatewayThenPauses` lost only its mark. A gateway keeps 1.5 MiB more.
 
 The tester also restarted the refusing gateway during the pause. The earlier copy then ran, in three runs of three, as the table says.
+
+## Left to try
+A reviewer saw that a gateway could ask before it submits any unsent job that is older than 0.5 s, which would cover a cut that has healed. That was worked through, and not built, for lack of time.
+A job would hold its run and its credit with the lane while it asks, so one slow gateway might slow every other's backlog. That has not been measured.

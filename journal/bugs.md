@@ -34,7 +34,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [26](bug-26-arguments-that-were-ignored.md) | Calls ignored arguments, gave overridden code a wrong nonce, and mixed two blocks | fixed |
 | [27](bug-27-status-and-verify-pass-unchecked.md) | `weft status` and `weft verify` passed for what they had not checked | fixed |
 | [28](bug-28-a-spared-entry-raises-an-alarm.md) | A host with an old disk raised the alarm that a settlement differs | fixed |
-| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | open for a copy that is in a proxy or on its way to the log, and for gateways that restart or do not hear each other. A pause can drop a resend |
+| [29](bug-29-a-refusal-after-unknown.md) | After "unknown", a refused transaction can still run | open for a copy that is in a proxy or on its way to the log, and for gateways that restart or do not hear each other |
 | [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | fixed |
 | [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
 | [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |

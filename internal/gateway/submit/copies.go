@@ -29,7 +29,7 @@ type copies struct {
 	network *peers.Network
 	log     *slog.Logger
 	logging rate.Sometimes
-	refused *lru.Cache[common.Hash, struct{}]
+	refused *lru.Cache[common.Hash, time.Time]
 	// owing has the names of the gateways that have yet to answer a request. They are sent no other, so a silent one holds up only one round.
 	owing sync.Map
 
@@ -44,7 +44,10 @@ type copyQuestion struct {
 }
 
 // elsewhere is what the other gateways know of a transaction.
-type elsewhere struct{ isHeld, wasRefused bool }
+type elsewhere struct {
+	isHeld    bool
+	refusedAt time.Time // its last refusal was no later. Zero if it had none
+}
 
 // giveAnswer tells no client to try again while another gateway may yet run its transaction.
 func (p *Pipeline) giveAnswer(c *call) {
@@ -57,7 +60,7 @@ func (p *Pipeline) giveAnswer(c *call) {
 		if other.isHeld {
 			c.err = fmt.Errorf("another gateway has a copy of it, and here: %s", refusal.Message)
 		} else {
-			p.copies.refused.Add(c.result.Tx.Hash, struct{}{})
+			p.copies.refused.Add(c.result.Tx.Hash, time.Now())
 		}
 		c.done(c.result, c.err)
 	})
@@ -70,7 +73,7 @@ func (p *Pipeline) unlessRefusedElsewhere(c *call, take func()) {
 		return
 	}
 	p.copies.ask(c.Tx.Hash, func(other elsewhere) {
-		if other.wasRefused {
+		if other.refusedAt.After(c.arrived.Add(-c.Unread)) {
 			c.done(txpool.Result{Tx: c.Tx}, txpool.ErrRefusedElsewhere)
 		} else {
 			p.intake.add(c.Client, take)
@@ -79,16 +82,22 @@ func (p *Pipeline) unlessRefusedElsewhere(c *call, take func()) {
 }
 
 // refusedElsewhere is txpool.Config.RefusedElsewhere.
-func (p *Pipeline) refusedElsewhere(hashes []common.Hash, done func(refused []common.Hash)) {
+func (p *Pipeline) refusedElsewhere(hashes []common.Hash, done func([]protocol.RefusedCopy)) {
 	p.world.Later(func() {
-		var refused []common.Hash
+		var refused []protocol.RefusedCopy
+		var times []time.Time
 		for i, hash := range hashes {
 			p.copies.ask(hash, func(other elsewhere) {
-				if other.wasRefused {
-					refused = append(refused, hash)
+				if !other.refusedAt.IsZero() {
+					refused, times = append(refused, protocol.RefusedCopy{Hash: hash}), append(times, other.refusedAt)
 				}
 				if i == len(hashes)-1 {
-					p.world.Post(func() { done(refused) })
+					p.world.Post(func() {
+						for k, at := range times {
+							refused[k].Ago = time.Since(at)
+						}
+						done(refused)
+					})
 				}
 			})
 		}
@@ -101,8 +110,8 @@ func (p *Pipeline) describeCopies(_ context.Context, request *protocol.CopiesReq
 		for _, hash := range request.Hashes {
 			if p.pool.MayRun(hash) {
 				known.Held = append(known.Held, hash)
-			} else if p.copies.refused.Contains(hash) {
-				known.Refused = append(known.Refused, hash)
+			} else if at, ok := p.copies.refused.Peek(hash); ok {
+				known.Refused = append(known.Refused, protocol.RefusedCopy{Hash: hash, Ago: time.Since(at)})
 			}
 		}
 		p.world.Later(func() { reply(known, nil) })
@@ -165,10 +174,12 @@ func (c *copies) askOthers(round []copyQuestion) map[common.Hash]elsewhere {
 		select {
 		case reply := <-replies:
 			for _, hash := range reply.Held {
-				known[hash] = elsewhere{true, known[hash].wasRefused}
+				known[hash] = elsewhere{true, known[hash].refusedAt}
 			}
-			for _, hash := range reply.Refused {
-				known[hash] = elsewhere{known[hash].isHeld, true}
+			for _, r := range reply.Refused {
+				if at := time.Now().Add(-r.Ago); at.After(known[r.Hash].refusedAt) {
+					known[r.Hash] = elsewhere{known[r.Hash].isHeld, at}
+				}
 			}
 		case <-timeout:
 			c.noteSilence()

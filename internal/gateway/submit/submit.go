@@ -57,7 +57,7 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 	c := cache.New(rand.Uint64(), runner.Codes())
 	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}, dropped: func(common.Hash, bool) {}}
 	p.stats, p.intake.loop = newStats(p), p.world.Loop
-	p.copies.network, p.copies.refused = env.Network, lru.NewCache[common.Hash, struct{}](rememberedRefusals)
+	p.copies.network, p.copies.refused = env.Network, lru.NewCache[common.Hash, time.Time](rememberedRefusals)
 	p.copies.log, p.copies.logging.Interval = env.Log, time.Minute
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),

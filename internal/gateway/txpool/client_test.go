@@ -94,6 +94,7 @@ func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) 
 		n.story.answered(s)
 		if s.refusal() != nil {
 			n.unrefused[tx.Hash]--
+			n.lastRefusals[tx.Hash] = n.now
 		}
 		if err != nil {
 			return

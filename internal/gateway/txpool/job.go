@@ -67,6 +67,7 @@ type job struct {
 	missed        func(*entry.Outcome) // see Request
 	// wasRefusedElsewhere means that another gateway has refused a copy, and no request has come since this one learnt that. See waking.
 	wasRefusedElsewhere bool
+	wantedAt            time.Duration // when its last request came, at the earliest. A refusal before that has invited it
 
 	state state
 	epoch uint32            // counts changes of state, so that what was meant for an earlier one can be ignored

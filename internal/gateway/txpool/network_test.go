@@ -45,8 +45,9 @@ type network struct {
 	// unrefused counts each transaction's submissions, but for those that were refused.
 	unrefused map[common.Hash]int
 	// toldRefused are those whose refusal a gateway hears of, if it asks the others.
-	toldRefused []common.Hash
-	story       *story // nil unless a transcript is being written
+	toldRefused  []common.Hash
+	lastRefusals map[common.Hash]time.Duration
+	story        *story // nil unless a transcript is being written
 
 	rules    *order.Machine
 	feed     feed.Feed
@@ -113,7 +114,7 @@ func startAlone(t *testing.T, s setup) *network {
 	n := &network{
 		T: t, logTakes: s.logTakes, rules: order.New(file), executor: execute.New(file.ChainID), perGas: 5 * time.Nanosecond,
 		versions: map[entry.Key][]entry.Witness{}, code: map[common.Hash][]byte{}, moved: map[common.Address]entry.Group{},
-		unrefused: map[common.Hash]int{},
+		lastRefusals: map[common.Hash]time.Duration{}, unrefused: map[common.Hash]int{},
 	}
 	for g := range entry.Group(groups) {
 		n.store(file.GenesisOutcome(g))

@@ -317,10 +317,16 @@ func (g *gateway) extend(client string, tx *evm.Tx, more protocol.Addition) (pro
 	return protocol.Addition{StateBytes: protocol.AnyBytes, Deploys: true}, func() {}, nil
 }
 
-func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]common.Hash)) {
+func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]protocol.RefusedCopy)) {
 	g.ask(nonces, nil, func() func() {
-		refused := slices.DeleteFunc(hashes, func(hash common.Hash) bool { return !slices.Contains(g.n.toldRefused, hash) })
-		return func() { done(refused) }
+		told := slices.DeleteFunc(hashes, func(hash common.Hash) bool { return !slices.Contains(g.n.toldRefused, hash) })
+		return func() {
+			var refused []protocol.RefusedCopy
+			for _, hash := range told { // a refusal comes before its client has it
+				refused = append(refused, protocol.RefusedCopy{Hash: hash, Ago: g.n.now - g.n.lastRefusals[hash] + 1})
+			}
+			done(refused)
+		}
 	})
 }
 

@@ -75,6 +75,7 @@ func (p *Pool) Receive(r *Request) {
 		}
 		p.wake(j)
 	}
+	j.wantedAt = max(j.wantedAt, p.clock.Now()-r.Unread)
 	r.Tx = j.tx // only one copy of its bytes is counted
 	r.job, r.place, j.requests = j, len(j.requests), append(j.requests, r)
 	if r.Patience > 0 {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // CopiesWait is how long a gateway's refusal waits for another gateway to say whether it has a copy of the transaction.
@@ -38,10 +40,10 @@ func (p *Pool) noticePause() {
 	}
 	w.wokeAt = now
 	w.asking++
-	p.config.RefusedElsewhere(hashes, func(refused []common.Hash) {
+	p.config.RefusedElsewhere(hashes, func(refused []protocol.RefusedCopy) {
 		w.asking--
-		for _, hash := range refused {
-			if j := p.find(hash); j != nil && j.timeline.Arrived < now {
+		for _, r := range refused {
+			if j := p.find(r.Hash); j != nil && j.timeline.Arrived < now && j.wantedAt <= p.clock.Now()-r.Ago {
 				j.wasRefusedElsewhere = true
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // refuseInPause has the second gateway refuse a copy of what the first holds, while that is paused.
@@ -52,7 +51,6 @@ func TestAResendAfterARefusalRunsAtTheGatewayThatHasWoken(t *testing.T) {
 }
 
 func TestAResendAfterARefusalRunsThoughItsGatewayThenPauses(t *testing.T) {
-	known.Bug(t, 29).FailsWith("another has refused a copy of it")
 	n := start(t, setup{gateways: 2})
 	g, tx := n.gateways[0], n.newAccount().into(0, 0)
 	n.gateways[1].quota = &protocol.Refusal{Message: "over the quota", Retry: true}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/platform/rpc"
@@ -16,5 +18,12 @@ type CopiesRequest struct {
 
 // A CopiesReply lists those that the gateway may yet have run, and those that it has lately told to try again.
 type CopiesReply struct {
-	Held, Refused []common.Hash
+	Held    []common.Hash
+	Refused []RefusedCopy
+}
+
+// A RefusedCopy says how long ago a transaction was last refused.
+type RefusedCopy struct {
+	Hash common.Hash
+	Ago  time.Duration
 }
