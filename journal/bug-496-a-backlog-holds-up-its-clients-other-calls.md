@@ -16,4 +16,4 @@ None was tried. A flow could be held to a part of its client's bytes.
 `TestAClientWithManyUnfinishedAttemptsStillCallsAnotherContract`, in `gateway/txpool`, is expected to fail.
 
 ## An attempt that is not in
-[A patch](patches/active-bytes-by-flow.patch) shares a client's active bytes between its flows. It probably breaks `TestNoncesBehindAGapLeaveTheirClientItsCores`, which was not traced.
+[A patch](patches/active-bytes-by-flow.patch) shares a client's active bytes between its flows. The marked test passes with it, but `TestNoncesBehindAGapLeaveTheirClientItsCores` fails, with a wait of 297 ms where 50 are allowed. By reading, nonces behind a gap fill the flow's share, and the missing one then gets no credit.
