@@ -125,6 +125,10 @@ Each ran on a fresh clone, on 32 cores that other work was using too.
 | | | `TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull` | Its set-up needed a trace within the retention of 2 s. It now only sends |
 | | | `TestFollowersTakeWhateverTheLeaderDoes` and `TestOrphansComeInPages`, under the race detector | Three tests that copy tens of megabytes ran side by side in one process. On a busy machine both failed in three runs of four, one of them at `c2f7ea0e`. Taking turns, they passed both runs beside two that failed. They now run alone |
 | `7e198390` | Stopped amid the slow tests | `TestOrphansComeInPages`, under the race detector | The same, before that mend |
+| `a46b7932` | 1,905 s | None | The machine was quiet |
+| `a46b7932` | 1,899 s | None | |
+| `b16eff11` | 1,982 s | `TestEverySettlementIsComparedAndNoneDiffers` | On busy cores a host fell behind and stopped following the log, which probably dropped its comparisons. Not mended |
+| | | `TestPlantedWrongAnswersUnderFaults` | Not traced |
 
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised. A fourth read the later changes and rejected five. Four were mended, and the fifth is that of the cores.
 A fifth reader rejected one, which was mended as advised. It accepted that `TestLaneReturnsATransactionWhoseKeysItCannotCatch` now demands 30 of 40 seeds in place of one.

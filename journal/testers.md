@@ -66,27 +66,34 @@ In that of 423, the recovery asked for the file `ledger` to be deleted, which th
 | Gateways and hosts | 29, 306, 501 | 502, 515 | 177, 491 |
 | The last fixes | The words of the refusal of 512 | 172, 304, 513, 519, and the mends of 510 and of the three waits near a quota | 256, 520, and the mends of 414, 501 and 507 |
 
+## On `a46b7932`, and the fixes after it
+
+These testers lost most of their time, so little that they missed is ruled out.
+
+| Part | Found | Held | Not reached |
+|---|---|---|---|
+| The core, against every promise | | | All: it ran nothing |
+| Clients, with four scripts | 525 | 501 for reads, and three mended regressions | Nearly all |
+| The operator's tools, for eight minutes | 524 | 507, 520, and 414 on weak evidence | Certificates, buckets, changes of nodes and upgrades |
+| The fixes | That of 96 changes the steps to put a test network back | 96, 456, 512, and easy cases of 175 and 400 | 29, 306, 414, 483, 521, 522, 524 |
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.
-The nine fixes that the first reader proposed have been built. The second found these left to try:
+The nine fixes that the first reader proposed have been built. So have most of the second's for 96, 175, 400, 414 and 483. These are left to try:
 
 | Bug | Left to try |
 |---|---|
-| 96 | Have hosts and relays keep a memo of their proof, as sequencers do |
-| 175 | Let other roles' machines measure an outage too |
 | 29 | Ask the other gateways before submitting any old unsent job, and not only after a pause |
 | 108 | Audit a search's whole range, and let the audit pass gaps |
-| 414 | Search records of up to 32 KiB for one wrong byte |
 | 415 | For an empty store, ask history for an entry that it should have had |
 | 452 | Mend one bit in the ledger, in snapshots and in large files too |
-| 483 | Keep the parity's index twice |
-| 400 | Choose the quota by hosts' proofs or the leader's hash too |
+| 400 | Choose the quota by the leader's hash too |
+| 306 | See a flag that comes from an instruction whose other results follow the gas |
 
 ## Leads
 
 Seen, but not traced or not mended:
-- A wallet that falls back from a tentative sponsor may not deploy (seen by two testers). A test demands that, so the manual was narrowed to say it, and the code is unchanged.
 - Ponder stays behind if it reads state for each event.
 - With seed 75 of the simulation with old disks, a gateway waited 31 s for a predicted block.
 - One restart of a relay in 89 held sends up for 9.5 s.
@@ -94,16 +101,15 @@ Seen, but not traced or not mended:
 - After a drop in a bucket and a recovery, old state came back only by copying an archive host's store by hand.
 - While a drop keeps a damaged segment (484), a new backup fails on it, though it does not need it (seen once).
 - On half a core and under the race detector, a console never got an answer from any of 400 nodes.
-- In a burst, a sender passes its bound on waiting transactions, since those whose signatures are unchecked don't count. With a small `limits.waiting`, its client's other senders are then refused.
 - State that is cleared at one gateway gives no room at once at another, so a team at its quota is refused there.
 - Under overload with resends, three in four refusals became "unknown", since another gateway had a copy.
 - After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever.
 - Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
-- A recovery that meets a hole in the unsealed batches always says that it is "after position 0" (512). If their first object is missing, it names the loss but does not ask for `--until-gap`.
+- After the fix of 456, a call of 4,000 moving keys took 14 s, against 9 s before (one run, on busy cores).
 - A backlog offers each transaction to the lane 5 to 13 times.
 
 Only read:
-- A host's later set-aside deletes a `state.aside` that may be a last copy.
+- `database.keepFiles` replaces an earlier `.kept` folder, as in bug 521.
 - A lone host that restarts stays unchecked.
 - A pledge that is made far behind may be useless. A wiped sequencer waits for hosts that never ran.
 - After slow warm-ups a host may lag for 17 s before it copies (492).
@@ -115,5 +121,5 @@ Not tried: loss of power during a restore.
 
 ## Open, and not yet among the known issues
 
-These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, what is left of 32 and 185, and 517.
+These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, what is left of 32 and 185, 517 and 525.
 What is left of 60 is bug 302. What is left of 1 and 258 breaks no promise, by one reader's account.

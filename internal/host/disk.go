@@ -59,10 +59,9 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		Uncompacted:  lastTry || h.uncompactable,
 	})
 	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
-	unread := sector.IsBad(err)
-	h.retrying = errors.Is(err, store.ErrCorrupt) && (!lastTry || unread) && !(&replica{host: h}).canReplaceUnopened(ctx)
+	h.retrying = errors.Is(err, store.ErrCorrupt) && !(&replica{host: h}).canReplaceUnopened(ctx)
 	if h.retrying {
-		if !unread {
+		if !sector.IsBad(err) {
 			h.damage = err
 		}
 		return fmt.Errorf("%w: %v", errLastCopy, err)

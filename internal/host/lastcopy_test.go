@@ -185,6 +185,44 @@ func TestTheLastStoreOutlivesReadErrorsAtItsStart(t *testing.T) {
 	r.Run(100)
 }
 
+func TestAStoreThatDoesNotOpenIsKeptUntilItCanBeReplaced(t *testing.T) {
+	r := hosttest.New(t, 2, shortRetention)
+	r.Run(100)
+	r.Pruned(0, 0)
+	for _, name := range replicas {
+		r.Stop(name)
+	}
+	disk := r.FS(first)
+	files, err := disk.List(stateDir)
+	noError(t, err)
+	for _, name := range slices.DeleteFunc(files, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
+		emptied, err := disk.Create(stateDir+"/"+name, vfs.WriteCategoryUnspecified)
+		noError(t, err)
+		noError(t, emptied.Close())
+	}
+	var tries atomic.Int32
+	r.SetFS(first, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpStat && strings.HasSuffix(op.Path, host.CopyFolder) { // as each try begins
+			tries.Add(1)
+		}
+		return nil
+	})))
+	r.StartHost(first)
+	r.Until("it has tried often", func() bool {
+		if _, err := disk.Stat(nodetest.Dir + "/" + host.AsideFolder); err == nil {
+			t.Fatal("it has set its store aside, and can get no other")
+		}
+		return tries.Load() > 6
+	})
+	for _, name := range replicas[1:] {
+		r.StartHost(name)
+	}
+	for _, name := range replicas {
+		r.Ready(name)
+	}
+	r.Check()
+}
+
 func TestAStoreThatCannotBeReadAtItsStartIsReplaced(t *testing.T) {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
