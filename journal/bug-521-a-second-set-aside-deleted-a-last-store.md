@@ -14,6 +14,9 @@ Any other becomes `state.aside-2`, and so on (`host/aside.go`).
 ## Tests
 `TestALastStoreThatWasSetAsideOutlivesItsSuccessor`, in `internal/host`, fails without the fix. `TestStoresThatWereReplacedDoNotPileUp` has the other half.
 
+At first the test stopped the host's replicas. Since [bug 524](bug-524-a-last-store-that-did-not-open.md) such a host sets nothing aside, so the test waited in vain, and CI refused that commit.
+Now the replicas run, and the host has no room for their copy. Its checks are the same, and it still fails without the fix, in four runs of four.
+
 ## Cost
 A host that restarts or fails again before it has caught up keeps one more store on its disk, for the operator to delete. So does one whose `state.aside` is from an earlier release.
 

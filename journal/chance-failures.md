@@ -129,6 +129,8 @@ Each ran on a fresh clone, on 32 cores that other work was using too.
 | `a46b7932` | 1,899 s | None | |
 | `b16eff11` | 1,982 s | `TestEverySettlementIsComparedAndNoneDiffers` | On busy cores a host fell behind and stopped following the log, which probably dropped its comparisons. Not mended |
 | | | `TestPlantedWrongAnswersUnderFaults` | Not traced |
+| `7f7b87fc` | 1,894 s | `TestALastStoreThatWasSetAsideOutlivesItsSuccessor` | Not by chance: the fix of bug 524 took away its set-up, and only that fix's own test had been run. See [bug 521](bug-521-a-second-set-aside-deleted-a-last-store.md) |
+| | | One test of `host`, under the race detector | [Bug 526](bug-526-a-recheck-raced-its-watcher.md) |
 
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised. A fourth read the later changes and rejected five. Four were mended, and the fifth is that of the cores.
 A fifth reader rejected one, which was mended as advised. It accepted that `TestLaneReturnsATransactionWhoseKeysItCannotCatch` now demands 30 of 40 seeds in place of one.

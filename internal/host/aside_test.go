@@ -3,9 +3,12 @@ package host_test
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
@@ -33,20 +36,28 @@ func moveTables(t *testing.T, disk vfs.FS, from, to string) {
 }
 
 // A store whose tables are mislaid does not open, but the operator can mend it.
+// The host sets it aside since its replicas are there, but they may be lost before it has a copy.
 func TestALastStoreThatWasSetAsideOutlivesItsSuccessor(t *testing.T) {
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
-	for _, name := range replicas {
-		r.Stop(name)
-	}
+	r.Stop(first)
 	disk, end := r.FS(first), storedEnd(t, r, first)
+	var copies atomic.Int32
+	r.SetFS(first, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, ".sst.part") {
+			copies.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
 	noError(t, disk.MkdirAll(stateDir+"/original", 0o755))
 	for _, mislaid := range []string{"/tables", "/later-tables"} {
 		moveTables(t, disk, stateDir, mislaid)
+		copies.Store(0)
 		r.StartHost(first)
 		expectCounted(r, first, "corrupt")
-		r.Until("nothing continues its new store", func() bool { return strings.HasPrefix(r.Env(first).NotReady(), "down") })
+		r.Until("it has no room for a copy", func() bool { return copies.Load() > 0 })
 		r.Stop(first)
 	}
 

@@ -105,11 +105,11 @@ func (r *replica) recheckSome(ctx context.Context, after, last entry.Position) (
 	page, err := history.next(ctx, r.env, after)
 	switch {
 	case err == nil:
-		last = min(last, page.Through)
-		if err := r.match(page.Results, after, last); err != nil {
+		through := min(last, page.Through)
+		if err := r.match(page.Results, after, through); err != nil {
 			return after, err
 		}
-		return last, nil
+		return through, nil
 	case history.dropped.Load():
 		return firstBetween(after+1, last, func(p entry.Position) bool { return rpc.CodeOf(r.findLog(ctx, p, false)) != rpc.Pruned }), nil
 	}
