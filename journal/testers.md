@@ -109,7 +109,6 @@ Seen, but not traced or not mended:
 - A backlog offers each transaction to the lane 5 to 13 times.
 
 Only read:
-- `database.keepFiles` replaces an earlier `.kept` folder, as in bug 521.
 - A lone host that restarts stays unchecked.
 - A pledge that is made far behind may be useless. A wiped sequencer waits for hosts that never ran.
 - After slow warm-ups a host may lag for 17 s before it copies (492).

@@ -3,8 +3,10 @@ package database
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -15,7 +17,7 @@ import (
 // Pebble takes damage in its catalog for the catalog's end. It goes back to the state before that record, and
 // deletes every later file, although this may be the last copy. So the catalog is looked at first.
 
-// keptSuffix names the folder, beside a database's, with the files that it had before it last lost part of its catalog.
+// keptSuffix ends the name of a folder, beside a database's, with the files that it had before it lost part of its catalog.
 const keptSuffix = ".kept"
 
 // A catalog is cut into blocks, and its records into chunks that cross none. A chunk's header has a checksum, a length and a kind.
@@ -56,12 +58,18 @@ func guardCatalog(disk vfs.FS, dir string, log pebble.Logger) error {
 		}
 	}
 	names, err := disk.List(dir)
-	if err != nil || !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+	if err != nil || !slices.ContainsFunc(names, isTable) {
 		return err
 	}
-	log.Errorf("the catalog of %s is damaged, so it goes back to an older state; its files are kept in %s", dir, dir+keptSuffix)
-	return keepFiles(disk, dir, names)
+	kept, err := keptFolder(disk, dir, names)
+	if err != nil {
+		return err
+	}
+	log.Errorf("the catalog of %s is damaged, so it goes back to an older state; its files are kept in %s", dir, kept)
+	return keepFiles(disk, dir, kept, names)
 }
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 func readFile(disk vfs.FS, path string) ([]byte, error) {
 	file, err := disk.Open(path)
@@ -130,9 +138,22 @@ func isChunk(b []byte) bool {
 	return binary.LittleEndian.Uint32(b) == (sum>>15|sum<<17)+0xa282ead8 // as Pebble masks it
 }
 
-// keepFiles links a database's files into the folder beside it, in place of those that were kept before.
-func keepFiles(disk vfs.FS, dir string, names []string) error {
-	kept := dir + keptSuffix
+// keptFolder chooses a folder for a database's files. It passes over those with a table that the database has lost since.
+func keptFolder(disk vfs.FS, dir string, names []string) (string, error) {
+	isLost := func(name string) bool { return isTable(name) && !slices.Contains(names, name) }
+	for kept, n := dir+keptSuffix, 2; ; kept, n = fmt.Sprintf("%s-%d%s", dir, n, keptSuffix), n+1 {
+		earlier, err := disk.List(kept)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+		if !slices.ContainsFunc(earlier, isLost) {
+			return kept, nil
+		}
+	}
+}
+
+// keepFiles links a database's files into a folder, in place of those that were there.
+func keepFiles(disk vfs.FS, dir, kept string, names []string) error {
 	if err := errors.Join(disk.RemoveAll(kept), disk.MkdirAll(kept, 0o755)); err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package database
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -71,6 +73,35 @@ func TestADatabaseThatLosesItsCatalogKeepsItsFiles(t *testing.T) {
 				noError(t, err)
 			}
 		})
+	}
+}
+
+func TestASecondLossOfTheCatalogSparesTheFilesOfTheFirst(t *testing.T) {
+	disk := newSample(t)
+	var tables []string
+	for range 2 {
+		tables = append(tables, sampleFiles(t, disk, ".sst")...)
+		markers, err := disk.List(sampleDir)
+		noError(t, err)
+		for _, name := range slices.DeleteFunc(markers, func(name string) bool { return !strings.HasPrefix(name, "marker.manifest") }) {
+			noError(t, disk.Remove(sampleDir+"/"+name))
+		}
+		noError(t, guardCatalog(disk, sampleDir, pebble.DefaultLogger)) // as a start that then fails
+		db := openSample(t, disk, func(err error) { t.Error(err) })
+		noError(t, errors.Join(db.Set([]byte("c"), nil, pebble.NoSync), db.Flush(), db.Close()))
+	}
+	folders, err := disk.List(disk.PathDir(sampleDir))
+	noError(t, err)
+	if folders = slices.DeleteFunc(folders, func(name string) bool { return !strings.HasSuffix(name, keptSuffix) }); len(folders) != 2 {
+		t.Errorf("two losses have left %v", folders)
+	}
+	for _, table := range tables {
+		if !slices.ContainsFunc(folders, func(folder string) bool {
+			_, err := disk.Stat(disk.PathJoin(disk.PathDir(sampleDir), folder, disk.PathBase(table)))
+			return err == nil
+		}) {
+			t.Errorf("%s is gone", table)
+		}
 	}
 }
 

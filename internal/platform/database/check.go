@@ -161,7 +161,7 @@ func checkCatalog(disk vfs.FS, dir string) (place string, _ error) {
 func CheckTables(disk vfs.FS, dir string) error {
 	names, err := disk.List(dir)
 	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, ".sst") {
+		if err == nil && isTable(name) {
 			err = checkFile(disk, disk.PathJoin(dir, name), func(int) error { return nil })
 		}
 	}
