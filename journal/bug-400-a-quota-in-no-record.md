@@ -52,7 +52,7 @@ By reading, so does an edit of the other limits after `weft team set anonymous` 
 **Fix.** If its own files fit both quotas, and those give different batches, a starting sequencer asks the hosts, relays and history nodes for their proofs. That takes up to a second, in this case alone.
 
 **Tests.** `TestAnEarlierReleasesQuotaIsToldByAHostsProof` fails without the fix. The case was not run on real processes.
-`editAYoungLogsQuota` checked nothing if the old release had had time for a snapshot. It now looks, and begins again.
+`editAYoungLogsQuota` checked nothing if the old release had had time for a snapshot. It now runs a build of that release which puts the snapshot off, and fails if there is one.
 
 **The leader's hash was worked through, and not built.** It comes one record after the batch, which the follower has by then given to its relay and its memo. To choose by it, the follower would have to hold that batch back until the next record.
 But the leader may die first, and the follower must apply its whole log before it can lead. Then nothing tells it the quota, so this would only narrow a stop that a wipe mends.

@@ -22,3 +22,12 @@ A reading of the journal at `d9dab741` found eighteen checks that had been loose
 | 16 | `known.Bug` took any failure, or a pass | **Strict:** a mark names its failure. Only `MayFailWith` allows a pass |
 | 17 | Nine tests skip if the machine is busy or a moment is missed, and others without a tool | In part: seven of the nine no longer skip. `flipped_bit`, `overtaken_survey`, `slowlinks`, `heavy_transaction` and `many_waits` judge in any case; `recover` has a minute for its moment, and fails; `costly_reads` judges CPU time on a busy machine too. `full_block` would assert a speed, and `gone_back` depends on a race between nodes |
 | 18 | Five things had no test | In part: `TestABackupHoldsNoPrivateKey` searches each file of a real backup for keys in PEM and DER, though not inside compressed data. `TestAJobWakesOnceTheLogHasTakenItsNonce` fails without the fix of bug 351. Nothing was added for the lane's 64-bit count, a fork between two real binaries, or a scenario that recovers a whole network |
+
+## Changes of fault tests that a second reader has checked
+
+| The change | Verdict |
+|---|---|
+| `goneBackAfter` also drops the memos of `host-0-0` and `history-1` (`721fa828`) | **As strict.** Its tests need a log that has gone back unheard, which the new memos prevent. Their checks are the same. `TestAnotherRolesMachineStopsALogThatHasGoneBack` has the case in which those machines keep running |
+| Six tests of backups use a sequencer that makes no snapshot by the clock (`3461ed9b`) | **As strict,** and one is stricter, since it excuses no refusal any more. They now meet on any machine the Raft log that they met in a run of under 20 s |
+| The marked test of bug 483 also removes the parity (`57902174`) | **Stricter.** It demands a recovery after more damage, and its mark no longer allows a pass. `TestABackupMendsTheSnapshotOfALostGroup` has damage that parity mends |
+| `editAYoungLogsQuota` began again, up to ten times, if the second release had made a snapshot (`6670f334`) | **As strict, but it could fail by chance,** and was replaced. For this test, that release is built to make its first snapshot after a day. The test runs once, fails if there is a snapshot, and has the same checks |

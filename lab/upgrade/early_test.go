@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
@@ -25,8 +24,11 @@ import (
 )
 
 func TestFaultsAsTheLastReleaseIsLeft(t *testing.T) {
-	old := buildRelease(t, lastRelease)
-	t.Run("an edit of the anonymous quota forks no young log", func(t *testing.T) { editAYoungLogsQuota(t, old) })
+	source := checkOut(t, lastRelease)
+	old := source.build()
+	source.putOffSnapshots()
+	staysYoung := source.build()
+	t.Run("an edit of the anonymous quota forks no young log", func(t *testing.T) { editAYoungLogsQuota(t, staysYoung) })
 	t.Run("an empty relay vouches for no log", func(t *testing.T) { rebootBesideAnEmptyRelay(t, old) })
 }
 
@@ -39,27 +41,29 @@ func startSmall(t *testing.T, old string, groups int) *rehearsal {
 	return r
 }
 
-// killYoungLog returns a network whose sequencer has no snapshot, and the receipt of a deployment without a key.
-// The last release makes its first snapshot after 20 s, so a slow machine may need several tries.
-func killYoungLog(t *testing.T, old string) (*rehearsal, gjson.Result) {
-	for range 10 {
-		r := startSmall(t, old, 1)
-		receipt := r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
-		saved := r.head().Seq
-		r.Until("a record follows", func() bool { return r.head().Seq > saved+10 })
-		r.Do(launch.Kill, launch.All)
-		stored, err := raftlog.Peek(vfs.Default, filepath.Join(r.Process("sequencer-0").Dir, "raft"))
-		if r.Must(err); len(stored.Snapshot.GetData()) == 0 && len(stored.Entries) > 0 {
-			return r, receipt
-		}
+// putOffSnapshots has the last release's sequencers make their first after a day, not 20 s, so that a log is young however slow the machine is.
+func (c checkout) putOffSnapshots() {
+	path := filepath.Join(c.dir, "internal/sequencer/apply.go")
+	source, err := os.ReadFile(path)
+	must(c.t, err)
+	before, after, found := strings.Cut(string(source), "after: 20 * time.Second")
+	if !found {
+		c.t.Fatalf("%s does not say when a snapshot is made", path)
 	}
-	t.Fatal("every log had a snapshot already")
-	return nil, gjson.Result{}
+	must(c.t, os.WriteFile(path, []byte(before+"after: 24 * time.Hour"+after), 0o600))
 }
 
 // Until the first snapshot, only the cluster file has the anonymous quota.
 func editAYoungLogsQuota(t *testing.T, old string) {
-	r, before := killYoungLog(t, old)
+	r := startSmall(t, old, 1)
+	before := r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
+	saved := r.head().Seq
+	r.Until("a record follows", func() bool { return r.head().Seq > saved+10 })
+	r.Do(launch.Kill, launch.All)
+	stored, err := raftlog.Peek(vfs.Default, filepath.Join(r.Process("sequencer-0").Dir, "raft"))
+	if r.Must(err); len(stored.Snapshot.GetData()) > 0 || len(stored.Entries) == 0 {
+		t.Fatal("the log is not young")
+	}
 	r.EditFile(func(f *cluster.File) {
 		f.Anonymous = new(f.AnonymousQuota())
 		f.Anonymous.Deploy = false

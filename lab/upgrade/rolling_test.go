@@ -21,21 +21,35 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 }
 
 // buildRelease returns the binary of an earlier commit.
-func buildRelease(t *testing.T, commit string) string {
+func buildRelease(t *testing.T, commit string) string { return checkOut(t, commit).build() }
+
+// A checkout is a folder with the source of an earlier commit.
+type checkout struct {
+	t           *testing.T
+	commit, dir string
+}
+
+func checkOut(t *testing.T, commit string) checkout {
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("this needs the commit %s from git's history", commit)
 	}
-	source := t.TempDir()
-	run := func(dir, program string, args ...string) {
-		command := exec.CommandContext(t.Context(), program, args...)
-		command.Dir = dir
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", command, err, output)
-		}
+	c := checkout{t, commit, t.TempDir()}
+	c.run("../..", "git", "archive", "-o", filepath.Join(c.dir, "source.tar"), commit)
+	c.run(c.dir, "tar", "-xf", "source.tar")
+	return c
+}
+
+// build returns a new binary.
+func (c checkout) build() string {
+	binary := filepath.Join(c.t.TempDir(), "weft")
+	c.run(c.dir, "go", "build", "-buildvcs=false", "-ldflags", nameFlag+c.commit, "-o", binary, "./cmd/weft")
+	return binary
+}
+
+func (c checkout) run(dir, program string, args ...string) {
+	command := exec.CommandContext(c.t.Context(), program, args...)
+	command.Dir = dir
+	if output, err := command.CombinedOutput(); err != nil {
+		c.t.Fatalf("%v: %v\n%s", command, err, output)
 	}
-	old := filepath.Join(source, "weft")
-	run("../..", "git", "archive", "-o", filepath.Join(source, "source.tar"), commit)
-	run(source, "tar", "-xf", "source.tar")
-	run(source, "go", "build", "-buildvcs=false", "-ldflags", nameFlag+commit, "-o", old, "./cmd/weft")
-	return old
 }
