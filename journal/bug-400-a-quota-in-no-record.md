@@ -1,6 +1,6 @@
 # Bug 400: the anonymous quota was in no record
 
-**Fixed.** A tester of the operator's work found it.
+**Fixed, except in a young log of an earlier release.** A tester of the operator's work found it.
 
 ## How it showed
 A network was killed in its first 20 s, and started with `anonymous.deploy` turned off. A deployment's receipt went from success to failure, under the same block hash. More often the log stopped as forked.
@@ -54,7 +54,23 @@ By reading, so does an edit of the other limits after `weft team set anonymous` 
 **Tests.** `TestAnEarlierReleasesQuotaIsToldByAHostsProof` fails without the fix. The case was not run on real processes.
 `editAYoungLogsQuota` checked nothing if the old release had had time for a snapshot. It now runs a build of that release which puts the snapshot off, and fails if there is one.
 
-**The leader's hash was worked through, and not built.** It comes one record after the batch, which the follower has by then given to its relay and its memo. To choose by it, the follower would have to hold that batch back until the next record.
+**The leader's hash is late.** It comes one record after the batch, which the follower has by then given to its relay and its memo. To choose by it, the follower would have to hold that batch back until the next record.
 But the leader may die first, and the follower must apply its whole log before it can lead. Then nothing tells it the quota, so this would only narrow a stop that a wipe mends.
 
 **Why the rest has no fix.** If no node that has seen the last batch answers, all in reach is the same under both quotas. To wait for one would stop an unedited network whose last batch nobody saw.
+
+## An attempt to go by the leader's hash
+A second developer built it in its simplest form. A sequencer that has stopped as forked has the leader's hash in its stored records.
+At its next start it let those outrank its own memo and archive, dropped both, and derived the log with the other quota.
+
+It ran on real processes, once for each case: three sequencers of the second release, six hosts and no relay. One follower was upgraded with an edited file, the hosts were restarted, and then came the first deployment without a key.
+
+| The deployment came | The follower, after a restart | The hosts |
+|---|---|---|
+| at once | followed the log again | Two had read the wrong batch from it, and stayed stopped as forked |
+| 25 s later | stopped again: its own first snapshot had the file's quota | Two stopped likewise |
+
+So it mends one node, in the 20 s before that node's snapshot, and not the nodes that have read from it. It also lets a sequencer forget a batch that it has given out, which its memo is there to prevent. It was left out.
+The client got the right receipt in both runs.
+
+A whole fix would have a follower give out no batch, and make no snapshot, until some hash has shown the quota. A log that has no transaction without a key never shows it before rules 3. That was not built.
