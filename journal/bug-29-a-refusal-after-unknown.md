@@ -117,10 +117,17 @@ Such jobs wait a round trip longer, or 0.5 s if another gateway is silent. The a
 A tester was told to try again by one gateway, and sent the same bytes to another, which was then paused for 1 s. That one dropped them, and answered "unknown" after under 2 s of a time-out of 30 s, in three runs of three.
 Before the third narrowing there was a receipt, so this is its regression. The pool did not know that the refusal came before the request.
 
-`CopiesReply`, which no release has, now gives each refusal's age. A copy is dropped only if the refusal may have come after its last request. The reply's trip counts against the copy, so a resend within that time of its refusal can still get "unknown" after a pause.
+`CopiesReply` now gives each refusal's age. A copy is dropped only if the refusal may have come after its last request. The reply's trip counts against the copy, so a resend within that time of its refusal can still get "unknown" after a pause.
 `TestAResendAfterARefusalRunsThoughItsGatewayThenPauses` lost only its mark. A gateway keeps 1.5 MiB more.
 
 The tester also restarted the refusing gateway during the pause. The earlier copy then ran, in three runs of three, as the table says.
+
+## A regression: gateways of one wire version did not understand each other
+That fix changed the type of a field of `CopiesReply`, though gateways of `a46b7932` send the old form under the same wire version. A second reader ran one of each on real processes.
+A reply that named a refusal was malformed to the other, and counted as silence. So a send that lay through a pause ran after its copy was refused, whichever gateway was the older.
+
+The field has its old type again, and the ages are in a new field, which the older gateway skips. A refusal without an age counts as new, as it did before.
+`TestRefusedCopiesAreExchangedWithAGatewayThatKnowsNoAges` holds the old bytes. With an older gateway, a pause can still end a resend early with "unknown".
 
 ## Left to try
 A reviewer saw that a gateway could ask before it submits any unsent job that is older than 0.5 s, which would cover a cut that has healed. That was worked through, and not built, for lack of time.

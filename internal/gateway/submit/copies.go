@@ -82,14 +82,14 @@ func (p *Pipeline) unlessRefusedElsewhere(c *call, take func()) {
 }
 
 // refusedElsewhere is txpool.Config.RefusedElsewhere.
-func (p *Pipeline) refusedElsewhere(hashes []common.Hash, done func([]protocol.RefusedCopy)) {
+func (p *Pipeline) refusedElsewhere(hashes []common.Hash, done func([]txpool.RefusedCopy)) {
 	p.world.Later(func() {
-		var refused []protocol.RefusedCopy
+		var refused []txpool.RefusedCopy
 		var times []time.Time
 		for i, hash := range hashes {
 			p.copies.ask(hash, func(other elsewhere) {
 				if !other.refusedAt.IsZero() {
-					refused, times = append(refused, protocol.RefusedCopy{Hash: hash}), append(times, other.refusedAt)
+					refused, times = append(refused, txpool.RefusedCopy{Hash: hash}), append(times, other.refusedAt)
 				}
 				if i == len(hashes)-1 {
 					p.world.Post(func() {
@@ -111,7 +111,7 @@ func (p *Pipeline) describeCopies(_ context.Context, request *protocol.CopiesReq
 			if p.pool.MayRun(hash) {
 				known.Held = append(known.Held, hash)
 			} else if at, ok := p.copies.refused.Peek(hash); ok {
-				known.Refused = append(known.Refused, protocol.RefusedCopy{Hash: hash, Ago: time.Since(at)})
+				known.Refused, known.Ages = append(known.Refused, hash), append(known.Ages, time.Since(at))
 			}
 		}
 		p.world.Later(func() { reply(known, nil) })
@@ -176,9 +176,9 @@ func (c *copies) askOthers(round []copyQuestion) map[common.Hash]elsewhere {
 			for _, hash := range reply.Held {
 				known[hash] = elsewhere{true, known[hash].refusedAt}
 			}
-			for _, r := range reply.Refused {
-				if at := time.Now().Add(-r.Ago); at.After(known[r.Hash].refusedAt) {
-					known[r.Hash] = elsewhere{known[r.Hash].isHeld, at}
+			for i, hash := range reply.Refused {
+				if at := time.Now().Add(-reply.AgeOf(i)); at.After(known[hash].refusedAt) {
+					known[hash] = elsewhere{known[hash].isHeld, at}
 				}
 			}
 		case <-timeout:

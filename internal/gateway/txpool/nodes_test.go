@@ -317,13 +317,13 @@ func (g *gateway) extend(client string, tx *evm.Tx, more protocol.Addition) (pro
 	return protocol.Addition{StateBytes: protocol.AnyBytes, Deploys: true}, func() {}, nil
 }
 
-func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]protocol.RefusedCopy)) {
+func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]txpool.RefusedCopy)) {
 	g.ask(nonces, nil, func() func() {
 		told := slices.DeleteFunc(hashes, func(hash common.Hash) bool { return !slices.Contains(g.n.toldRefused, hash) })
 		return func() {
-			var refused []protocol.RefusedCopy
+			var refused []txpool.RefusedCopy
 			for _, hash := range told { // a refusal comes before its client has it
-				refused = append(refused, protocol.RefusedCopy{Hash: hash, Ago: g.n.now - g.n.lastRefusals[hash] + 1})
+				refused = append(refused, txpool.RefusedCopy{Hash: hash, Ago: g.n.now - g.n.lastRefusals[hash] + 1})
 			}
 			done(refused)
 		}

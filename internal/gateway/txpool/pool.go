@@ -90,7 +90,7 @@ type Config struct {
 	// Charged, if set, follows Admit, and says whom that has charged.
 	Charged func(client string, tx *evm.Tx) protocol.Payer
 	// RefusedElsewhere, if set, finds out which of some transactions other gateways have lately refused. It is like a method of World.
-	RefusedElsewhere func(hashes []common.Hash, done func([]protocol.RefusedCopy))
+	RefusedElsewhere func(hashes []common.Hash, done func([]RefusedCopy))
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
 	// Late, if set, is told of each transaction whose outcome some client may have missed, whoever took it there.

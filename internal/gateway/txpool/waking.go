@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-
-	"weft.dev/weft/internal/model/protocol"
 )
 
 // CopiesWait is how long a gateway's refusal waits for another gateway to say whether it has a copy of the transaction.
@@ -14,6 +12,12 @@ const CopiesWait = 500 * time.Millisecond
 
 // ErrRefusedElsewhere is for a submission that is dropped, so that its client does not see it run after a refusal.
 var ErrRefusedElsewhere = errors.New("this gateway was paused, and another has refused a copy of it")
+
+// A RefusedCopy says how long ago another gateway last refused a transaction.
+type RefusedCopy struct {
+	Hash common.Hash
+	Ago  time.Duration
+}
 
 // waking is what a pool knows of its own pauses. In one of over CopiesWait, others may have refused copies of its jobs.
 type waking struct {
@@ -40,7 +44,7 @@ func (p *Pool) noticePause() {
 	}
 	w.wokeAt = now
 	w.asking++
-	p.config.RefusedElsewhere(hashes, func(refused []protocol.RefusedCopy) {
+	p.config.RefusedElsewhere(hashes, func(refused []RefusedCopy) {
 		w.asking--
 		for _, r := range refused {
 			if j := p.find(r.Hash); j != nil && j.timeline.Arrived < now && j.wantedAt <= p.clock.Now()-r.Ago {

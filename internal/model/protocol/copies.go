@@ -19,11 +19,14 @@ type CopiesRequest struct {
 // A CopiesReply lists those that the gateway may yet have run, and those that it has lately told to try again.
 type CopiesReply struct {
 	Held    []common.Hash
-	Refused []RefusedCopy
+	Refused []common.Hash
+	Ages    []time.Duration // see AgeOf
 }
 
-// A RefusedCopy says how long ago a transaction was last refused.
-type RefusedCopy struct {
-	Hash common.Hash
-	Ago  time.Duration
+// AgeOf returns how long ago Refused[i] was last refused. Earlier builds don't say, so their refusals count as new.
+func (r *CopiesReply) AgeOf(i int) time.Duration {
+	if i >= len(r.Ages) {
+		return 0
+	}
+	return r.Ages[i]
 }

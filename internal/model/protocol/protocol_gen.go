@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
 	"weft.dev/weft/internal/model/cluster"
@@ -2022,9 +2024,9 @@ func (z *ContractSize) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopiesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Held"
-	o = append(o, 0x82, 0xa4, 0x48, 0x65, 0x6c, 0x64)
+	o = append(o, 0x83, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
 		o = msgp.AppendBytes(o, (z.Held[za0001])[:])
@@ -2033,13 +2035,13 @@ func (z *CopiesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Refused)))
 	for za0003 := range z.Refused {
-		// map header, size 2
-		// string "Hash"
-		o = append(o, 0x82, 0xa4, 0x48, 0x61, 0x73, 0x68)
-		o = msgp.AppendBytes(o, (z.Refused[za0003].Hash)[:])
-		// string "Ago"
-		o = append(o, 0xa3, 0x41, 0x67, 0x6f)
-		o = msgp.AppendDuration(o, z.Refused[za0003].Ago)
+		o = msgp.AppendBytes(o, (z.Refused[za0003])[:])
+	}
+	// string "Ages"
+	o = append(o, 0xa4, 0x41, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
+	for za0005 := range z.Ages {
+		o = msgp.AppendDuration(o, z.Ages[za0005])
 	}
 	return
 }
@@ -2091,42 +2093,32 @@ func (z *CopiesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Refused) >= int(zb0003) {
 				z.Refused = (z.Refused)[:zb0003]
 			} else {
-				z.Refused = make([]RefusedCopy, zb0003)
+				z.Refused = make([]common.Hash, zb0003)
 			}
 			for za0003 := range z.Refused {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = msgp.ReadExactBytes(bts, (z.Refused[za0003])[:])
 				if err != nil {
 					err = msgp.WrapError(err, "Refused", za0003)
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Refused", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Hash":
-						bts, err = msgp.ReadExactBytes(bts, (z.Refused[za0003].Hash)[:])
-						if err != nil {
-							err = msgp.WrapError(err, "Refused", za0003, "Hash")
-							return
-						}
-					case "Ago":
-						z.Refused[za0003].Ago, bts, err = msgp.ReadDurationBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Refused", za0003, "Ago")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Refused", za0003)
-							return
-						}
-					}
+			}
+		case "Ages":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ages")
+				return
+			}
+			if cap(z.Ages) >= int(zb0004) {
+				z.Ages = (z.Ages)[:zb0004]
+			} else {
+				z.Ages = make([]time.Duration, zb0004)
+			}
+			for za0005 := range z.Ages {
+				z.Ages[za0005], bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ages", za0005)
+					return
 				}
 			}
 		default:
@@ -2143,7 +2135,7 @@ func (z *CopiesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopiesReply) Msgsize() (s int) {
-	s = 1 + 5 + msgp.ArrayHeaderSize + (len(z.Held) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Refused) * (10 + (32 * (msgp.ByteSize)) + msgp.DurationSize))
+	s = 1 + 5 + msgp.ArrayHeaderSize + (len(z.Held) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Refused) * (32 * (msgp.ByteSize))) + 5 + msgp.ArrayHeaderSize + (len(z.Ages) * (msgp.DurationSize))
 	return
 }
 
@@ -11826,67 +11818,6 @@ func (z *RefusalReport) Msgsize() (s int) {
 	for za0001 := range z.Teams {
 		s += 1 + msgp.StringPrefixSize + len(z.Teams[za0001].Team) + msgp.Int64Size
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *RefusedCopy) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Hash"
-	o = append(o, 0x82, 0xa4, 0x48, 0x61, 0x73, 0x68)
-	o = msgp.AppendBytes(o, (z.Hash)[:])
-	// string "Ago"
-	o = append(o, 0xa3, 0x41, 0x67, 0x6f)
-	o = msgp.AppendDuration(o, z.Ago)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RefusedCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Hash":
-			bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Hash")
-				return
-			}
-		case "Ago":
-			z.Ago, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ago")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RefusedCopy) Msgsize() (s int) {
-	s = 1 + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 4 + msgp.DurationSize
 	return
 }
 
