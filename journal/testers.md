@@ -73,6 +73,7 @@ These testers lost most of their time, so little that they missed is ruled out.
 | Part | Found | Held | Not reached |
 |---|---|---|---|
 | The core, against every promise | | | All: it ran nothing |
+| The core again, on crowded cores, with the project's own judge | Two mistakes of the judge, and three long waits that were not repeated | Nine runs showed no loss or wrong answer. 39 promises were kept, and 9 judged broken | 135 promises |
 | Clients, with four scripts | 525 | 501 for reads, and three mended regressions | Nearly all |
 | The operator's tools, for eight minutes | 524 | 507, 520, and 414 on weak evidence | Certificates, buckets, changes of nodes and upgrades |
 | The fixes | That of 96 changes the steps to put a test network back | 96, 456, 512, and easy cases of 175 and 400 | 29, 306, 414, 483, 521, 522, 524 |
@@ -106,7 +107,8 @@ Seen, but not traced or not mended:
 - After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever.
 - Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
 - After the fix of 456, a call of 4,000 moving keys took 14 s, against 9 s before (one run, on busy cores).
-- A backlog offers each transaction to the lane 5 to 13 times.
+- A backlog offers each transaction to the lane 5 to 13 times. Once, on crowded cores, about 5,000 were offered 270,000 times, and thousands were unanswered 45 s after the load had stopped.
+- With seed 252003 of `disks`, a wait took 5 s while archive hosts were replaced (once, on crowded cores).
 
 Only read:
 - A lone host that restarts stays unchecked.
