@@ -79,9 +79,21 @@ On real processes the tester's case now gets 4,038,380, and stores 1. Of that sc
 A try that differs costs two runs with a tracer in place of six runs, but the tracer does more. So estimates are no faster: one of 2.3 million gas that hides a starved call beside its gas took 3.6 s before and 3.7 s after, and can still time out on a busy machine.
 A steady result of arithmetic on the gas raises the estimate even if the contract makes no use of it.
 
+## Two regressions: thresholds that passed for dice, and estimates that timed out
+A tester of clients had one loop ask `gasleft() < need` for jobs of 9 and 12 million gas. The estimate was 36,181, and both jobs were skipped, where the second release is right.
+The probes went down to half of the gas, so they passed both thresholds, and what changes twice counted as a record of the gas. So did one threshold just under the request's `gas`, since a change in the first probe counted double.
+
+True runs are now probed only within the top 1/1024 of the gas, where dice fall otherwise and thresholds hardly lie. Only the runs that keep to the path still go down to half. No change counts double.
+`TestAnEstimateCoversEachJobThatAsksForGas` fails without this in all three of its cases. The tester's script now gets the same log with each estimate as with all the gas.
+A contract that throws dice, or outruns its path, and also records its gas only coarsely, now gets a higher estimate than it needs.
+
+The same tester sent twelve estimates at once, of 4.5 million gas with one step behind `gasleft()`. All timed out, since a real difference took twenty probes with the tracer.
+Now plain probes go first, and a try with the same effects as one that was not enough needs no second look. On three busy cores, in one run each, one such estimate took 0.34 s of CPU in place of 1.74 s, and twelve were answered in 9 s.
+The tester measured under 0.1 s for the second release. No test shows this, since it is a matter of time.
+
 ## What is left, and why
 `gasleft() + 2^24 - 4e6` has bit 24 set only with 4 million gas. One author means that as a flag, and another as a record of the gas with an offset. Their code and runs are the same, so no estimate can be high for the first and close for the second.
 The only rule that serves the first gives all the gas to every contract that records any. Clients that add a margin to an estimate would then pass the limit of a transaction, and be refused.
 `TestAnEstimateCoversAFlagThatIsADigitOfTheGas` shows it, and is marked.
 
-A flag is also missed if its place has results that follow the gas too: in another round of one loop, or by a collision among the 16,384 places. That could be mended by keeping every result of a run apart, which are millions. It was not built.
+Two thresholds of one loop that both lie within 1/1024 of the request's `gas` still pass for dice. A flag is also missed if its place has results that follow the gas too: in another round of one loop, or by a collision among the 16,384 places. That could be mended by keeping every result of a run apart, which are millions. It was not built.

@@ -432,6 +432,27 @@ func TestAnEstimateIsCloseForACappedCallThatComputesWithItsGas(t *testing.T) {
 	}
 }
 
+// One loop looks at the gas for each job, and counts those that it skips. That is no less work than to do them.
+func TestAnEstimateCoversEachJobThatAsksForGas(t *testing.T) {
+	u := newUser(t)
+	for most, needs := range map[hexutil.Uint64][]int{1 << 24: {9_000_000, 12_000_000}, 1_000_000: {600_000, 800_000}, 1_030_000: {1_000_000}} {
+		code := program.New()
+		for i, need := range needs {
+			code.Push(need).Push(32 * (1 + i)).Op(vm.MSTORE)
+		}
+		loop, again := code.Push(32 * len(needs)).Jumpdest()
+		loop.Op(vm.DUP1, vm.MLOAD, vm.GAS, vm.LT, vm.PUSH0, vm.MLOAD, vm.ADD, vm.PUSH0, vm.MSTORE)
+		loop.Push(32).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(again).Op(vm.JUMPI)
+		jobs := u.deploy(loop.Op(vm.PUSH0, vm.MLOAD, vm.PUSH0, vm.PUSH0, vm.LOG1))
+		gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": jobs, "gas": most}))
+		receipt := u.call("eth_sendRawTransactionSync", u.signed(&types.DynamicFeeTx{Nonce: u.nonce, To: jobs, Gas: gas}))
+		u.nonce++
+		if skipped := number(receipt.Get("logs.0.topics.0")); skipped > 0 {
+			t.Errorf("with the estimate of %d, it skipped %d of the jobs that need %v", gas, skipped, needs)
+		}
+	}
+}
+
 // Its flag is the carry of a sum, so no step of the run yields the flag alone.
 func TestAnEstimateCoversAFlagThatIsADigitOfTheGas(t *testing.T) {
 	known.Bug(t, 306).FailsWith("the contract found too little gas")

@@ -55,19 +55,19 @@ func effectsOf(result *evm.Result) (e effects) {
 // gasProbes are enough that a part with only two values is hardly ever taken for a steady one.
 const gasProbes = 20
 
-// A gasProber finds out which parts of a call's effects merely record the gas that is left. It runs the call with less and less, down to half
-// of the most. A part that changes at once, or more than once, follows the gas. One that changes only once shows that some gas was needed.
+// A gasProber finds out which parts of a call's effects merely record the gas that is left. It runs the call with less and less.
+// A part that changes more than once follows the gas. One that changes only once shows that some gas was needed.
 // A run that does less work shows nothing: its results may differ because it has stopped early.
 type gasProber struct {
-	run       func(gas uint64) (effects, error)
-	most      uint64
-	all, last effects // with the most gas, and in the last probe
-	probes    uint64
-	changes   []uint8 // of each part
+	run        func(gas uint64) (effects, error)
+	most, span uint64  // the probes go down from the most by the span
+	all, last  effects // with the most gas, and in the last probe
+	probes     uint64
+	changes    []uint8 // of each part
 }
 
-func newGasProber(most uint64, all effects, run func(gas uint64) (effects, error)) *gasProber {
-	return &gasProber{run: run, most: most, all: all, last: all, changes: make([]uint8, len(all.parts))}
+func newGasProber(most, span uint64, all effects, run func(gas uint64) (effects, error)) *gasProber {
+	return &gasProber{run: run, most: most, span: span, all: all, last: all, changes: make([]uint8, len(all.parts))}
 }
 
 // isEnough reports whether a run had the effects of that with all the gas, but for such parts. One of those might hide that a call has failed, so no more may.
@@ -99,18 +99,14 @@ func (e *effects) isLike(all *effects) bool {
 func (e *effects) hasDone(all *effects) bool { return e.isLike(all) && e.work >= all.work }
 
 func (p *gasProber) probe() error {
-	step := p.most / 2 / gasProbes
+	step := max(p.span/gasProbes, 1)
 	next, err := p.run(p.most - 1 - p.probes*step - entry.Mix(1, p.probes)%(step/2+1)) // so that its low bits vary too
 	if p.probes++; err != nil || !next.hasDone(&p.all) {
 		return err
 	}
-	weight := uint8(1)
-	if p.probes == 1 {
-		weight = 2
-	}
 	for i, part := range next.parts {
 		if part != p.last.parts[i] {
-			p.changes[i] += weight
+			p.changes[i]++
 		}
 	}
 	p.last = next

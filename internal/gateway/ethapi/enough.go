@@ -2,6 +2,7 @@ package ethapi
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/core/tracing"
 
@@ -16,19 +17,34 @@ type gasJudge struct {
 	wanted effects // with the most gas
 
 	// These are set when the first try differs.
-	path          evm.Path   // with the most gas
-	steered, free *gasProber // of runs that are kept on that path, and of true runs
+	path    evm.Path   // with the most gas
+	steered *gasProber // of runs that are kept on that path
+	// These are of true runs, without and with their choices. They find dice, which fall otherwise with hardly less gas. Two amounts
+	// that a contract asks for would look the same to probes that passed both.
+	plain, free *gasProber
+	wanting     []effects // of the tries that were not enough
 }
 
+// diceSpan is the part of the gas, as a divisor, within which dice must show.
+const diceSpan = 1024
+
 func (j *gasJudge) isEnough(ctx context.Context, gas uint64) (bool, error) {
-	j.s.message.Gas = gas
-	result, err := j.s.run(ctx)
+	got, err := j.run(ctx, gas)
 	if err != nil {
 		return false, err
 	}
-	if got := effectsOf(result); got.equals(&j.wanted) || !got.isLike(&j.wanted) {
+	if got.equals(&j.wanted) || !got.isLike(&j.wanted) || slices.ContainsFunc(j.wanting, func(e effects) bool { return e.equals(&got) }) {
 		return got.equals(&j.wanted), nil
 	}
+	isEnough, err := j.differsOnlyByItsGas(ctx, gas, &got)
+	if !isEnough {
+		j.wanting = append(j.wanting, effects{shape: got.shape, digest: got.digest})
+	}
+	return isEnough, err
+}
+
+// differsOnlyByItsGas needs runs with a tracer, which are slow.
+func (j *gasJudge) differsOnlyByItsGas(ctx context.Context, gas uint64, plain *effects) (bool, error) {
 	if err := j.prepare(ctx); err != nil {
 		return false, err
 	}
@@ -47,6 +63,9 @@ func (j *gasJudge) isEnough(ctx context.Context, gas uint64) (bool, error) {
 			return isEnough, err
 		}
 	}
+	if isEnough, err := j.plain.isEnough(plain); !isEnough || err != nil {
+		return false, err
+	}
 	return j.free.isEnough(&got)
 }
 
@@ -59,16 +78,24 @@ func (j *gasJudge) prepare(ctx context.Context) error {
 		return err
 	}
 	// Every reading is scaled, so that the gas of a call under a cap varies too.
-	j.steered = newGasProber(j.most, all, func(gas uint64) (effects, error) { return j.steer(ctx, j.path.Scaled(gas, j.most)) })
-	j.free = newGasProber(j.most, all, func(gas uint64) (effects, error) {
-		j.s.message.Gas = gas
-		result, err := j.s.run(ctx)
-		if err != nil || !new(effectsOf(result)).hasDone(&all) { // it would not count, so it needs no slow run
+	j.steered = newGasProber(j.most, j.most/2, all, func(gas uint64) (effects, error) { return j.steer(ctx, j.path.Scaled(gas, j.most)) })
+	j.plain = newGasProber(j.most, j.most/diceSpan, j.wanted, func(gas uint64) (effects, error) { return j.run(ctx, gas) })
+	j.free = newGasProber(j.most, j.most/diceSpan, all, func(gas uint64) (effects, error) {
+		if got, err := j.run(ctx, gas); err != nil || !got.hasDone(&all) { // it would not count, so it needs no slow run
 			return effects{}, err
 		}
 		return j.trace(ctx, gas, func() *tracing.Hooks { return nil })
 	})
 	return nil
+}
+
+func (j *gasJudge) run(ctx context.Context, gas uint64) (effects, error) {
+	j.s.message.Gas = gas
+	result, err := j.s.run(ctx)
+	if err != nil {
+		return effects{}, err
+	}
+	return effectsOf(result), nil
 }
 
 // steer runs with the most gas and on its path, but tells the contracts the gas of another run. A run that leaves the path counts as failed.
