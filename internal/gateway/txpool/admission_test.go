@@ -202,6 +202,34 @@ func TestASendersBoundHoldsThoughItsSignaturesAreCheckedLate(t *testing.T) {
 	}
 }
 
+func TestASendersBoundHoldsThoughItsFurthestNoncesComeFirst(t *testing.T) {
+	const half = txpool.MaxSenderJobs/2 + 50
+	n := start(t, setup{})
+	g, a := n.gateways[0], n.newAccount()
+	n.down[1], n.perGas = true, 0
+	for _, first := range []uint64{half, 0} {
+		for i := range uint64(half) {
+			g.take(a.call(first+i, addressIn(1, "idle"), nil))
+		}
+		n.pass(shedWithin)
+	}
+	if waiting := g.Status().Jobs; waiting != txpool.MaxSenderJobs {
+		t.Errorf("%d wait, not %d", waiting, txpool.MaxSenderJobs)
+	}
+}
+
+func TestASendersBoundCountsTransactionsAndNotTheNoncesBetweenThem(t *testing.T) {
+	n := start(t, setup{})
+	g, a := n.gateways[0], n.newAccount()
+	n.down[1] = true
+	for _, nonce := range []uint64{0, txpool.MaxSenderJobs} {
+		g.take(a.call(nonce, addressIn(1, "idle"), nil))
+	}
+	if n.pass(shedWithin); g.Status().Jobs != 2 {
+		t.Errorf("%d of 2 wait", g.Status().Jobs)
+	}
+}
+
 func TestManyClientsSharesOfTheRoomEndSomewhere(t *testing.T) {
 	n := start(t, setup{waiting: 10})
 	n.down[1] = true

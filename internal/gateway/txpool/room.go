@@ -211,7 +211,7 @@ func (p *Pool) keepOrShed(j *job) {
 		p.lookAgainLater(j)
 		return
 	case j.isBeyondSendersBound():
-		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
+		p.refuse(j, j.tooMany())
 		return
 	case r.staying.admits(c.footprint.staying):
 	case p.awaitsRival(j):
@@ -238,10 +238,25 @@ func (p *Pool) keepOrShed(j *job) {
 	r.setSpare(j, 0)
 	r.backlog++
 	j.noteDisplaceable()
+	p.displaceBeyondSendersBound(j)
+}
+
+func (j *job) tooMany() *protocol.Refusal {
+	return &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true}
 }
 
 func (j *job) isBeyondSendersBound() bool {
-	return j.sender != nil && j.tx.Nonce-j.sender.first().tx.Nonce >= maxSenderJobs
+	return j.sender != nil && len(j.sender.jobs.Between(0, j.tx.Nonce)) >= maxSenderJobs
+}
+
+// displaceBeyondSendersBound refuses the sender's furthest nonce in the backlog, if lower ones that came later have put it beyond the bound.
+func (p *Pool) displaceBeyondSendersBound(j *job) {
+	if j.sender == nil || len(j.sender.jobs.From(0)) <= maxSenderJobs {
+		return
+	}
+	if later := j.sender.furthestBehind(j); later != nil && later.isBeyondSendersBound() {
+		p.displace(later, later.tooMany())
+	}
 }
 
 // applySendersBound follows the check of a job's signature. It takes back room that was given while the sender was unknown.
@@ -274,11 +289,15 @@ func (p *Pool) displaceLaterNonces(j *job) bool {
 			return false
 		}
 		needed -= later.footprint.staying
-		r.leaveBacklog(later)
-		p.refuse(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
-		p.lookAgainLater(later) // it goes on if the log turns out to have its nonce
+		p.displace(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
 	}
 	return true
+}
+
+func (p *Pool) displace(j *job, refusal *protocol.Refusal) {
+	p.room.leaveBacklog(j)
+	p.refuse(j, refusal)
+	p.lookAgainLater(j) // it goes on if the log turns out to have its nonce
 }
 
 // furthestBehind returns the last job of the same client that waits in the backlog for this one's nonce and can be refused, or nil.
