@@ -11,7 +11,7 @@ A damaged archive took a copy only from one that began at position 0.
 
 ## Fix
 It takes one that begins no later than its own, as it already did when catching up. The advice names its condition. This costs nothing.
-A store that does not open at all still needs a twin that begins at 0, since nobody knows where its own past began. Its operator can empty it.
+A store that does not open at all can't say where its own past began: see [bug 524](bug-524-a-last-store-that-did-not-open.md).
 
 ## Test
 `TestADamagedArchiveHostCopiesATwinThatBeginsAsLate` fails without the fix, on real processes.

@@ -59,9 +59,10 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		Uncompacted:  lastTry || h.uncompactable,
 	})
 	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
-	h.retrying = errors.Is(err, store.ErrCorrupt) && !(&replica{host: h}).canReplaceUnopened(ctx)
+	unread := sector.IsBad(err)
+	h.retrying = errors.Is(err, store.ErrCorrupt) && !(&replica{host: h}).canReplaceUnopened(ctx, lastTry && !unread)
 	if h.retrying {
-		if !sector.IsBad(err) {
+		if !unread {
 			h.damage = err
 		}
 		return fmt.Errorf("%w: %v", errLastCopy, err)

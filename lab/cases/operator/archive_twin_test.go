@@ -3,6 +3,7 @@
 package operator_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,12 +22,28 @@ func TestAnArchiveHostCopiesOneThatBeganFromABackup(t *testing.T) {
 }
 
 func TestADamagedArchiveHostCopiesATwinThatBeginsAsLate(t *testing.T) {
+	damageALateArchive(t, (*network).flipIdleCode)
+}
+
+func TestAnArchiveHostWhoseStoreDoesNotOpenCopiesItsTwin(t *testing.T) {
+	damageALateArchive(t, func(_ *network, dir string) {
+		tables, err := filepath.Glob(filepath.Join(dir, "state", "*.sst"))
+		for _, table := range tables {
+			err = errors.Join(err, os.Remove(table))
+		}
+		if err != nil || len(tables) == 0 {
+			t.Fatalf("setting up: %d tables, %v", len(tables), err)
+		}
+	})
+}
+
+func damageALateArchive(t *testing.T, damage func(n *network, dir string)) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
 	n.deployIdleCode()
 	n.addLateArchives(t)
 	dir := launch.NodeFolder(n.Dir, "archive-0")
 	n.Do(launch.Kill, "archive-0")
-	n.flipIdleCode(dir)
+	damage(n, dir)
 	n.Do(launch.Start, "archive-0")
 	n.Until("it has replaced its store", func() bool {
 		_, err := os.Stat(filepath.Join(dir, "state.aside"))
