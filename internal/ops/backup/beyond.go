@@ -10,8 +10,14 @@ import (
 
 // A series is all of a log's unsealed batches in one store.
 type series struct {
-	log, firstSeq uint64
-	last          entry.Position
+	log     uint64
+	batches []*entry.Batch
+}
+
+// breaksOff returns how far a run of batches reaches, if it has entries after a head but lacks the next batch.
+func breaksOff(run []*entry.Batch, head protocol.Head) (last entry.Position, _ bool) {
+	next, last := slices.IndexFunc(run, func(b *entry.Batch) bool { return b.Seq > head.Seq }), run[len(run)-1].Last
+	return last, next >= 0 && run[next].Seq > head.Seq+1 && last > head.Position
 }
 
 // checkBeyond fails if something that is damaged or incomplete shows that the log went on after a head.
@@ -24,15 +30,14 @@ func (p *plan) checkBeyond(head protocol.Head) error {
 		}
 	}
 	for _, run := range p.unsealed {
-		next := slices.IndexFunc(run, func(b *entry.Batch) bool { return b.Seq > head.Seq })
-		hasHole := next > 0 && run[next-1].Seq == head.Seq && run[next].Seq > head.Seq+1
-		if last := run[len(run)-1].Last; hasHole && last > head.Position {
+		hasHead := slices.ContainsFunc(run, func(b *entry.Batch) bool { return b.Seq == head.Seq })
+		if last, isBroken := breaksOff(run, head); isBroken && hasHead {
 			return unsealedBeyond(head, last, "some are missing")
 		}
 	}
 	for _, s := range p.fromSealed {
-		if s.log == p.base.Log && s.firstSeq > head.Seq+1 && s.last > head.Position {
-			return unsealedBeyond(head, s.last, "some are missing")
+		if last, isBroken := breaksOff(s.batches, head); isBroken && s.log == p.base.Log {
+			return unsealedBeyond(head, last, "some are missing")
 		}
 	}
 	for _, seen := range p.pastDamage {

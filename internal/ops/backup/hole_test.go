@@ -24,3 +24,13 @@ func TestARecoveryDoesNotEndAtAHoleInTheUnsealedBatches(t *testing.T) {
 		}
 	}
 }
+
+// Another survivor has brought the recovery that far.
+func TestARecoveryDoesNotEndInsideAHoleOfHistorysOwnBatches(t *testing.T) {
+	p := &plan{recovery: &recovery{fromSealed: []series{{batches: []*entry.Batch{{Seq: 5, Last: 3}, {Seq: 9, Last: 7}}}}}}
+	for seq, refuses := range map[uint64]bool{6: true, 7: true, 8: false, 9: false} {
+		if err := p.checkBeyond(protocol.Head{Seq: seq, Position: 4}); errors.Is(err, errUnreachable) != refuses {
+			t.Errorf("after batch %d: got %v", seq, err)
+		}
+	}
+}

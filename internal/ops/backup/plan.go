@@ -147,7 +147,7 @@ func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entr
 		if len(run) > 0 {
 			runs = append(runs, run)
 			if isCopy := i >= len(r.stores) || i == 0 && r.copiesHistory(); !isCopy {
-				r.fromSealed = append(r.fromSealed, series{log, run[0].Seq, run[len(run)-1].Last})
+				r.fromSealed = append(r.fromSealed, series{log, run})
 			}
 		}
 	}
