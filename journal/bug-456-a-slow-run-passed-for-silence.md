@@ -26,5 +26,6 @@ An earlier form of this looped until a test had taken 83 GB.
 
 **Tests.** `TestASlowCallInTheLaneHoldsUpNoOtherBusyContract` fails without the fix. A case like the tester's ran on real processes, once with each build, on three cores that were busy with other work.
 An unrelated mint waited for up to 337 ms without the fix, and 60 ms with it. With only 50 mints a second, at one gateway, the builds did not differ. A run under the race detector reported nothing, but had no scout. The tester's own script was not run again.
+A second reader ran 543 heavy runs and 2 scouts of the pool's tests on goroutines of their own, under the race detector, which reported nothing.
 
 **Cost.** A heavy run waits for a step of the loop at each key that the lane has, and that its last run did not read. The writers of its keys wait meanwhile. Not measured.

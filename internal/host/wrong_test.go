@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
@@ -19,12 +20,11 @@ import (
 	"weft.dev/weft/lab/known"
 )
 
-// The host has stored a wrong result, under a right checksum. While its replicas are away nothing can show that, and the group must go on without them.
+// The host has stored a wrong result, under a right checksum. It starts while its replicas are away, and the load goes on.
 func TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack(t *testing.T) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
-	r.Rest() // what the host answers while it is alone may be wrong: that is the limit
 	r.Stop(second)
 	r.Stop(third)
 	r.StartHost(first)
@@ -168,6 +168,27 @@ func expectNoWrongValueAlone(t *testing.T, start func(r *hosttest.Rig, planted e
 		}
 		return err == nil
 	})
+}
+
+func TestAHostThatHasComputedWronglyGivesNoWitness(t *testing.T) {
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	unused := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
+	inStore(t, r, first, func(s *store.Store) {
+		p, _ := s.Position()
+		wrong := &entry.Outcome{Verdict: entry.Committed, Changes: []entry.Change{{Key: unused, After: common.Hash{0xba, 0xd}}}}
+		noError(t, s.Apply([]protocol.Result{{Record: protocol.Record{Position: p + 1}, Outcome: wrong}}, p+1))
+	})
+	r.Stop(second)
+	r.Stop(third)
+	r.StartHost(first)
+	request := &protocol.WitnessRequest{Wants: []protocol.Want{{Key: unused}}}
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(time.Millisecond) {
+		reply, err := protocol.Witness.Call(t.Context(), r.Operator.Member(first).Peer, request)
+		if err == nil && reply.Witnesses[0].Value != (common.Hash{}) {
+			t.Fatalf("it gives %v for a slot that nothing writes", reply.Witnesses[0].Value)
+		}
+	}
 }
 
 func TestALoneHostThatRepeatsItsFaultGivesNoWrongValue(t *testing.T) {
