@@ -14,3 +14,14 @@ Once the log has passed such a setting, a node that starts can't tell it from a 
 
 ## Tests
 `TestARecoveryGivesUpAndVouchesForNoBlockOfTheNewLog` and `TestNoSettingGivesUpBlocksThatTheLogDoesNotHaveYet` fail without the fix. The tester's case passes.
+
+## The second fix: a recovery may end before its ledger
+Later the tester's case stopped at `weft recover --until-gap`. The backup's ledger had passed the damaged segment, and the operator was told to delete it by hand.
+
+With `--until-gap`, a recovery now makes the ledger again from the genesis, and reports the old one's position as what the lost log had reached. It renames that ledger for the old log, so the new log passes it over, and a repeated recovery with more survivors still finds it.
+Without the flag it refuses, since that ledger may be the only sign of a loss.
+
+`TestARecoveryMayEndBeforeItsLedger` fails without the fix.
+
+A second reader saw that the first form of this fix, after a drop, laid a surviving sequencer's nonces over the ledger that it had given up. A sender whose first transaction was lost then kept its nonce.
+`TestALedgerBeyondTheEndAddsNoNonceToASurvivors` shows that.

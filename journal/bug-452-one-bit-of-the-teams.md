@@ -24,9 +24,19 @@ An earlier release wrote each file once. That holds for [the identity](bug-420-a
 `TestAnEarlierReleasesBackupOutlivesADamagedSmallFile`, `TestAFlippedBitInAnOnlyCopyIsMendedByItsChecksum`, `TestAFlippedBitInTheOnlyClusterFileIsReadPast` and `TestLostTeamsAreMadeAgainFromAllOfHistory` fail without the fix. It costs nothing unless a file is damaged.
 On backups that each earlier release's binary had made, a flipped bit in `teams` or `cluster.json` stopped the recovery before the fix, and not after. The search of a cluster file of 9 kB took about 7 s on three busy cores.
 
+## The third fix: ledgers, snapshots and ports
+- **The ledger** is searched as the teams are, but only if neither history nor a survivor can stand in for it.
+- **A snapshot** without parity that mends it is searched by Pebble's own checksums (`database/flipped.go`). The check of a table ends at the damaged block, so only that block's bits are tried. That is done to a copy, which must then pass all checks.
+- **A port.** A tester's flipped bit gave a node one port twice, and several bits made that file valid. The tie now goes to the file in which every node has two ports in a row, as `weft init` lays them out.
+
+`TestAFlippedBitInTheOnlyLedgerIsMendedByItsChecksum`, `TestAFlippedBitInASnapshotWithoutParityIsMendedByItsChecksum` and `TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast` fail without the fix.
+`TestAFlippedBitInAnyByteIsSetRight` flips a bit in each byte of a table, a blob file and a catalog. The fix costs nothing unless a file is damaged.
+
 ## Still open
 If more of an only copy is gone, and history can't make it again, nothing holds those bytes, so no fix is possible. `TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop` is expected to fail.
+Nor can code choose between two valid cluster files that are both laid out by hand: no checksum covers the nodes.
 
-A tester flipped a bit of a port in the cluster file. Several bits make that file valid, so the recovery stops, and names the place to edit.
+A checksum of 32 bits vouches for a mended bit only in a small file. Worse damage looks like one of n bits with odds of up to n in 2³², and a wrong nonce or value is worse than a stop. So a table's block is searched only up to 128 KiB, where that is 1 in 4,096.
 
-The search takes only files of up to 64 KiB. Gzip's checksum is of the plain text, so each try inflates the file, and the time grows with the square of its size. It was not tried on the ledger, which has all code, nor on snapshots.
+**One fix is not built:** a ledger or teams of over 64 KiB. Gzip's checksum is of the plain text, so each try inflates the file, and the time grows with the square of its size.
+A decoder of our own could try each bit only until the codes fall into step again, and work out its effect on the checksum from there. By those odds, that would serve files of up to about 1 MiB.

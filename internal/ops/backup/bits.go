@@ -12,14 +12,14 @@ import (
 	"weft.dev/weft/internal/platform/database"
 )
 
-// Earlier releases wrote no spares. A small file of theirs that has one flipped bit is mended by trying every bit.
+// Earlier releases wrote no spares. A file of theirs that has one flipped bit is mended by trying every bit.
 
 // mostSearchedBytes bounds that search, whose time grows with the square of the size.
 const mostSearchedBytes = 64 << 10
 
 // unflip returns what a damaged file holds with one bit changed so that decode takes it, and those bytes.
-// The bytes are nil if there is no such bit, or if two such bits give different values.
-func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error)) (value T, mended []byte) {
+// The bytes are nil if there is no such bit, or if two such bits give different values. isLikely, unless it is nil, breaks such a tie.
+func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error), isLikely func(T) bool) (value T, mended []byte) {
 	var data []byte
 	err := f.read(func(r io.Reader) (err error) {
 		data, err = io.ReadAll(io.LimitReader(r, mostSearchedBytes+1))
@@ -52,6 +52,9 @@ func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error)
 	workers.Wait()
 	all := slices.Concat(found...)
 	differs := func(c candidate) bool { return !reflect.DeepEqual(c.value, all[0].value) }
+	if isLikely != nil && slices.ContainsFunc(all, differs) {
+		all = slices.DeleteFunc(all, func(c candidate) bool { return !isLikely(c.value) })
+	}
 	if len(all) == 0 || ctx.Err() != nil || slices.ContainsFunc(all, differs) {
 		return value, nil
 	}
@@ -63,18 +66,37 @@ func (b *Backup) mendTeams(ctx context.Context) error {
 	if _, err := b.loadTeams(); err == nil {
 		return nil
 	}
-	file := b.root().in(teamsFile)
-	b.Log.Warn("the backup's teams can't be read, so each bit is tried; that may take minutes", "file", file.path)
-	_, mended := unflip(ctx, file, func(data []byte) (teams savedTeams, err error) {
-		err = decodeChecked(bytes.NewReader(data), &teams)
-		return teams, err
-	})
+	_, err := mendChecked[savedTeams](ctx, b, b.root().in(teamsFile))
+	return err
+}
+
+// mendChecked reports whether it has set a bit right in a checked file that holds a T.
+func mendChecked[T any](ctx context.Context, b *Backup, file folder) (bool, error) {
+	if !file.exists() || file.readChecked(new(T)) == nil {
+		return false, nil
+	}
+	b.Log.Warn("a file can't be read, so each bit is tried; that may take minutes", "file", file.path)
+	_, mended := unflip(ctx, file, func(data []byte) (value T, err error) {
+		err = decodeChecked(bytes.NewReader(data), &value)
+		return value, err
+	}, nil)
 	if mended == nil {
-		return ctx.Err()
+		return false, ctx.Err()
 	}
 	b.Log.Info("mending a flipped bit", "file", file.path)
-	return file.write(func(w io.Writer) error {
+	return true, file.write(func(w io.Writer) error {
 		_, err := w.Write(mended)
 		return err
 	})
+}
+
+// copyUnflipped fails unless it makes a whole copy of a damaged snapshot, with at most one bit of each table set right.
+func (f folder) copyUnflipped(ctx context.Context, to folder) error {
+	if err := f.copyTo(to); err != nil {
+		return err
+	}
+	if err := database.Unflip(ctx, to.fs, to.path); err != nil {
+		return err
+	}
+	return readThrough(ctx, to)
 }

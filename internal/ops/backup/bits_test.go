@@ -2,9 +2,11 @@ package backup_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 	"testing"
 
@@ -100,4 +102,48 @@ func TestAFlippedBitInTheOnlyClusterFileIsReadPast(t *testing.T) {
 		}
 		damageOnlyCopy(t, b, cluster.FileName, func(data []byte) { copy(data, whole) })
 	}
+}
+
+// Several bits make that file valid, but only one gives the ports that "weft init" lays out.
+func TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	b.FS, b.Dir = vfs.Default, t.TempDir()
+	r.Run(10)
+	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
+	r.Check()
+	want, err := backup.Open(b.Dir, b.Log)
+	mustSucceed(t, err)
+	for i := range want.Cluster.Nodes {
+		n := &want.Cluster.Nodes[i]
+		n.Addr, n.Ops = fmt.Sprint("127.0.0.9:", 3000+2*i), fmt.Sprint("127.0.0.9:", 3001+2*i)
+	}
+	laidOut, err := json.Marshal(want.Cluster)
+	mustSucceed(t, errors.Join(err, os.WriteFile(want.ClusterFile, laidOut, 0o600)))
+	damageOnlyCopy(t, b, cluster.FileName, func(data []byte) { data[bytes.Index(data, []byte(`:3000"`))+4] ^= 1 })
+	got, err := backup.Open(b.Dir, b.Log)
+	if mustSucceed(t, err); !reflect.DeepEqual(got.Cluster.Nodes, want.Cluster.Nodes) {
+		t.Errorf("the nodes are %v", got.Cluster.Nodes)
+	}
+}
+
+func TestAFlippedBitInTheOnlyLedgerIsMendedByItsChecksum(t *testing.T) {
+	r, b := afterADrop(t)
+	recoverTeams(t, r, b, flipMiddle, "ledger")
+}
+
+func TestAFlippedBitInASnapshotWithoutParityIsMendedByItsChecksum(t *testing.T) {
+	r, b := afterADrop(t)
+	backUp(t, r, b)
+	wipeAll(r)
+	for group, file := range map[string]string{"/group-0-": ".sst", "/group-1-": "/MANIFEST"} {
+		snapshot := pathWith(t, b, b.Dir, group)
+		mustSucceed(t, b.FS.RemoveAll(snapshot+"/parity")) // which no earlier release wrote
+		damageFile(t, b.FS, pathWith(t, b, snapshot, file), flipMiddle)
+	}
+	recovery, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
+	bringBack(t, r, b)
+	checkSums(t, r, recovery.Position)
 }

@@ -5,7 +5,7 @@
 //	log-5577        that log's mark, which gives away a mixture of copies from before and after a recovery
 //	group-7-81234   group 7's store as of position 81234, with its parity
 //	ledger          nonces, code and placements as of the end of some segment: see package ledger
-//	ledger-5577     a ledger that the recovery which made that log has taken from a surviving sequencer
+//	ledger-5577     a ledger of only that log: a surviving sequencer's, or one beyond where a recovery has ended it
 //	cluster.json    the cluster file, with the nodes that the network had lately
 //	groups          each host's group again, with a checksum
 //	store-inside    history's store lies inside the network's own folder

@@ -100,7 +100,7 @@ func (b *Backup) identity() (id identity, _ error) {
 	}
 	if err := stored.readEither(func(f folder) (err error) { id, err = f.readIdentity(); return err }); err != nil {
 		var mended []byte
-		id, mended = unflip(context.Background(), stored, func(data []byte) (identity, error) { return decodeIdentity(bytes.NewReader(data)) })
+		id, mended = unflip(context.Background(), stored, func(data []byte) (identity, error) { return decodeIdentity(bytes.NewReader(data)) }, nil)
 		if mended == nil {
 			return id, err
 		}

@@ -18,6 +18,7 @@ const (
 	ledgerFile = "ledger"
 	// rescuedPrefix and a recovered log's name make a file with the ledger that the recovery has taken from a survivor.
 	// It can't replace ledgerFile, since its last block is only that log's, and the recovery may be repeated.
+	// A ledger beyond a recovery's end gets the old log's name in the same way.
 	rescuedPrefix = "ledger-"
 	// saveProgressEvery bounds the work that is lost if the first reading of a long history is interrupted.
 	saveProgressEvery = time.Minute

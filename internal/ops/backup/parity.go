@@ -67,7 +67,7 @@ func (k *keeper) renewParity(ctx context.Context, snapshot folder) error {
 	return errors.Join(snapshot.parityFolder().make(), from.moveTo(to), from.spareIndex().moveTo(to.spareIndex()))
 }
 
-// copyMended makes a copy of a damaged snapshot with its parity, and reports whether the copy is whole.
+// copyMended makes a copy of a damaged snapshot with its parity or else by its checksums, and reports whether the copy is whole.
 func (b *Backup) copyMended(ctx context.Context, snapshot, to folder) (bool, error) {
 	if err := errors.Join(to.remove(), to.make()); err != nil {
 		return false, err
@@ -77,11 +77,15 @@ func (b *Backup) copyMended(ctx context.Context, snapshot, to folder) (bool, err
 		err = readThrough(ctx, to)
 	}
 	if isDamagedSnapshot(ctx, err) {
+		b.Log.Warn("a snapshot has no parity that mends it, so it is searched for flipped bits", "folder", snapshot.path, "error", err)
+		err = snapshot.copyUnflipped(ctx, to)
+	}
+	if isDamagedSnapshot(ctx, err) {
 		b.Log.Warn("a snapshot can't be mended", "folder", snapshot.path, "error", err)
 		return false, nil
 	}
 	if err == nil {
-		b.Log.Info("a snapshot's parity has made up for its damage", "folder", snapshot.path)
+		b.Log.Info("a snapshot's damage is mended", "folder", snapshot.path)
 	}
 	return err == nil, err
 }

@@ -35,6 +35,8 @@ type plan struct {
 	saved         *ledger.Ledger   // the backup's
 	ledger        *ledger.Ledger   // at the end of sealed
 	rescued       *ledger.Ledger   // a survivor's, at the end of sealed, if history does not lead there from saved
+	// fromGenesis says that saved is the genesis's, since the backup's is beyond the end.
+	fromGenesis bool
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
 	// snapshots says of each that has been read whether a restore gets a whole copy of it.
@@ -92,7 +94,7 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 		return nil, errors.New("history has no block yet, so there is nothing to recover")
 	}
 	if p.ledger = p.rescued; p.ledger == nil {
-		p.ledger = r.loadLedger(base)
+		p.ledger = p.copyOfSaved()
 	}
 	if err := r.advanceLedger(ctx, p.ledger, p.sealed, p.all, nil); err != nil {
 		return nil, err

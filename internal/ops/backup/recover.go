@@ -48,7 +48,7 @@ type Recovery struct {
 	Unfinished int
 	// TeamsTime is when the teams were as the recovery has them.
 	TeamsTime time.Time
-	// Known is the furthest position of any snapshot, index or survivor. If that is beyond Position, something is certainly lost.
+	// Known is the furthest position of any snapshot, index, ledger or survivor. If that is beyond Position, something is certainly lost.
 	Known entry.Position
 	// Logs counts the relays and sequencers whose folders were given.
 	Logs int
@@ -113,6 +113,9 @@ type recovery struct {
 	overruled   []entry.Position // by any of its plans
 	unchecked   entry.Position   // the first that any of them has sealed on its own word
 	doubtful    entry.Position   // from which on hosts may have computed with wrong values
+
+	ledgerReached  entry.Position // by a ledger that any of its plans has given up
+	ledgerSearched bool           // for a flipped bit
 
 	pastDamage []protocol.Proof // how far each series of unsealed batches goes that has a damaged object
 	fromSealed []series         // that history itself has saved. It deletes a batch only once that is sealed, whereas a backup's segments may trail
@@ -403,6 +406,9 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if err := p.markVersion(); err != nil {
 		return nil, err
 	}
+	if err := p.setLedgerAside(); err != nil {
+		return nil, err
+	}
 	if p.rescued != nil {
 		if err := p.root().numbered(rescuedPrefix, p.newLog).writeCheckedTwice(p.rescued); err != nil {
 			return nil, err
@@ -424,7 +430,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	for _, o := range p.all.inUse() {
 		r.Known = max(r.Known, o.ref.Last)
 	}
-	r.Known, r.Logs = max(r.Known, p.reached[p.base.Log], p.reached[former.Log]), len(p.survivors)
+	r.Known, r.Logs = max(r.Known, p.ledgerReached, p.reached[p.base.Log], p.reached[former.Log]), len(p.survivors)
 	for _, run := range p.unsealed {
 		r.Known = max(r.Known, run[len(run)-1].Last)
 	}

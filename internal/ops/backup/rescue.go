@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,9 +17,17 @@ import (
 
 // This file takes the ledger from a surviving sequencer, if history has lost or dropped what follows the backup's own.
 
-// findLedger makes sure that history leads to its end from the backup's ledger, or else from a survivor's.
+// findLedger makes sure that history leads to its end from the backup's ledger, or else from a survivor's. At last it looks for a flipped bit in the backup's.
 func (p *plan) findLedger(ctx context.Context) error {
 	p.rescued = nil
+	if p.saved.Head.Block > p.certain.LastBlock {
+		if !p.UntilGap {
+			return fmt.Errorf("%w; or %s", checkLedger(p.sealed, p.saved, p.certain), giveUpAdvice)
+		}
+		p.Log.Warn("going without the backup's ledger, which is beyond history's end", "block", p.saved.Head.Block, "position", p.saved.Head.Position)
+		p.ledgerReached = max(p.ledgerReached, p.saved.Head.Position)
+		p.saved, p.fromGenesis = ledger.New(p.Cluster), true
+	}
 	err := checkLedger(p.sealed, p.saved, p.certain)
 	if _, isGap := errors.AsType[*gapError](err); !isGap {
 		return err
@@ -34,7 +43,39 @@ func (p *plan) findLedger(ctx context.Context) error {
 		}
 		p.Log.Warn("can't take the nonces from a survivor", "survivor", r, "error", failure)
 	}
-	return err
+	if p.ledgerSearched || p.saved.Head.Block > 0 {
+		return err
+	}
+	p.ledgerSearched = true
+	if mended, failure := mendChecked[ledger.Ledger](ctx, p.Backup, p.root().in(ledgerFile)); !mended || failure != nil {
+		return cmp.Or(failure, err)
+	}
+	p.saved, p.fromGenesis = p.loadLedger(p.base), false
+	return p.findLedger(ctx)
+}
+
+// copyOfSaved returns a ledger to go on from. One beyond the end would have the nonces of transactions that are lost.
+func (p *plan) copyOfSaved() *ledger.Ledger {
+	if p.fromGenesis {
+		return ledger.New(p.Cluster)
+	}
+	return p.loadLedger(p.base)
+}
+
+// setLedgerAside names a ledger for the old log if it is beyond that one's end. So the new log passes it over, and a repeated recovery finds it.
+func (p *plan) setLedgerAside() error {
+	file, aside := p.root().in(ledgerFile), p.root().numbered(rescuedPrefix, p.base.Log)
+	if !p.fromGenesis {
+		return nil
+	}
+	l := p.readLedger(file)
+	if l.Head.Block <= p.certain.LastBlock { // the one beyond has such a name already
+		return nil
+	}
+	if err := aside.writeCheckedTwice(l); err != nil {
+		return err
+	}
+	return errors.Join(file.remove(), file.spare().remove()) // saving the teams syncs that, before the identity changes
 }
 
 // withLedger returns the sequencers among them, the furthest first.
@@ -56,7 +97,7 @@ func (p *plan) rescueLedger(ctx context.Context, r *remnant) (*ledger.Ledger, er
 	if differs, err := contradictsBatch(ctx, p.sealed, left.Head.Proof()); differs || err != nil {
 		return nil, cmp.Or(err, entry.ErrFork)
 	}
-	l := p.loadLedger(p.base)
+	l := p.copyOfSaved()
 	l.Code = p.knownCode()
 	for _, account := range left.Table.Nonces {
 		l.Nonces[account.Address] = account.Nonce

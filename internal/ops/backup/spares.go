@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -153,11 +155,20 @@ func openUnflipped(dir string, log *slog.Logger) *Backup {
 			err = errors.New("it is that of another network")
 		}
 		return file, err
-	})
+	}, hasPairedPorts)
 	if b.Cluster == nil {
 		return nil
 	}
 	return b
+}
+
+// hasPairedPorts reports whether each node has two ports in a row, as "weft init" gives them out.
+func hasPairedPorts(file *cluster.File) bool {
+	return !slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool {
+		machine, digits, _ := net.SplitHostPort(n.Addr) // the file is valid
+		port, _ := strconv.Atoi(digits)
+		return n.Ops != net.JoinHostPort(machine, strconv.Itoa(port+1))
+	})
 }
 
 func haveSameBytes(a, b string) bool {

@@ -25,6 +25,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 func mustSucceed(t *testing.T, err error) {
@@ -104,9 +105,14 @@ func checkSums(t *testing.T, r *hosttest.Rig, at entry.Position) {
 		counted += read.Values[0].Big().Uint64()
 	}
 	for _, sender := range r.Senders() {
-		reply, err := protocol.Sender.Call(t.Context(), operator.Relays()[0].Peer, &protocol.SenderRequest{Address: sender, At: at})
-		mustSucceed(t, err)
-		relayed += reply.Nonce
+		r.Until("the relay is ready", func() bool { // its disk may be behind
+			reply, err := protocol.Sender.Call(t.Context(), operator.Relays()[0].Peer, &protocol.SenderRequest{Address: sender, At: at})
+			if rpc.CodeOf(err) != rpc.NotReady {
+				mustSucceed(t, err)
+				relayed += reply.Nonce
+			}
+			return err == nil
+		})
 	}
 	nonces, err := protocol.Nonces.Call(t.Context(), r.Dial("gateway-0").WithRole(cluster.Sequencer)[0].Peer, &protocol.NoncesRequest{Senders: r.Senders()})
 	mustSucceed(t, err)

@@ -134,8 +134,13 @@ func isChunk(b []byte) bool {
 	if kind := b[6]; kind < wholeRecord || kind > lastChunk || chunkBytes(b) > len(b) {
 		return false
 	}
-	sum := crc32.Checksum(b[6:chunkBytes(b)], castagnoli)
-	return binary.LittleEndian.Uint32(b) == (sum>>15|sum<<17)+0xa282ead8 // as Pebble masks it
+	return binary.LittleEndian.Uint32(b) == maskedSum(b[6:chunkBytes(b)])
+}
+
+// maskedSum is the checksum that Pebble stores.
+func maskedSum(b []byte) uint32 {
+	sum := crc32.Checksum(b, castagnoli)
+	return (sum>>15 | sum<<17) + 0xa282ead8
 }
 
 // keptFolder chooses a folder for a database's files. It passes over those with a table that the database has lost since.

@@ -1,0 +1,72 @@
+package backup_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+func TestARecoveryMayEndBeforeItsLedger(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	r.Run(100)
+	backUp(t, r, b)
+	early := afterPowerLoss(b)
+	r.Run(100)
+	r.Check()
+	backUp(t, r, b)
+	survivor := objects.Folder(r.FS("history-0"), nodetest.Dir+"/"+history.OwnStore)
+	wipeAll(r)
+	mustSucceed(t, vfs.CopyAcrossFS(b.FS, "/backup/ledger", early.FS, "/backup/ledger")) // so that only the ledger tells of what is lost
+
+	_, err := early.Recover(t.Context(), nil)
+	mustFail(t, err, "ledger is of block")
+	var recovery *backup.Recovery
+	for range 2 {
+		recovery, err = early.RecoverWith(t.Context(), backup.RecoverOptions{UntilGap: true})
+		if mustSucceed(t, err); recovery.Position >= r.Last() || recovery.Known < r.Last() {
+			t.Fatalf("position %d had a receipt, and the recovery is %+v", r.Last(), recovery)
+		}
+	}
+	whole, err := afterPowerLoss(early).Recover(t.Context(), []objects.Store{survivor})
+	if mustSucceed(t, err); whole.Position < r.Last() {
+		t.Errorf("a survivor has position %d, but the recovery is %+v", r.Last(), whole)
+	}
+	bringBack(t, r, afterPowerLoss(early))
+	checkSums(t, r, recovery.Position)
+}
+
+func TestALedgerBeyondTheEndAddsNoNonceToASurvivors(t *testing.T) {
+	r, b := withBucket(t)
+	sealMore(t, r)
+	sealed := r.Last()
+	r.Until("the snapshots are after some segments", func() bool { backUp(t, r, b); return lastSnapshots(b) >= sealed })
+	awaitCompaction(t, r, b)
+	r.Stop("history-0")
+	r.Check()
+	logs := []backup.NodeFolder{{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}}
+	wipeAll(r)
+	dropByHand(t, b, lastSnapshots(b))
+	late := common.Address{1} // whose first transaction is lost
+	mustSucceed(t, b.ChangeLedger(func(l *ledger.Ledger) { l.Head.Block, l.Nonces[late] = 1_000_000, 1 }))
+
+	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs, UntilGap: true})
+	mustSucceed(t, err)
+	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
+	bringBack(t, r, afterPowerLoss(b))
+	checkSums(t, r, recovery.Position)
+	reply, err := protocol.Nonces.Call(t.Context(), r.Dial("gateway-0").WithRole(cluster.Sequencer)[0].Peer, &protocol.NoncesRequest{Senders: []common.Address{late}})
+	if mustSucceed(t, err); reply.Nonces[0].Next != 0 {
+		t.Errorf("the sender has the nonce %+v", reply.Nonces[0])
+	}
+}
