@@ -116,5 +116,14 @@ The audit costs as much processor time as those entries took to seal. A faulty n
 A reviewer read that a search audits only the records in which it finds an event. If a wrong record lacks the event, the search succeeds without it until the audit gets there.
 The audit stops at a gap, at damage, and at a record that it can't run, so that may be never. A record that can't be run is also given unchecked.
 
-`TestASearchDoesNotMissAnEventThatTheFirstReleaseLeftOut` is expected to fail. No fix has been tried.
-To refuse every search of unaudited records would fail honest networks' reads after an upgrade. A search could instead run the records of its range, a page at a time, and the audit could pass gaps.
+`TestASearchDoesNotMissAnEventThatTheFirstReleaseLeftOut` is expected to fail.
+To refuse every search of unaudited records would fail honest networks' reads after an upgrade.
+
+## An attempt that was left out
+A patch had a search run every unaudited record of its range, 0.2 s to a page, and had the audit note the stretches that it has passed, so that it goes on beyond a gap. A second reader left it out. These reasons come from reading, and none was measured.
+- **Lost code would make searches errors for ever.** An honest network may have dropped the block with a contract's code. If no node gives that, a run waits 15 s for it, and a gateway gives history 5 s. So every search across such a record would fail, where today only one that finds an event in it does.
+- The audit of a segment ended at that record, so each search would run the rest again, for ever.
+- Until the audit ends, a wide search of an honest first-release network would be only as fast as one core runs its entries. The note's new shape also began a finished audit anew.
+
+Its first form also made an error of each record that can't be run. Without the code, nothing tells a wrong record from a right one.
+A next try must remember which records can't be run, and needs a test of a network that has lost code in a drop.
