@@ -119,9 +119,22 @@ func (r *Rig) RefuseReplays() {
 	}
 }
 
+// KeepApart restarts a group's hosts so that they never reach each other again. Each must then run every entry itself, however slow it is.
+func (r *Rig) KeepApart(g entry.Group) {
+	r.t.Helper()
+	r.apart[g] = true
+	for _, m := range r.Operator.Hosts(g) {
+		r.Stop(m.Name)
+		r.StartHost(m.Name)
+		r.Ready(m.Name)
+	}
+}
+
 // CutOff ends for good a host's calls to a group.
-func (r *Rig) CutOff(name string, g entry.Group) {
-	for _, m := range r.envs[name].Network.Hosts(g) {
+func (r *Rig) CutOff(name string, g entry.Group) { cutOff(r.envs[name], g) }
+
+func cutOff(env *node.Env, g entry.Group) {
+	for _, m := range env.Network.Hosts(g) {
 		m.Peer.Close()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"net/http"
@@ -49,9 +50,10 @@ type Rig struct {
 	Operator *peers.Network
 	Counters []entry.Key // by the group that has it at first
 
-	t    *testing.T
-	envs map[string]*node.Env
-	rest func()
+	t     *testing.T
+	envs  map[string]*node.Env
+	rest  func()
+	apart map[entry.Group]bool // see KeepApart
 
 	mu      sync.Mutex
 	counted [][]entry.Position // by counter: the receipts that it counts
@@ -104,7 +106,7 @@ func start(t *testing.T, runSequencer node.Role, groups, empty, historyNodes, re
 	for _, edit := range edits {
 		edit(c.File)
 	}
-	r := &Rig{Cluster: c, Operator: c.Dial(certs.Operator), t: t, envs: map[string]*node.Env{}, counted: make([][]entry.Position, groups)}
+	r := &Rig{Cluster: c, Operator: c.Dial(certs.Operator), t: t, envs: map[string]*node.Env{}, apart: map[entry.Group]bool{}, counted: make([][]entry.Position, groups)}
 	for n := byte(0); len(r.Counters) < groups; n++ {
 		if address := (common.Address{0xc0, n}); int(placement.ByHash(address, groups)) == len(r.Counters) {
 			r.Counters = append(r.Counters, entry.Key{Address: address})
@@ -250,9 +252,13 @@ func (r *Rig) StartHost(name string) { r.startAs(name, host.Run) }
 
 // startAs runs a role once its node knows the log's name, as the program does.
 func (r *Rig) startAs(name string, role func(context.Context, *node.Env) error) {
+	apart := maps.Clone(r.apart)
 	r.envs[name] = r.Start(name, func(ctx context.Context, env *node.Env) error {
 		if err := env.AwaitLog(ctx); err != nil {
 			return err
+		}
+		if apart[env.Self.Group] {
+			cutOff(env, env.Self.Group)
 		}
 		return role(ctx, env)
 	})
