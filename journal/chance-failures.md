@@ -23,6 +23,13 @@ No limit, workload or seed has changed. All but the first failed only in runs of
 | `TestAReplacedOperatorIsRefused` | The leader changed while it added a team, and the resend got "exists already". The log knows a resend by its new key, and the test sent none | It sends a key, as the command does |
 | `TestRandomFaultsBesideTheAbuser` | A poll may end before a transaction whose events don't fit. If that is its block's first, the block's opening log is left to the next poll too, and the judge called that a skip | Opening logs may wait with the transaction that follows them. The next poll must still give them |
 
+Two more were found later:
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestEverySettlementIsComparedAndNoneDiffers` | A slow host turned to its replicas, and so dropped what it had yet to compare. The test excused that only if the host then took results, but it had caught up meanwhile. With a delay before storing and another before turning, it failed three runs of three | The replicas can't reach each other, so no host turns to another, and nothing is excused. It passes with those delays |
+| Any that the judge judges | The judge knew two true refusals of a send as "nothing is wrong with it": that of a stopping gateway (-32005, "the call did not run"), and that for a key that was revoked meanwhile | The first needs a fault at that gateway, and the second a revocation of that client's key. Clients repeat after the first, as the manual says. Like HTTP 503, it may also answer a resend. `TestARefusalForAStopOrARevocationMustBeTrue` fails without the change |
+
 ## A hunt for the next ones
 
 Running the tests again finds little, since each fails seldom. So the lighter slow tests, about 240, were run under three disturbances, with 9 to 16 networks on four or five cores:

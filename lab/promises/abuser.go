@@ -100,7 +100,7 @@ func (a *abuser) run(ctx context.Context, tx *workload.Tx, want ...ending) error
 		switch {
 		case answer.found():
 			return expect(map[string]ending{"0x1": succeeds, "0x0": runsAndFails}[answer.answer().Get("status").Str], nil, want...)
-		case isRefusal(answer) && answer.Error.Code != codeNonceGap && !answer.says("try again"):
+		case isRefusal(answer) && answer.Error.Code != codeNonceGap && !invitesRepeat(answer):
 			return expect(answer.Error.Message, nil, want...)
 		case !sleep(ctx, retryAfter):
 			return fmt.Errorf("it never ended: %v", answer)

@@ -155,6 +155,7 @@ func quotas(s *stage) {
 	if s.ctx.Err() != nil {
 		return
 	}
+	s.record.add(func() { s.record.Revoked = s.record.now() })
 	s.operate("X3", "a revocation", patience+protocol.Lease, func(ctx context.Context, operator *peers.Network) error {
 		_, err := teamadmin.Revoke(ctx, operator, tenant, []common.Hash{protocol.KeyDigest(key)})
 		return err
