@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"weft.dev/weft/lab/plant"
@@ -14,6 +17,8 @@ type plantedBug struct {
 	needs        string // a fault of the random scenario, or "abuser", or "hot-pool", or nothing
 	edits        []edit
 }
+
+func (b plantedBug) makesOthersWait() bool { return b.breaks == "P5" || b.breaks == "L10" }
 
 var planted = []plantedBug{
 	{"the log is acknowledged before it is synced", "O3", "blackout", []edit{
@@ -78,5 +83,14 @@ func TestEveryPlantedBugStillApplies(t *testing.T) {
 	plant.Apply(t, t.TempDir(), wrongRuns)
 	for _, bug := range planted {
 		plant.Apply(t, t.TempDir(), bug.edits)
+	}
+}
+
+func TestEveryPlantedBugHasASlowTest(t *testing.T) {
+	source := string(must(os.ReadFile("runs_test.go")))
+	for _, bug := range planted {
+		if call := fmt.Sprintf("catchUnder(t, %q)", bug.needs); bug.needs != "" && !bug.makesOthersWait() && !strings.Contains(source, call) {
+			t.Errorf("no test calls %s", call)
+		}
 	}
 }

@@ -127,7 +127,10 @@ func catch(t *testing.T, bug plantedBug) {
 	for seed := uint64(1); seed <= 6; seed++ {
 		sc := drawScenario(scenario{clients: clients{scale: 0.5}}, seed, 1, []string{bug.needs})
 		sc.script = func(s *stage) {
-			if script := scripts[bug.needs]; script != nil {
+			if bug.needs == "forget" { // a node with an old disk must help to elect a leader before the last one is back; one with an empty disk does not
+				s.copyDisks(s.role(cluster.Sequencer)...)
+				s.forget(0, 0.5, func() { s.leader(); s.rest(2) })
+			} else if script := scripts[bug.needs]; script != nil {
 				script(s)
 			}
 			for i := 0; bug.breaks == "L10" && i < 4; i++ { // one try fills a gateway to its last byte only about half the time
@@ -152,7 +155,7 @@ func catch(t *testing.T, bug plantedBug) {
 	t.Errorf("%s was not found broken", bug.breaks)
 }
 
-// catchAll catches some of the planted bugs. Those that give wrong answers need no cores of their own.
+// catchAll catches some of the planted bugs. Those that give wrong answers without a fault need no cores of their own.
 func catchAll(t *testing.T, sideBySide bool, fits func(plantedBug) bool) {
 	usual := patience
 	patience = 15 * time.Second // a network with a bug may never end its calls
@@ -169,17 +172,25 @@ func catchAll(t *testing.T, sideBySide bool, fits func(plantedBug) bool) {
 	}
 }
 
-func (b plantedBug) makesOthersWait() bool { return b.breaks == "P5" || b.breaks == "L10" }
-
 func TestPlantedWaits(t *testing.T) { catchAll(t, false, plantedBug.makesOthersWait) }
 
 func TestPlantedWrongAnswers(t *testing.T) {
 	catchAll(t, true, func(b plantedBug) bool { return !b.makesOthersWait() && b.needs == "" })
 }
 
-func TestPlantedWrongAnswersUnderFaults(t *testing.T) {
-	catchAll(t, true, func(b plantedBug) bool { return !b.makesOthersWait() && b.needs != "" })
+// catchUnder runs one network at a time. A fault is short, and shows no bug in nodes that have no core meanwhile.
+func catchUnder(t *testing.T, need string) {
+	catchAll(t, false, func(b plantedBug) bool { return !b.makesOthersWait() && b.needs == need })
 }
+
+func TestPlantedUnderBlackout(t *testing.T)      { catchUnder(t, "blackout") }
+func TestPlantedUnderGatewaysDeath(t *testing.T) { catchUnder(t, "gateway-void") }
+func TestPlantedUnderForgetting(t *testing.T)    { catchUnder(t, "forget") }
+func TestPlantedUnderOldDisk(t *testing.T)       { catchUnder(t, "stale-host") }
+func TestPlantedUnderDeadHistory(t *testing.T)   { catchUnder(t, "kill-writer") }
+func TestPlantedUnderAbsentStore(t *testing.T)   { catchUnder(t, "store-away") }
+func TestPlantedUnderHotPool(t *testing.T)       { catchUnder(t, "hot-pool") }
+func TestPlantedUnderAbuser(t *testing.T)        { catchUnder(t, "abuser") }
 
 // A gateway or lane whose runs are wrong is stopped, and a replica whose runs are wrong stops no gateway.
 func TestPlantedWrongRuns(t *testing.T) {
