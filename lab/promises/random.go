@@ -40,7 +40,10 @@ var (
 		"outage":     func(s *stage) { s.calm(); s.takeDown(s.r.IntN(groups), 0) },
 		"lone-entry": loneEntry, "move": moveAndReturn, "replace": replaceOne, "restore": restoreOne, "kill-writer": killWriter, "store-away": storeAway,
 		"gateway-void": gatewayVoid, "lane-in-flight": laneInFlight, "lane-backlog": laneBacklog,
-		"forget": func(s *stage) { s.copyDisks(s.role(cluster.Sequencer)...); s.forget(s.r.IntN(2), 0.5, func() { s.rest(2) }) },
+		"forget": func(s *stage) {
+			s.copyDisks(s.role(cluster.Sequencer)...)
+			s.forget(s.r.IntN(2), 0.5, func() { s.rest(2) })
+		},
 		"stale-host": func(s *stage) {
 			g := s.r.IntN(groups)
 			hosts := s.some(3, s.group(g))
