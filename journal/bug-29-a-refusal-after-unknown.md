@@ -129,6 +129,18 @@ A reply that named a refusal was malformed to the other, and counted as silence.
 The field has its old type again, and the ages are in a new field, which the older gateway skips. A refusal without an age counts as new, as it did before.
 `TestRefusedCopiesAreExchangedWithAGatewayThatKnowsNoAges` holds the old bytes. With an older gateway, a pause can still end a resend early with "unknown".
 
+## Two holes in a plain pause
+Two testers paused a gateway, sent it a transaction, and had another refuse the same bytes. The first copy ran, though nothing in the table above applied.
+
+- **A pause of 0.5 to 2 s.** The others wait 0.5 s, but a send counted as unread only after 2 s. So it asked nobody, and since the fix for resends it also kept an earlier copy alive.
+  A send now counts as unread for a second after any gap of over 0.5 s (`pauses.unread`, in `jsonrpc`). Filters still go by the longer pause.
+- **The gateway woke while the other was asking it.** Each said that it knew nothing, since each was still waiting for its own answer. A gateway now counts a copy as held, or as refused, from before it asks.
+
+`TestARequestThatIsReadAfterAStallMayBeAsOldAsThat`, `TestAGatewayOwnsUpToACopyThatItIsStillAskingAbout` and `TestAGatewayOwnsUpToARefusalThatItIsStillAskingAbout` fail without this.
+With a pause of 1.3 s on real processes, the copy had run in 6 tries of 6. It now ran in 1 of 36. That one was on overloaded cores, and its logs were not kept: an answer may have taken over 0.5 s.
+
+For a second after such a gap, sends take a round trip longer. A resend in that second gets "unknown" if another gateway has refused it since the gap began.
+
 ## Left to try
 A reviewer saw that a gateway could ask before it submits any unsent job that is older than 0.5 s, which would cover a cut that has healed. That was worked through, and not built, for lack of time.
 A job would hold its run and its credit with the lane while it asks, so one slow gateway might slow every other's backlog. That has not been measured.

@@ -60,7 +60,7 @@ type exchange struct {
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
 	now := time.Now()
 	arrived := s.pauses.arrival(now)
-	return &exchange{Server: s, name: name, from: from, socket: k, unread: now.Sub(arrived), endTurn: func() {}, pledges: pledges{pauses: &s.pauses, patience: s.api.Patience, arrived: arrived}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+	return &exchange{Server: s, name: name, from: from, socket: k, unread: s.pauses.unread(now), endTurn: func() {}, pledges: pledges{pauses: &s.pauses, patience: s.api.Patience, arrived: arrived}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // of gives the exchange a request from hold. The caller must release what is held.

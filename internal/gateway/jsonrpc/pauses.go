@@ -13,6 +13,8 @@ const (
 	// A longer gap between two pulses than shortestPause is a pause of the process. What was held back meanwhile reaches its sockets within afterPause. See Watch for what lies there longer.
 	shortestPause = 2 * time.Second
 	afterPause    = time.Second
+	// A gap of over shortestStall is at least a stall. Other gateways don't wait longer for this one: see txpool.CopiesWait.
+	shortestStall = 500 * time.Millisecond
 )
 
 // pauses knows how long a request may have lain in its socket while the gateway did not run.
@@ -20,6 +22,8 @@ type pauses struct {
 	mu           sync.Mutex
 	pulsed       time.Time // zero unless watch runs
 	began, ended time.Time // the last pause did. Those with less than afterPause between them are one
+	// The last stall began and ended then. Stalls are never joined, since a busy machine may have them without end.
+	stalled, resumed time.Time
 }
 
 func (p *pauses) watch(ctx context.Context) {
@@ -37,7 +41,26 @@ func (p *pauses) pulse(now time.Time) {
 	if p.isWaking(now) {
 		p.began, p.ended = p.unreadSince(p.pulsed), now
 	}
+	p.stalled, p.resumed = p.lastStall(now)
 	p.pulsed = now
+}
+
+func (p *pauses) lastStall(now time.Time) (began, ended time.Time) {
+	if !p.pulsed.IsZero() && now.Sub(p.pulsed) > shortestStall {
+		return p.pulsed, now
+	}
+	return p.stalled, p.resumed
+}
+
+// unread returns how long a request that is read now may have lain in its socket, through a pause or a stall.
+func (p *pauses) unread(now time.Time) time.Duration {
+	since := p.arrival(now)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if began, ended := p.lastStall(now); now.Sub(ended) < afterPause {
+		since = earlier(since, began)
+	}
+	return now.Sub(since)
 }
 
 func (p *pauses) isWaking(now time.Time) bool {

@@ -32,10 +32,35 @@ type copies struct {
 	refused *lru.Cache[common.Hash, time.Time]
 	// owing has the names of the gateways that have yet to answer a request. They are sent no other, so a silent one holds up only one round.
 	owing sync.Map
+	// Two gateways' questions may cross. So each counts what it is about to take or to refuse before it asks, and one at least hears of the other.
+	taking, refusing hashCounts
 
 	mu        sync.Mutex
 	questions []copyQuestion // the limit on sends in flight bounds them
 	isAsking  bool
+}
+
+// hashCounts are safe for concurrent use.
+type hashCounts struct {
+	mu     sync.Mutex
+	counts map[common.Hash]int
+}
+
+func (h *hashCounts) add(hash common.Hash, n int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.counts == nil {
+		h.counts = map[common.Hash]int{}
+	}
+	if h.counts[hash] += n; h.counts[hash] == 0 {
+		delete(h.counts, hash)
+	}
+}
+
+func (h *hashCounts) has(hash common.Hash) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.counts[hash] > 0
 }
 
 type copyQuestion struct {
@@ -56,12 +81,15 @@ func (p *Pipeline) giveAnswer(c *call) {
 		c.done(c.result, c.err)
 		return
 	}
-	p.copies.ask(c.result.Tx.Hash, func(other elsewhere) {
+	hash := c.result.Tx.Hash
+	p.copies.refusing.add(hash, 1)
+	p.copies.ask(hash, func(other elsewhere) {
 		if other.isHeld {
 			c.err = fmt.Errorf("another gateway has a copy of it, and here: %s", refusal.Message)
 		} else {
-			p.copies.refused.Add(c.result.Tx.Hash, time.Now())
+			p.copies.refused.Add(hash, time.Now())
 		}
+		p.copies.refusing.add(hash, -1)
 		c.done(c.result, c.err)
 	})
 }
@@ -72,12 +100,18 @@ func (p *Pipeline) unlessRefusedElsewhere(c *call, take func()) {
 		p.intake.add(c.Client, take)
 		return
 	}
-	p.copies.ask(c.Tx.Hash, func(other elsewhere) {
+	hash := c.Tx.Hash
+	p.copies.taking.add(hash, 1)
+	p.copies.ask(hash, func(other elsewhere) {
 		if other.refusedAt.After(c.arrived.Add(-c.Unread)) {
+			p.copies.taking.add(hash, -1)
 			c.done(txpool.Result{Tx: c.Tx}, txpool.ErrRefusedElsewhere)
-		} else {
-			p.intake.add(c.Client, take)
+			return
 		}
+		p.intake.add(c.Client, func() {
+			take()
+			p.copies.taking.add(hash, -1)
+		})
 	})
 }
 
@@ -108,14 +142,22 @@ func (p *Pipeline) describeCopies(_ context.Context, request *protocol.CopiesReq
 	p.world.Post(func() {
 		known := new(protocol.CopiesReply)
 		for _, hash := range request.Hashes {
-			if p.pool.MayRun(hash) {
+			if p.pool.MayRun(hash) || p.copies.taking.has(hash) {
 				known.Held = append(known.Held, hash)
-			} else if at, ok := p.copies.refused.Peek(hash); ok {
+			} else if at, ok := p.copies.lastRefusal(hash); ok {
 				known.Refused, known.Ages = append(known.Refused, hash), append(known.Ages, time.Since(at))
 			}
 		}
 		p.world.Later(func() { reply(known, nil) })
 	})
+}
+
+// lastRefusal counts one that is about to be given as given now.
+func (c *copies) lastRefusal(hash common.Hash) (time.Time, bool) {
+	if c.refusing.has(hash) {
+		return time.Now(), true
+	}
+	return c.refused.Peek(hash)
 }
 
 // ask calls done, which must not block, in the order of the questions. All that come during one round share the next.

@@ -1,0 +1,63 @@
+package submit_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/gateway/submit"
+	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/sequencer"
+)
+
+// startUnanswered runs a gateway whose questions the other leaves open. ask returns what it tells that one. No host runs, so no transaction ends.
+func startUnanswered(t *testing.T) (p *submit.Pipeline, ask func(common.Hash) *protocol.CopiesReply) {
+	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 2})
+	c.StartAll(cluster.Sequencer, sequencer.Run)
+	other := c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
+		protocol.Copies.HandleInline(env.Server, func(context.Context, *protocol.CopiesRequest, func(*protocol.CopiesReply, error)) {})
+		<-ctx.Done()
+		return nil
+	})
+	p, first := startGateway(c), other.Network.Others(other.Network.WithRole(cluster.Gateway))[0]
+	ask = func(hash common.Hash) *protocol.CopiesReply {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for ; ; time.Sleep(10 * time.Millisecond) {
+			if reply, err := protocol.Copies.Call(ctx, first.Peer, &protocol.CopiesRequest{Hashes: []common.Hash{hash}}); err == nil {
+				return reply
+			} else if ctx.Err() != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	ask(common.Hash{})
+	return p, ask
+}
+
+func TestAGatewayOwnsUpToARefusalThatItIsStillAskingAbout(t *testing.T) {
+	p, ask := startUnanswered(t)
+	hash := common.Hash{1}
+	p.Refuse(hash)
+	if reply := ask(hash); !slices.Contains(reply.Refused, hash) {
+		t.Errorf("it says %+v", reply)
+	}
+}
+
+func TestAGatewayOwnsUpToACopyThatItIsStillAskingAbout(t *testing.T) {
+	p, ask := startUnanswered(t)
+	raw := call(addressIn(0), nil)
+	p.Receive(share.WithUnread(t.Context(), time.Second), raw, 0, func(txpool.Result, error) {})
+	if hash := crypto.Keccak256Hash(raw); !slices.Contains(ask(hash).Held, hash) {
+		t.Error("it says that it has no copy")
+	}
+}
