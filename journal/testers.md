@@ -122,5 +122,5 @@ Not tried: loss of power during a restore.
 
 ## Open, and not yet among the known issues
 
-These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, what is left of 32 and 185, 517 and 525.
+These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, what is left of 32 and 185, and 517.
 What is left of 60 is bug 302. What is left of 1 and 258 breaks no promise, by one reader's account.

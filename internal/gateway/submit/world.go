@@ -35,9 +35,10 @@ const (
 )
 
 // A dry run may take dryRunWithin, and all that wait for hosts may keep dryRunBytes.
+// A slow one fetches as it goes only if it takes at most a third of that: see share.HoldSpare.
 const (
 	dryRunWithin = 30 * time.Second
-	dryRunBytes  = 128 << 20
+	dryRunBytes  = 256 << 20
 )
 
 // world is the txpool.World of a gateway. Only its loop calls its methods.

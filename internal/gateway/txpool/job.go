@@ -99,27 +99,28 @@ type job struct {
 
 // A nature is what has been learned of a transaction. It outlasts any wait.
 type nature struct {
-	cost       time.Duration // of its last run
-	heavy      bool          // it needs more than fair.GasBudget
-	hot        bool          // it has used a hot or contended key, or been void
-	flow       uint64        // names the hot keys that it uses, once it is known to be for the lane
-	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
-	group      entry.Group   // the last that it waited for
-	needsGroup bool          // and that is not in doubt
-	inOutage   bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
-	lagging    entry.Group   // the last whose brake it waited for
-	passed     []*brake      // those that have let it go
-	setbacks   int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
-	outlasted  uint8         // see protocol.Returned
-	reserved   bool          // its last run writes a key that the lane has reserved
-	exact      bool          // the sequencers take only an exact attempt
-	insists    bool          // see protocol.Offered
-	isCopy     bool          // the updates had named it before its signature was checked
-	wasStale   bool          // a witness expired on the way to the log. See staleBytes
-	funded     bool          // its sender was seen to have the value
-	dryRuns    int           // that did not confirm a refusal
-	failures   int           // rests so far
-	restsFor   cause         // of the last
+	cost        time.Duration // of its last run
+	heavy       bool          // it needs more than fair.GasBudget
+	hot         bool          // it has used a hot or contended key, or been void
+	flow        uint64        // names the hot keys that it uses, once it is known to be for the lane
+	lateFlow    uint64        // if it has waited long for a group or a nonce. See lateFlowOf
+	group       entry.Group   // the last that it waited for
+	needsGroup  bool          // and that is not in doubt
+	inOutage    bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
+	lagging     entry.Group   // the last whose brake it waited for
+	passed      []*brake      // those that have let it go
+	setbacks    int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
+	outlasted   uint8         // see protocol.Returned
+	reserved    bool          // its last run writes a key that the lane has reserved
+	exact       bool          // the sequencers take only an exact attempt
+	insists     bool          // see protocol.Offered
+	isCopy      bool          // the updates had named it before its signature was checked
+	wasStale    bool          // a witness expired on the way to the log. See staleBytes
+	funded      bool          // its sender was seen to have the value
+	dryRuns     int           // that did not confirm a refusal
+	lackedCodes int           // see lackedCode
+	failures    int           // rests so far
+	restsFor    cause         // of the last
 }
 
 // A Timeline says where a transaction's time went.

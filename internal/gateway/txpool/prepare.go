@@ -296,6 +296,9 @@ func (p *Pool) searchOn(j *job, f *findings) {
 			p.fetcher.Load(j.client.name, k.Address)
 		}
 	}
+	if accesses[f.astrayAt].Key.Kind == entry.Code {
+		p.lackedCode(j)
+	}
 	p.awaitCore(j)
 }
 
@@ -307,6 +310,9 @@ func (p *Pool) awaitCode(j *job, code protocol.CodeRef) {
 	case absent && j.search.askedFor == code.Hash: // no relay has it
 		p.awaitGroup(j, group)
 	default:
+		if j.search.askedFor != code.Hash {
+			p.lackedCode(j)
+		}
 		j.search.askedFor = code.Hash
 		p.fetcher.Load(j.client.name, code.Address)
 		p.awaitFetches(j, []*fetch.Fetch{f})
