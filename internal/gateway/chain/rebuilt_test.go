@@ -28,7 +28,10 @@ type stalledGroup struct {
 }
 
 func newStalledGroup(t *testing.T, dataBytes int) *stalledGroup {
-	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	return stalledGroupIn(t, nodetest.New(t, cluster.Shape{Gateways: 1}), dataBytes)
+}
+
+func stalledGroupIn(t *testing.T, c *nodetest.Cluster, dataBytes int) *stalledGroup {
 	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
 	protocol.Share.Handle(c.Start("sequencer-0", idle).Server, func(_ context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
 		reply := &protocol.ShareReply{Through: min(request.After+2, request.Last)}
