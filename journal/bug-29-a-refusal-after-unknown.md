@@ -138,6 +138,7 @@ Two testers paused a gateway, sent it a transaction, and had another refuse the 
 
 `TestARequestThatIsReadAfterAStallMayBeAsOldAsThat`, `TestAGatewayOwnsUpToACopyThatItIsStillAskingAbout` and `TestAGatewayOwnsUpToARefusalThatItIsStillAskingAbout` fail without this.
 With a pause of 1.3 s on real processes, the copy had run in 6 tries of 6. It now ran in 1 of 36. That one was on overloaded cores, and its logs were not kept: an answer may have taken over 0.5 s.
+With the other tester's script no refused copy ran in 8 tries of each case, where 10 of 16 and 6 of 6 had.
 
 For a second after such a gap, sends take a round trip longer. A resend in that second gets "unknown" if another gateway has refused it since the gap began.
 
