@@ -38,8 +38,19 @@ Both tests fail without that.
 
 `TestAHostWaitsForTheLogsWordOnAnotherGroupsStore`, `TestALostLogsStoreIsRefusedThoughTheNewLogHasPassedIt`, `TestAnOldSnapshotServesAllReplicasAfterTwoRecoveries`, `TestAnEarlierReleasesArchiveOfAnotherLogIsRefused` and `TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog` fail without that.
 
-## What is left
-- Another group's store passes if it has no keys, or if its first key was ever moved. `TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused` is expected to fail.
-  One fix is left to try: ask history whether the group has an entry between the store's last result and its position, as a restore does.
+## The fourth fix: the log shows whose an empty store is
+Another group's store still passed if it had no keys, or if its first key was ever moved. But every store has its position, and that of its last result.
+The host now refuses one without a key of its own if its group has an entry between the two, or had no part in that last entry. It asks the relays, and history for what they have pruned.
+Relays know whether they have pruned any entry of a group, so the store of a group that never had one waits for no history node. That of a group which moves have emptied may.
+
+`TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused` and `TestHistoryShowsThatAnEmptyStoreIsAnotherGroups` fail without that.
+
+At first the host waited for those answers without end. A second reader saw that damage in history would then keep an emptied group's honest hosts down for ever after an upgrade.
+So it takes the store after 30 s of silence, which is the most that this costs (`TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory`).
+
+## What is left, and why
+In each case the store has no marks, and whatever could contradict it is gone or silent. An honest store then looks the same, and may be its group's last, so a refusal would lose data.
+- Another group's store without a telling key passes if the log has pruned and dropped the first entry that it lacks, or is silent for those 30 s. `TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned` is expected to fail.
+  After a drop, history's indexes still know which groups had entries. Hosts have no question for that, and none was built. Without history, nothing knows.
 - A lost log's store passes if history has dropped its last position, since nothing else has that entry.
 - A sequencer that hears no other takes any archive. An archive from before a recovery passes if it has pruned the recovery's end, or if the recovery kept unconfirmed blocks, unless the folder's proof gives it away.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -34,8 +36,8 @@ func (h *host) claim(ctx context.Context, s *store.Store, copied bool) error {
 			}
 		}
 		if len(results) == 0 {
-			if g := h.groupByKeys(ctx, s); g != h.env.Self.Group {
-				return node.NotOwn(h.path(StateFolder), "group", g, h.env.Self.Group)
+			if err := h.checkIdleStore(ctx, s); err != nil {
+				return err
 			}
 		}
 	}
@@ -74,7 +76,7 @@ func (h *host) passesRecovery(ctx context.Context, s *store.Store) bool {
 			return err
 		}
 		reply, _, err := peers.AskLog(ctx, h.env.Network, protocol.Entries, &protocol.EntriesRequest{Positions: []entry.Position{end}}, peers.Patience)
-		if isGone := rpc.CodeOf(err) == rpc.Pruned && !peers.IsHistoryAway(err); isGone { // then nobody can tell
+		if isGone(err) {
 			return nil
 		}
 		passes = err == nil && s.Reached().Time != 0 && reply.Entries[0].Time > s.Reached().Time
@@ -83,21 +85,78 @@ func (h *host) passesRecovery(ctx context.Context, s *store.Store) bool {
 	return passes
 }
 
-// groupByKeys returns the host's own group, unless the store's first keys all belong to others.
-func (h *host) groupByKeys(ctx context.Context, s *store.Store) entry.Group {
+// doubtTime bounds the questions about an idle store's entries. History may be damaged for good, and that must not stop an upgrade.
+const doubtTime = 30 * time.Second
+
+// checkIdleStore refuses another group's store that has no results left to show that. One with a key of the host's own passes.
+func (h *host) checkIdleStore(ctx context.Context, s *store.Store) error {
 	own := h.env.Self.Group
 	end, _ := s.Position()
 	isOwn := func(k entry.Key) bool { return h.checkHosted(h.env.Network.Placement(), k.Address, end) == nil }
 	page, err := s.Scan(&protocol.ScanRequest{At: end})
-	if err != nil || len(page.Keys) == 0 || slices.ContainsFunc(page.Keys, isOwn) {
-		return own
+	if err != nil || slices.ContainsFunc(page.Keys, isOwn) { // the store reports damage itself
+		return nil
 	}
+	if len(page.Keys) > 0 {
+		if g := h.groupOfUnmoved(ctx, page.Keys[0].Address); g != own {
+			return node.NotOwn(h.path(StateFolder), "group", g, own)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, doubtTime)
+	defer cancel()
+	if last := s.LastResult(); h.hasEntry(ctx, last, end) || h.isOthersEntry(ctx, last) {
+		return node.NotOwn(h.path(StateFolder), "group", fmt.Sprintf("one whose last entry is at position %d", last), own)
+	}
+	return nil
+}
+
+// isGone reports whether nobody can answer a question about the log any more.
+func isGone(err error) bool { return rpc.CodeOf(err) == rpc.Pruned && !peers.IsHistoryAway(err) }
+
+// hasEntry reports whether the relays or history show an entry of the host's group after one position, and up to another.
+func (h *host) hasEntry(ctx context.Context, after, through entry.Position) (has bool) {
+	net, own := h.env.Network, h.env.Self.Group
+	h.insist(ctx, func(ctx context.Context) error {
+		for after < through && !has {
+			recent, err := peers.Ask(ctx, net.Relays(), protocol.Follow, &protocol.FollowRequest{Group: own, After: after, Need: 1}, peers.Patience) // so it waits for no entry
+			if rpc.CodeOf(err) != rpc.Pruned {
+				has = err == nil && len(recent.Entries) > 0 && recent.Entries[0].Position <= through
+				return err
+			}
+			old, err := peers.AskHistory(ctx, net, protocol.Replay, &protocol.ReplayRequest{Group: own, After: after})
+			if isGone(err) || err == nil && old.Through <= after {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			has, after = len(old.Results) > 0 && old.Results[0].Record.Position <= through, old.Through
+		}
+		return nil
+	})
+	return has
+}
+
+// isOthersEntry reports whether the log shows that the host's group had no part in an entry.
+func (h *host) isOthersEntry(ctx context.Context, p entry.Position) (isOthers bool) {
+	return p != 0 && h.insist(ctx, func(ctx context.Context) error {
+		reply, _, err := peers.AskLog(ctx, h.env.Network, protocol.Entries, &protocol.EntriesRequest{Positions: []entry.Position{p}}, peers.Patience)
+		if isGone(err) {
+			return nil
+		}
+		isOthers = err == nil && !slices.Contains(reply.Entries[0].Groups, h.env.Self.Group)
+		return err
+	}) && isOthers
+}
+
+// groupOfUnmoved returns the group of an address, or the host's own if a move may have taken it from there.
+func (h *host) groupOfUnmoved(ctx context.Context, address common.Address) entry.Group {
+	own := h.env.Self.Group
 	var moves []protocol.MoveState
 	answered := h.insist(ctx, func(ctx context.Context) (err error) {
 		moves, err = h.env.Network.Moves(ctx) // which also brings the placement up to date
 		return err
 	})
-	placed, address := h.env.Network.Placement(), page.Keys[0].Address
+	placed := h.env.Network.Placement()
 	hasMoved := slices.ContainsFunc(placed.Placements(), func(p entry.Placement) bool { return p.Range.Contains(address) })
 	if !answered || hasMoved || slices.ContainsFunc(moves, func(m protocol.MoveState) bool { return m.Range.Contains(address) }) {
 		return own

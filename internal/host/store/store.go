@@ -166,6 +166,9 @@ func (s *Store) Position() (p entry.Position, started bool) {
 // Count returns how many results were ever applied.
 func (s *Store) Count() uint64 { return s.head.Load().tally.Results }
 
+// LastResult returns the position of the last result, even if that is pruned. The genesis has 0.
+func (s *Store) LastResult() entry.Position { return s.head.Load().lastResult }
+
 // Oldest returns the first position that has not been pruned.
 func (s *Store) Oldest() entry.Position { return s.head.Load().oldest }
 

@@ -26,6 +26,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/lab/known"
 )
@@ -273,12 +274,18 @@ func TestAnEarlierReleasesArchiveIsTakenOnceASequencerHasSpoken(t *testing.T) {
 // withIdleStore stops two groups' first hosts. It returns the first one's folder with the other's store, as an earlier release leaves that of an idle group.
 func withIdleStore(l *lineage, name, other string) vfs.FS {
 	disks := l.stop(name, other)
-	s, err := store.Open(disks[other], nodetest.Dir+"/state", store.Options{})
-	l.must(err)
-	l.must(errors.Join(s.Prune(entry.Forever), s.Close(), disks[name].RemoveAll(nodetest.Dir+"/state")))
-	l.unmark(disks[other], "state")
+	makeIdle(l, disks[other])
+	l.must(disks[name].RemoveAll(nodetest.Dir + "/state"))
 	l.layOver(disks[other], disks[name], "state")
 	return disks[name]
+}
+
+// makeIdle takes a stopped host's results and marks away.
+func makeIdle(l *lineage, disk vfs.FS) {
+	s, err := store.Open(disk, nodetest.Dir+"/state", store.Options{})
+	l.must(err)
+	l.must(errors.Join(s.Prune(entry.Forever), s.Close()))
+	l.unmark(disk, "state")
 }
 
 func TestAHostWaitsForTheLogsWordOnAnotherGroupsStore(t *testing.T) {
@@ -300,13 +307,65 @@ func TestAHostWaitsForTheLogsWordOnAnotherGroupsStore(t *testing.T) {
 }
 
 func TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused(t *testing.T) {
-	known.Bug(t, 415).FailsWith("has taken the other group's store")
-	const name = "host-0-0"
 	r := hosttest.NewWithEmpty(t, 2, 1, 600)
 	r.Run(10)
 	r.Check()
+	checkIdleStoreIsRefused(t, r, "host-0-0", "host-2-0")
+}
+
+// outliveFirstEntry ends the load, and waits until the relays have pruned the first entry of group 0.
+func outliveFirstEntry(t *testing.T, r *hosttest.Rig) {
+	r.Run(10)
+	r.Check()
+	r.Outlast()
+	r.Until("the relays have pruned the group's first entry", func() bool {
+		_, err := protocol.Follow.Call(t.Context(), r.Operator.Relays()[0].Peer, &protocol.FollowRequest{Need: 1})
+		return rpc.CodeOf(err) == rpc.Pruned
+	})
+}
+
+func TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned(t *testing.T) {
+	known.Bug(t, 415).FailsWith("has taken the other group's store")
+	r := hosttest.NewWithEmpty(t, 2, 1, 2)
+	outliveFirstEntry(t, r)
+	checkIdleStoreIsRefused(t, r, "host-0-0", "host-2-0")
+}
+
+func TestHistoryShowsThatAnEmptyStoreIsAnotherGroups(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 1, 2)
+	outliveFirstEntry(t, r)
+	checkIdleStoreIsRefused(t, r, "host-0-0", "host-2-0")
+
+	r.Stop("history-0") // an empty group's own store waits for no history node
+	r.Stop("host-2-1")
+	(&lineage{Cluster: r.Cluster, t: t}).unmark(r.FS("host-2-1"), "state")
+	env := r.Start("host-2-1", host.Run)
+	r.Until("the host takes its own store", func() bool { return env.HasOwnerMarks("state") })
+}
+
+func TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory(t *testing.T) {
+	r := hosttest.NewWithHistory(t, 2, 1, 2)
+	r.Move(0, 2)
+	r.Run(10)
+	r.Move(0, 0)
+	outliveFirstEntry(t, r)
 	l := &lineage{Cluster: r.Cluster, t: t}
-	r.SetFS(name, withIdleStore(l, name, "host-2-0"))
+	for _, name := range []string{"host-2-0", "host-2-1"} {
+		r.Stop(name)
+		makeIdle(l, r.FS(name))
+		env := r.Start(name, host.Run)
+		r.Until("the host takes its own store", func() bool { return env.HasOwnerMarks("state") })
+		r.Stop("history-0")
+	}
+}
+
+func checkIdleStoreIsRefused(t *testing.T, r *hosttest.Rig, name, other string) {
+	r.Until("the other's store has passed the last entry", func() bool {
+		_, _ = protocol.Scan.Call(t.Context(), r.Operator.Member(other).Peer, &protocol.ScanRequest{At: r.Last()}) // this has it catch up
+		return r.Metric(other, "weft_host_stored") >= float64(r.Last())
+	})
+	l := &lineage{Cluster: r.Cluster, t: t}
+	r.SetFS(name, withIdleStore(l, name, other))
 	var refused atomic.Bool
 	env := r.Start(name, func(ctx context.Context, env *node.Env) error {
 		refused.Store(strings.Contains(fmt.Sprint(host.Run(ctx, env)), "another group"))
