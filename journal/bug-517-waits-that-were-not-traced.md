@@ -12,3 +12,9 @@
 | `TestALoneEntry`, `TestRandomFaultsBesideTheAbuser`, and four tests in the CI of `cc634f9c` | Waits | They ran on crowded cores, and no record was kept |
 
 To trace the next, keep its record, and sample `/proc/stat` for its cores. Counting the lane's returned offers by their reason would show why a backlog wastes work.
+
+## A marked test that was left out
+
+It killed all gateways for 25 s under load, as `standstill` does. Of eight runs on four crowded cores, three passed and three broke only L5.
+In two, the backlog was still there 45 s after the load had stopped, which also broke S4 and E5. In such a run the judge can't tell a transaction that still waits from one that is lost.
+So a narrow mark could fail CI by chance, and a broad one would hide a loss.

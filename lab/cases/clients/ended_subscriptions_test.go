@@ -20,6 +20,13 @@ func TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents(t *testing.T) {
 	team := n.ClientAt(0, bystanderHost, n.Operate("team", "add", "shop"))
 	shop := deploy(team, testnet.Assemble(0, 0, vm.LOG0))
 	listener := subscribe(t, team, 1, map[string]any{"address": shop})
+	events := make(chan error, 10)
+	go func() { // only a client that reads answers pings, and the set-up can take longer than a gateway waits for that
+		for range cap(events) {
+			_, _, err := listener.ReadMessage()
+			events <- err
+		}
+	}()
 
 	topics := make([][]common.Hash, 2)
 	for value := range int64(16) {
@@ -31,11 +38,10 @@ func TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents(t *testing.T) {
 	attacker.MustSend(testnet.Private.Sign(testnet.NewKey(), 0, nil, 1_400_000, emit))
 
 	var worst time.Duration
-	for range 10 {
+	for range cap(events) {
 		team.MustSend(testnet.Private.Sign(testnet.NewKey(), 0, &shop, 50_000, nil))
 		began := time.Now()
-		_, _, err := listener.ReadMessage()
-		n.Must(err)
+		n.Must(<-events)
 		worst = max(worst, time.Since(began))
 	}
 	if t.Logf("the other team waited for up to %v after a receipt", worst); worst > allowed {
