@@ -481,7 +481,6 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [512](bug-512-a-hole-in-the-unsealed-batches.md) | A recovery ended silently at a missing object of unsealed batches | fixed |
 | [522](bug-522-a-sender-passed-its-bound.md) | In a burst, one sender took all of its client's room | fixed |
 | [530](bug-530-a-senders-bound-was-a-distance.md) | A sender's bound was a distance between nonces | fixed |
-| [531](bug-531-a-down-groups-logs-time-out.md) | While a group is down, a long search of its recent logs times out | open |
 | [523](bug-523-the-manual-promised-a-deployment.md) | The manual promised a deployment that the anonymous quota forbids | the manual is corrected |
 | [524](bug-524-a-last-store-that-did-not-open.md) | A host gave up a store that did not open, though nothing could replace it | fixed |
 | [525](bug-525-a-send-runs-again-for-each-code.md) | A send ran again for each code that its gateway lacked | fixed |

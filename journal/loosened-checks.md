@@ -31,4 +31,4 @@ A reading of the journal at `d9dab741` found eighteen checks that had been loose
 | Six tests of backups use a sequencer that makes no snapshot by the clock (`3461ed9b`) | **As strict,** and one is stricter, since it excuses no refusal any more. They now meet on any machine the Raft log that they met in a run of under 20 s |
 | The marked test of bug 483 also removes the parity (`57902174`) | **Stricter.** It demands a recovery after more damage, and its mark no longer allows a pass. `TestABackupMendsTheSnapshotOfALostGroup` has damage that parity mends |
 | `TestALastStoreThatWasSetAsideOutlivesItsSuccessor` keeps the replicas running, and denies the host room for their copy (`85e59bf4`) | **As strict.** The host still sets two stores aside with none to replace them, and the checks are the same. It passed 30 runs of 30 on busy cores |
-| `editAYoungLogsQuota` began again, up to ten times, if the second release had made a snapshot (`6670f334`) | **As strict, but it could fail by chance,** and was replaced. For this test, that release is built to make its first snapshot after a day. The test runs once, fails if there is a snapshot, and has the same checks |
+| `editAYoungLogsQuota` began again, up to ten times, if the second release had made a snapshot (`6670f334`) | **As strict, but it could fail by chance,** and was replaced. For this test, that release is built to make its first snapshot after a day. The test runs once, fails if there is a snapshot, and has the same checks. Another reader agreed |

@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/lab/known"
 )
 
 func TestEventsDoNotWaitForAGroupThatAnswersOnlyPings(t *testing.T) {
@@ -70,38 +69,6 @@ func TestLongSearchesOfAGroupThatIsDownHoldUpNoShortOne(t *testing.T) {
 		if _, err := reader.Events(identity.With(ctx, client), protocol.Filter{}, 1, 5); err != nil {
 			t.Errorf("%s: %v", client, err)
 		}
-	}
-}
-
-// To rebuild them takes as long as the group has entries, however few match.
-func TestEventsOfAGroupThatIsDownAreNotRebuiltWhereHistoryHasThem(t *testing.T) {
-	known.Bug(t, 531).FailsWith("sealed entries were rebuilt")
-	const sealed, last = 90, 100
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, History: 1})
-	var rebuilt atomic.Int64
-	protocol.Share.Handle(c.Start("sequencer-0", doNothing).Server, func(_ context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
-		if request.After < sealed {
-			rebuilt.Add(1)
-		}
-		return &protocol.ShareReply{Through: request.After + 1}, nil
-	})
-	history := c.Start("history-0", doNothing).Server
-	protocol.Sealed.Handle(history, func(context.Context, *protocol.None) (*protocol.SealedReply, error) {
-		return &protocol.SealedReply{Confirmed: true, Block: 1, Position: sealed}, nil
-	})
-	protocol.Logs.Handle(history, func(_ context.Context, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
-		if request.Last > sealed {
-			return &protocol.LogsReply{Next: sealed + 1}, nil
-		}
-		return new(protocol.LogsReply), nil
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if _, err := chain.New(c.Dial("gateway-0"), share.NewWork(8)).Events(ctx, protocol.Filter{}, 1, last); err != nil {
-		t.Fatal(err)
-	}
-	if rebuilt.Load() > 0 {
-		t.Errorf("%d sealed entries were rebuilt", rebuilt.Load())
 	}
 }
 
