@@ -461,6 +461,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [521](bug-521-a-second-set-aside-deleted-a-last-store.md) | A host that set a second store aside deleted its group's last | fixed |
 | [526](bug-526-a-recheck-raced-its-watcher.md) | A host's recheck raced with its own watcher | fixed |
 | [527](bug-527-a-second-lost-catalog.md) | A second loss of a database's catalog deleted the files kept from the first | fixed |
+| [528](bug-528-a-busy-host-named-its-disk-late.md) | A busy host named a hanging disk late | fixed |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
 | [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
 | [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |

@@ -9,6 +9,7 @@ CI failed three times in a row, each time in another of about 270 slow tests. Th
 | `TestARecoveredDevNetworkOutlivesTheOldFolder`, `TestARecoveryLeavesAnotherNetworksStoreWhereItIs` | [Bug 460](bug-460-any-listener-stopped-a-recovery.md) |
 | `TestReceiptsOutlastHistorysStore` | [Bug 359](bug-359-a-put-made-the-store-anew.md) |
 | `TestAnOutvotedHostRebuilds` | [Bug 129](bug-129-a-store-that-nobody-had-compared.md) |
+| `TestAHostBlamesItsDiskOnlyLongAfterAnInputHasCome` | [Bug 528](bug-528-a-busy-host-named-its-disk-late.md) |
 | Any that runs a command in the background | [Bug 461](bug-461-a-stopped-launcher-killed-bystanders.md) |
 
 ## Tests that were wrong
@@ -30,10 +31,9 @@ More were found later:
 | `TestEverySettlementIsComparedAndNoneDiffers` | A slow host turned to its replicas, and so dropped what it had yet to compare. The test excused that only if the host then took results, but it had caught up meanwhile. With a delay before storing and another before turning, it failed three runs of three | The replicas can't reach each other, so no host turns to another, and nothing is excused. It passes with those delays |
 | `TestPlantedWrongAnswersUnderFaults` | It ran into the 15 minutes that a slow test has, and had taken 474 and 868 s before. Nine bugs were built and run in one process, four at a time on four cores. Starved networks took minutes for a round, and some missed their bug | Each fault has a test of its own, `TestPlantedUnder…`, which runs one network at a time. A quick test checks that no bug is left out |
 | The same, for "a sequencer that forgot" | With five of its six seeds, nobody else led until the old leader was back, even after 10 s. In the four whose logs were read, that sequencer had an empty disk. So with those the bug showed only by a race: in 2 rounds of 10 | It always gets an old disk, and the old leader stays away until another leads. The same promise must break, and did in the first round of all six runs. `TestSequencersForget` is unchanged |
-| `TestAHostWithoutSettlementsAsksTheLead` | At a load average of about 200, its host turned to its replicas' results 17 times, and so seldom asked a lead | Left. `KeepApart` would probably mend it |
+| `TestAHostWithoutSettlementsAsksTheLead` | At a load average of about 200, its host turned to its replicas' results 17 times, and so seldom asked a lead | The replicas can't reach each other. The failure was not made to happen again |
 | `TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState` | In the same run, the log was not pruned in two minutes. It grew by about five positions a second, and a relay has its last 2,048 batches in memory. That fits, but was **not shown** | Left. So is `TestAHostThatIsSlowToWarmUpStaysWithTheLog`, which failed under the race detector on two crowded cores, where the log grew by under two positions a second |
 | `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents` | Its listener read nothing during a set-up of about a minute, and so answered no pings. After a slower one, the gateway had rightly hung up. A delay of 100 s fails it at will | The listener reads from the start. It passes with that delay |
-| `TestAHostBlamesItsDiskOnlyLongAfterAnInputHasCome` | A stuck host counts each look at itself as 10 ms. At a load average of about 200 a look takes several times as long, so it named its disk late. Adding 25 ms to each fails the test at will | **Left.** It passes with that delay if `fed` in `ready.go` counts the time that has passed, up to a second for each look. That change has had no whole run under the race detector |
 | Any that the judge judges | The judge knew two true refusals of a send as "nothing is wrong with it": that of a stopping gateway (-32005, "the call did not run"), and that for a key that was revoked meanwhile | The first needs a fault at that gateway, and the second a revocation of that client's key. Clients repeat after the first, as the manual says. Like HTTP 503, it may also answer a resend. `TestARefusalForAStopOrARevocationMustBeTrue` fails without the change |
 
 ## A hunt for the next ones

@@ -32,3 +32,8 @@ A reading of the journal at `d9dab741` found eighteen checks that had been loose
 | The marked test of bug 483 also removes the parity (`57902174`) | **Stricter.** It demands a recovery after more damage, and its mark no longer allows a pass. `TestABackupMendsTheSnapshotOfALostGroup` has damage that parity mends |
 | `TestALastStoreThatWasSetAsideOutlivesItsSuccessor` keeps the replicas running, and denies the host room for their copy (`85e59bf4`) | **As strict.** The host still sets two stores aside with none to replace them, and the checks are the same. It passed 30 runs of 30 on busy cores |
 | `editAYoungLogsQuota` began again, up to ten times, if the second release had made a snapshot (`6670f334`) | **As strict, but it could fail by chance,** and was replaced. For this test, that release is built to make its first snapshot after a day. The test runs once, fails if there is a snapshot, and has the same checks. Another reader agreed |
+| `TestEverySettlementIsComparedAndNoneDiffers` and `TestAHostWithoutSettlementsAsksTheLead` keep their replicas apart | **Stricter, and as strict.** The first excuses nothing now, and demands that something ran. The second has the same checks |
+| `TestPlantedWrongAnswersUnderFaults` became a test for each fault | **As strict** in what must be caught. Each has its own 15 minutes, and the forgetful sequencer's fault is staged so that its bug shows more often |
+| The judge knows the refusals of a stopping gateway and for a revoked key | **Looser in one point, by the manual:** a stopping gateway may turn away the resend of a saved transaction. Each refusal needs its fault or revocation |
+| The listener of `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents` reads from the start | **As strict.** Its load and its limit are the same |
+| `checkSums`, in the tests of backups, asks a relay again while it is not ready | **As strict.** Any other error fails it, and the sums are the same |

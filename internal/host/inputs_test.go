@@ -72,6 +72,7 @@ func TestGroupsThatCannotHearEachOtherRecomputeWhatIsNotSettled(t *testing.T) {
 
 func TestAHostWithoutSettlementsAsksTheLead(t *testing.T) {
 	r := hosttest.New(t, 2, longRetention)
+	r.KeepApart(0) // a slow host would take its replicas' results, and ask no lead
 	r.Censor(first).Settlements.Store(true)
 	r.Run(100)
 	settled := r.Metric(first, "weft_host_settled_total")

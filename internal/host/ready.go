@@ -62,7 +62,7 @@ func (e *engine) showReadiness() error {
 	var goal entry.Position // the log's end when the engine last came to hear it
 	var stored entry.Position
 	var still time.Duration // counted in rests, so that a pause of the process is no standstill
-	var fed time.Duration   // how much of that has passed since the first entry last lacked an input
+	var fed time.Duration   // the time at that position since the first entry last lacked an input
 	heard, shown := false, "nothing"
 	for {
 		current := e.current()
@@ -101,9 +101,10 @@ func (e *engine) showReadiness() error {
 		if reason != "" {
 			rest = storeEvery / 5
 		}
+		began := time.Now()
 		select {
 		case <-time.After(rest):
-			still, fed = still+rest, fed+rest
+			still, fed = still+rest, fed+min(time.Since(began), watchEvery) // on busy cores, a short rest lasts many times as long
 		case <-e.readiness.changed:
 		case <-e.ctx.Done():
 			return e.ctx.Err()
