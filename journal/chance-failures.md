@@ -144,6 +144,7 @@ Each ran on a fresh clone, on 32 cores that other work was using too.
 | | | `TestPlantedWrongAnswersUnderFaults` | Not traced |
 | `7f7b87fc` | 1,894 s | `TestALastStoreThatWasSetAsideOutlivesItsSuccessor` | Not by chance: the fix of bug 524 took away its set-up, and only that fix's own test had been run. See [bug 521](bug-521-a-second-set-aside-deleted-a-last-store.md) |
 | | | One test of `host`, under the race detector | [Bug 526](bug-526-a-recheck-raced-its-watcher.md) |
+| `85e59bf4` | 2,582 s | Three tests of `host`, `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents` and `TestPlantedWrongAnswersUnderFaults` | The load average was about 200. See above for each |
 
 Three readers who had not written the changes checked the tests that changed. They rejected three changes as less strict, and those were mended as they advised. A fourth read the later changes and rejected five. Four were mended, and the fifth is that of the cores.
 A fifth reader rejected one, which was mended as advised. It accepted that `TestLaneReturnsATransactionWhoseKeysItCannotCatch` now demands 30 of 40 seeds in place of one.

@@ -78,18 +78,25 @@ These testers lost most of their time, so little that they missed is ruled out.
 | The operator's tools, for eight minutes | 524 | 507, 520, and 414 on weak evidence | Certificates, buckets, changes of nodes and upgrades |
 | The fixes | That of 96 changes the steps to put a test network back | 96, 456, 512, and easy cases of 175 and 400 | 29, 306, 414, 483, 521, 522, 524 |
 
+## On `7f7b87fc`
+
+Each of the three worked for up to an hour, on crowded cores. None lost a saved transaction, or saw one run twice.
+
+| Part | Found | Held | Not reached |
+|---|---|---|---|
+| The core, against every promise | 529, and two holes in the fix of 29 | Over 93,000 transactions in 12 runs of the judge, and about 24,000 in a replay by go-ethereum, with a run of 485 faults. The fix of 456. 58 promises were kept, a few on weak evidence | **116 promises.** Of nine that were judged broken, five were waits on overloaded cores, which were not traced |
+| Clients | 530, two regressions of 306, and two of 29 | 41,418 transactions under 306 faults, also with gateways of two releases | Cuts, moves, traces, 483 and 521 |
+| The operator's tools | 531, a hole in the fix of 512, and a regression from that of 524 | Upgrades under load from `d9dab741` and `a46b7932`, 2,212 queries of the old past, 12 of 14 long runs of random procedures, 414 and 524 | 400 and 483. The other two runs, and one check after a recovery, failed by what the tester took for faults of its own scripts, and were not run again |
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.
-The nine fixes that the first reader proposed have been built. So have most of the second's for 96, 175, 400, 414 and 483. These are left to try:
+The nine fixes that the first reader proposed have been built. So have most of the second's for 96, 175, 400, 414, 415, 452 and 483. These are left to try:
 
 | Bug | Left to try |
 |---|---|
 | 29 | Ask the other gateways before submitting any old unsent job, and not only after a pause |
-| 108 | Audit a search's whole range, and let the audit pass gaps |
-| 415 | For an empty store, ask history for an entry that it should have had |
-| 452 | Mend one bit in the ledger, in snapshots and in large files too |
-| 400 | Choose the quota by the leader's hash too |
+| 108 | Audit a search's whole range, but remember which records can't be run. A first patch was left out |
 | 306 | See a flag that comes from an instruction whose other results follow the gas |
 
 ## Leads
@@ -107,10 +114,12 @@ Seen, but not traced or not mended:
 - After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever.
 - Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
 - After the fix of 456, a call of 4,000 moving keys took 14 s, against 9 s before (one run, on busy cores).
-- A backlog offers each transaction to the lane 5 to 13 times. Once, on crowded cores, about 5,000 were offered 270,000 times, and thousands were unanswered 45 s after the load had stopped.
+- A backlog offers each transaction to the lane 5 to 23 times. Once, on crowded cores, about 5,000 were offered 270,000 times, and thousands were unanswered 45 s after the load had stopped.
 - With seed 252003 of `disks`, a wait took 5 s while archive hosts were replaced (once, on crowded cores).
+- With seed 272002 of `random`, a relay had not pruned in time after history's store came back (once, on crowded cores).
 
 Only read:
+- An archive host that is ahead of a recovery's end can't be used again, so after a drop its old state is lost.
 - A lone host that restarts stays unchecked.
 - A pledge that is made far behind may be useless. A wiped sequencer waits for hosts that never ran.
 - After slow warm-ups a host may lag for 17 s before it copies (492).

@@ -35,3 +35,12 @@ The median receipt still takes about 1 ms longer. The other figures differ by le
 | p99, ms | 85; 86; 130 | 104; 98; 126 |
 
 These differ by less than the runs do. The highest rate was not measured again.
+
+## With memos on all nodes that keep data, and heavy runs off the lane's loop
+
+| At 10,000 tx/s, in the same way | `d9dab741` | `bc698fd2` |
+|---|---|---|
+| p50, ms | 18.8; 16.9; 17.1 | 18.2; 18.0; 18.3 |
+| p99, ms | 70; 50; 75 | 67; 68; 116 |
+
+The median receipt again takes about 1 ms longer. The 99th percentile differs by less than the runs do.

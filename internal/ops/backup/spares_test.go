@@ -70,6 +70,17 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBit(t *testing.T) {
 	}
 }
 
+func TestABackupWithoutHistorysStartOutlivesTheLossOfItsLedger(t *testing.T) {
+	known.Bug(t, 531).FailsWith("nonces only as of position 0")
+	r, b := afterADrop(t)
+	backUp(t, r, b)
+	wipeAll(r)
+	mustSucceed(t, b.FS.Remove("/backup/ledger"))
+	if recovery, err := b.Recover(t.Context(), nil); err != nil || recovery.Position < r.Last() {
+		t.Errorf("the recovery is %+v, %v", recovery, err)
+	}
+}
+
 func TestARecoveryGoesByTheSpareOfADamagedClusterFile(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
