@@ -14,5 +14,7 @@ It always asks. Until a replica, the log or history can stand in, it keeps the s
 
 ## A regression: an archive waited for a twin that begins at 0
 A tester of the operator's tools flipped a bit in a table's footer at one of two archive hosts, which both began after a drop. It stayed down beside its whole twin, in two runs of two. Before this fix it had been ready in 5 s.
-Once its last way of opening the store has failed, an archive host now takes any twin's. The old store may have had more of the past, so the host never deletes it (bug 521).
-`TestAnArchiveHostWhoseStoreDoesNotOpenCopiesItsTwin`, on real processes, fails without that.
+A first mend took any twin once the last way of opening the store had failed. A tester of that had the only whole archive give way to a twin that began later, so old reads became "pruned" while all looked well.
+
+Now an archive that begins late says so in the name of an empty file in its store, `OLDEST-N`, and takes a twin that begins no later. A store that only earlier releases have opened has no such file, so it waits for a twin that begins at 0, or for its operator to move it away.
+On real processes, `TestAnArchiveHostWhoseStoreDoesNotOpenCopiesItsTwin` fails without a mend, and `TestAnArchiveHostKeepsAStoreThatHadMoreOfThePastThanItsTwins` with the first one.

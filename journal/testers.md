@@ -88,6 +88,9 @@ Each of the three worked for up to an hour, on crowded cores. None lost a saved 
 | Clients | 530, two regressions of 306, and two of 29 | 41,418 transactions under 306 faults, also with gateways of two releases | Cuts, moves, traces, 483 and 521 |
 | The operator's tools | 531, a hole in the fix of 512, and a regression from that of 524 | Upgrades under load from `d9dab741` and `a46b7932`, 2,212 queries of the old past, 12 of 14 long runs of random procedures, 414 and 524 | 400 and 483. The other two runs, and one check after a recovery, failed by what the tester took for faults of its own scripts, and were not run again |
 
+A tester of the fixes that followed broke the first mend of 524. Those of 29, 306, 415, 423, 452, 512, 525, 527 and 530 held, though 415 was tried only with honest stores, and 525 with 50 codes. Not reached: 528, and the second mend of 524.
+One of its six runs under faults reported a nonce that ran twice, and its record was not kept. That script could sign two identical rivals, which is the likely cause, but was **not shown**. Five runs with a corrected checker, of about 35,000 transactions, were clean.
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.
@@ -117,8 +120,10 @@ Seen, but not traced or not mended:
 - A backlog offers each transaction to the lane 5 to 23 times. Once, on crowded cores, about 5,000 were offered 270,000 times, and thousands were unanswered 45 s after the load had stopped.
 - With seed 252003 of `disks`, a wait took 5 s while archive hosts were replaced (once, on crowded cores).
 - With seed 272002 of `random`, a relay had not pruned in time after history's store came back (once, on crowded cores).
+- Contracts that branch on dice from `gasleft()` get an estimate of over 14 million for up to 7% of senders.
 
 Only read:
+- A gateway that wakes does not ask a peer that still owes it an answer (29).
 - An archive host that is ahead of a recovery's end can't be used again, so after a drop its old state is lost.
 - A lone host that restarts stays unchecked.
 - A pledge that is made far behind may be useless. A wiped sequencer waits for hosts that never ran.

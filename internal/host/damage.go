@@ -148,13 +148,12 @@ func (r *replica) isLastCopy(ctx context.Context) bool {
 }
 
 // canReplaceUnopened is for a store that does not open, so that nobody knows how far it reaches.
-// A replica's can take its place if the log continues that one. Nor is it known where an archive began, so only
-// one that will never open makes do with a twin that lacks the start. It is then set aside for good: see noteReplaced.
-func (r *replica) canReplaceUnopened(ctx context.Context, isHopeless bool) bool {
+// A replica's can take its place if the log continues that one. An archive's twin must begin no later.
+func (r *replica) canReplaceUnopened(ctx context.Context) bool {
 	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
 		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: entry.Forever})
 	}) {
-		if !stock.Disputed && !stock.Damaged && (!r.env.Self.Archive || m.Archive && (stock.Oldest == 0 || isHopeless)) && r.findLog(ctx, stock.Stored, false) == nil {
+		if !stock.Disputed && !stock.Damaged && (!r.env.Self.Archive || m.Archive && stock.Oldest <= r.notedStart()) && r.findLog(ctx, stock.Stored, false) == nil {
 			return true
 		}
 	}

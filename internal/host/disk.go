@@ -59,10 +59,9 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		Uncompacted:  lastTry || h.uncompactable,
 	})
 	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
-	unread := sector.IsBad(err)
-	h.retrying = errors.Is(err, store.ErrCorrupt) && !(&replica{host: h}).canReplaceUnopened(ctx, lastTry && !unread)
+	h.retrying = errors.Is(err, store.ErrCorrupt) && !(&replica{host: h}).canReplaceUnopened(ctx)
 	if h.retrying {
-		if !unread {
+		if !sector.IsBad(err) {
 			h.damage = err
 		}
 		return fmt.Errorf("%w: %v", errLastCopy, err)
@@ -75,6 +74,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	if _, started := s.Position(); !started {
 		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
 	}
+	h.noteStart(s.Oldest())
 	s.NoteKeeper(entry.NodeIDOf(h.env.Self.Name))
 	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied, alarm: make(signal, 1)}
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,15 +27,35 @@ func TestADamagedArchiveHostCopiesATwinThatBeginsAsLate(t *testing.T) {
 }
 
 func TestAnArchiveHostWhoseStoreDoesNotOpenCopiesItsTwin(t *testing.T) {
-	damageALateArchive(t, func(_ *network, dir string) {
-		tables, err := filepath.Glob(filepath.Join(dir, "state", "*.sst"))
-		for _, table := range tables {
-			err = errors.Join(err, os.Remove(table))
+	damageALateArchive(t, (*network).removeTables)
+}
+
+func TestAnArchiveHostKeepsAStoreThatHadMoreOfThePastThanItsTwins(t *testing.T) {
+	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}, Retention: 4 * time.Second})
+	n.Weft("node", "add", "whole", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
+	n.MustBeReady("whole", testnet.Patience)
+	n.awaitForgotten(n.count(n.deployCounter())) // which the relays do only once every host has saved it
+	n.Do(launch.Kill, "whole")
+	n.addLateArchives(t)
+	dir := launch.NodeFolder(n.Dir, "whole")
+	n.removeTables(dir)
+	n.Do(launch.Start, "whole")
+	n.Until("it has tried often", func() bool {
+		if _, err := os.Stat(filepath.Join(dir, "state.aside")); err == nil {
+			t.Fatal("it has given up the only start of the past")
 		}
-		if err != nil || len(tables) == 0 {
-			t.Fatalf("setting up: %d tables, %v", len(tables), err)
-		}
+		return strings.Count(n.Log("whole"), "keeps its damaged store") > 4
 	})
+}
+
+func (n *network) removeTables(dir string) {
+	tables, err := filepath.Glob(filepath.Join(dir, "state", "*.sst"))
+	for _, table := range tables {
+		err = errors.Join(err, os.Remove(table))
+	}
+	if err != nil || len(tables) == 0 {
+		n.T.Fatalf("setting up: %d tables, %v", len(tables), err)
+	}
 }
 
 func damageALateArchive(t *testing.T, damage func(n *network, dir string)) {
