@@ -30,6 +30,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/mispredict"
+	"weft.dev/weft/proofs"
 )
 
 const drillPatience = 2 * time.Minute
@@ -58,6 +59,8 @@ func TestTheDrill(t *testing.T) {
 	d.weft("backup", "--cluster", d.ClusterFile, "--to", d.backup)
 	d.awaitSealed() // so history's store is further than the backup
 	load.stop()
+	proved := load.sofar()[0].TxHash
+	checkpoints := d.checkProof(proved, nil)
 
 	// History also gets a move that can't finish yet, and a saved transaction that nobody is there to try again.
 	d.do(launch.Kill, "role:gateway", "group:2")
@@ -93,6 +96,7 @@ func TestTheDrill(t *testing.T) {
 		t.Errorf("the teams are:\n%s", teams)
 	}
 	d.checkReceipts(client, load.sofar())
+	checkpoints = d.checkProof(proved, checkpoints)
 	if output, err := d.try("restore", "--cluster", d.ClusterFile, "--from", d.backup, "--name", "host-0-0", "--dir", oldHost); err == nil || !strings.Contains(output, "another log") {
 		t.Errorf("restoring into a folder of the old network said %q", output)
 	}
@@ -130,6 +134,7 @@ func TestTheDrill(t *testing.T) {
 		t.Fatalf("it reached position %d, but the backup had %d", reached, end)
 	}
 	d.checkReceipts(dial(t, d.URLs()[1]), append(load.sofar(), more.sofar()...))
+	d.checkProof(proved, checkpoints)
 	d.verify()
 }
 
@@ -179,6 +184,22 @@ func (d *drill) checkReceipts(client *ethclient.Client, receipts []sent) {
 	}
 }
 
+// checkProof demands a proof with the same checkpoint as each earlier log gave, but by another signer. It adds that checkpoint to the list.
+func (d *drill) checkProof(hash common.Hash, earlier []proofs.Checkpoint) []proofs.Checkpoint {
+	d.t.Helper()
+	var proof proofs.ReceiptProof
+	client := dial(d.t, d.URLs()[0]).Client()
+	d.until("a receipt is proved", func() bool { return client.Call(&proof, "weft_getReceiptProof", hash) == nil })
+	tx, _, err := proofs.Verifier{ChainID: d.File.ChainID, Signer: proof.Checkpoint.Signer}.Receipt(&proof)
+	d.must(err)
+	for _, old := range earlier {
+		if tx.Hash() != hash || old.Digest() != proof.Checkpoint.Digest() || old.Signer == proof.Checkpoint.Signer {
+			d.t.Errorf("the checkpoint was %+v, and is %+v", old, proof.Checkpoint)
+		}
+	}
+	return append(earlier, proof.Checkpoint)
+}
+
 // verify replays both logs as one. A transaction that ran twice would not have its sender's next nonce there.
 func (d *drill) verify() {
 	d.t.Helper()
@@ -200,9 +221,10 @@ func (d *drill) awaitUnsealed() entry.Position {
 	d.must(err)
 	logs, err := history.Labels(ctx, store)
 	d.must(err)
-	d.until("history has saved the batches that it can't seal", func() bool {
+	d.until("history has saved the batches that it can't seal, and has sealed those before them", func() bool {
 		batches, _ := history.ReadUnsealed(ctx, store, logs[0]) // a newer object may just have replaced it
-		return len(batches) > 0 && batches[len(batches)-1].Last >= head.Position
+		sealed, err := protocol.Sealed.Call(ctx, d.operator.History()[0].Peer, &protocol.None{})
+		return err == nil && len(batches) > 0 && batches[0].Block <= sealed.EndBlock+1 && batches[len(batches)-1].Last >= head.Position
 	})
 	return head.Position
 }

@@ -15,13 +15,19 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 ## Ordering and delivery
 
 - [Raft on disks that forget](consensus.md): a sequencer may return with an old or empty disk.
+- [Six sequencers](six-sequencers.md): a survey that needs no leader, and followers that pass records on.
 - [Changing nodes, and telling logs apart](nodes.md)
+- [Machines that run what the log assigns, and a healer](machines-and-healing.md); also certificates without the root key.
+- [A chain moves in](import.md): importing a dump of any size, and the first block's number.
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
 - [Freezing version 1](freezing-version-1.md), so that formats may change and what was stored still opens.
 - [The log's time](time.md), when clocks are wrong.
 - [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.
+- [The archive in segments](archive-in-segments.md), and parts that are not decoded; [a relay, when hundreds catch up](catching-up.md).
 - [The record's format, and a pipelined applier](log-format-and-applier.md): a prototype for 100,000 tx/s.
+- [The log's format and pipeline, as built](log-pipeline.md): three times the sequencers' rate, and records of under half the size.
+- [The sequencers and history, with slack at 100,000 tx/s](sequencers-at-100000.md): rules that read less, a short tail, and a zone that returns.
 
 ## Execution and state
 
@@ -30,22 +36,38 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Trade-offs built both ways](trade-offs.md) † In part: the lane and its leases.
 - [The EVM adapter](evm.md): making go-ethereum touch only what a contract can see.
 - [Straight-line programs](straight-line-programs.md) †, and the [compiled traces](compiled-traces.md) that replaced them.
+- [The finisher as a dataflow executor](the-finisher.md): chains without predictions, replays after ordering, and inputs that come with the admission; [borrowing other nodes' entries](bug-373-finishers-borrow-entries.md).
+- [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before.
+- [Nodes on a crowded machine](crowded-machines.md): fewer cores for each, and a third pass over the CPU.
 - [The store](store.md): a host's state on disk, and reads of the past.
 - [History](history.md): a receipt is for ever, in segments in object storage.
+- [History at 100,000 tx/s](history-at-100000.md): no serial stage.
 - [Gaps in history](history-gaps.md): a gap is always an error, and history stops at a receipt that differs.
+- [Receipts that can be proved](checkpoints.md): roots only when somebody asks, and one key for one history.
 - [Archive hosts](archive-hosts.md): old state from block 0, on a host that never prunes and is built from history.
 - [Rebuilding, voting and backups](rebuild.md)
 - [Bringing back a whole network](recovery.md); also verifying from history, and revoking the operator.
 - [Comparing settlements, and stopping their source](quarantine.md)
 - [Moving a contract](moves.md) to another group, under load.
+- [Splitting, removing and balancing groups](splitting-and-removing-groups.md)
 
 ## Gateways and lanes
 
 - [Lanes](lanes.md): one serial loop for the hot keys, fed by credit.
 - [Several cores within one lane](running-ahead.md)
 - [Dividing the lane](dividing-the-lane.md): what is really contended on `peak`, and six ways to run it on many workers. A prototype.
+- [Workers that never wait, and repairs that follow readers](lane-workers.md): what was built of it, and why it gives twice the rate and not five times.
+- [The short path, and several loops](short-path.md): most calls on hot keys need no prediction, and the rest then fall apart by protocol.
+- [Predictions behind a backlog](predictions-behind-a-backlog.md): why workers threw away runs on a loose pool, and rehearsals, which gained nothing.
+- [The lane's waste](the-lanes-waste.md): the causes of its voids and needless predictions under load, and several lane nodes on paper.
 - [A gateway's attempt never waits for another node's](independent-attempts.md)
 - [Who runs an entry for its receipt](runs-after-ordering.md)
+- [A pool for every four cores](pool-shards.md), and where a sender's nonces meet.
+- [One kind of admission](one-kind-of-admission.md), and why an overload carried nothing.
+- [Work that an overload adds](work-that-overload-adds.md), and [the cost of the pool's loops](the-pools-loops.md).
+- [Shocks, timed](shocks.md): which targets are met, and a paced release that was left out.
+- [The keys behind a counter](keys-behind-a-counter.md), which a bundle's gateway now finds for the lane.
+- [Resends at other gateways](resends-at-other-gateways.md), which halved an overloaded network's rate.
 - [Why a backlog fed itself](overload.md): resends, credit, and two windows that we had not seen.
 - [Draining a pause](early-nonces.md): early nonces, and flows for what comes late.
 - [Contracts that hold a structure](structures.md), and a guess that a gateway had spoiled.
@@ -54,6 +76,8 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 
 - [Predicting on an overlay](overlay.md): the second core, for contracts whose state decides their keys. †
 - [Which gateway predicts what](leases.md): leases, and why they merged too much. †
+- [Which keys are hot](hot-keys.md), and why a backlog must not change that.
+- [Taking the readers off the leader](the-feed.md): pages of updates that are encoded once, heads through relays, and gathered witnesses.
 - [Telling gateways what the others write](updates.md): a feed of updates, in place of three rules that guessed.
 - [Doing less at the lease holder](holder.md), and why a backlog drains slowly. †
 - [Who steps the pool](pool-loop.md): a mutex, a spin lock, or one goroutine. †
@@ -63,6 +87,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Keys that steer nobody](loose-keys.md): where the second core was slower than the first, and a cure that failed twice. †
 - [Predicting claims](prediction.md) without holding any state. † Its snapshots, lane and leases; claims and witnesses remain.
 - [Reads, unseen state and floods](reads.md): pages of slots, fair cores for calls, and the round trips of `latest`.
+- [Many calls at once](gathered-reads.md): why 50,000 calls a second stopped the transactions too.
 - [Reads that cost other nodes](costly-reads.md): how searches for events stopped a network, and how they are charged.
 - [Waiting outside the log](gate.md), [a gateway that a backlog cannot sink](gateway.md), and [an overloaded pool](overload.md): the first admission control. † All three.
 - [Sizes](sizes.md): limits that nest, the limit on code, and a share for each client.
@@ -74,10 +99,13 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Filters behind a load balancer](filters.md); also why a header's bloom was zero. † Its keepers, and that bloom.
 - [Following events once](subscriptions.md), for 20,000 subscriptions.
 - [Draining a gateway](draining.md), for a rolling restart.
-- [A design for EIP-7702](eip-7702.md), which is not built.
+- [EIP-7702](eip-7702.md): the sequencers decide each authorization, and ordinary calls pay nothing.
+- [A bundler on its defaults](bundlers.md): tracers in JavaScript, each in a process, and the well-known contracts.
+- [The rest of the standard](standard-methods.md), and replies that are streamed or compressed.
+- [An explorer](explorer.md): an index of addresses from the claims.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)
-- [One table of health](one-table-of-health.md), and replacing a leader or a lane that is slow. A patch, not yet applied.
+- [One table of health](one-table-of-health.md), and replacing a leader or a lane that is slow.
 - [A hang of `forge script`](a-hang-of-forge-script.md)
 
 ## Cost and scale
@@ -88,14 +116,26 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The first results of gateways and lanes](lanes-first-results.md)
 - [The first release's results](results-of-the-first-release.md), with every run and target.
 - [What the fixes of version 2 cost](the-cost-of-version-2.md)
+- [Reads at the front door, and the whole after the rebuild](the-front-door.md), against the first release.
+- [The rebuilt main path on separate machines](first-run-of-the-new-path.md)
+- [Separate machines, with the lane's short path](runs-with-the-short-path.md): two collapses, and what limits `peak`.
+- [The last runs on separate machines](final-runs.md): the rates that hold, faults, a large state, and what stolen time is.
+- [What would stop 250,000 and a million tx/s](what-stops-a-million.md): each stage, on paper.
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
+- [One replica of each group runs an entry](one-runner.md)
+- [Hosts' CPU](hosts-cpu.md): quiet groups, the busiest group, and a zone that returns; [hosts without settlements](hosts-without-settlements.md).
+- [A token with 20 GB of slots](large-state.md): filling it, reading it, and rebuilding its replica.
 - [Cold hosts, wake-ups and the tail of `eth_call`](cold-hosts.md)
 - [The ceiling at 400 groups](ceiling.md) † In part: the gate.
 
 ## Measuring and testing
 
-- [A load generator that checks fifteen million answers](load-generator.md)
+- [Checks of the rebuilt main path](checks-of-the-new-path.md)
+- [The check of the promises, with the short path](check-with-the-short-path.md)
+- [Preparing the last check](last-check.md): what no scenario reached, and a record at full rate.
+- [The last check](the-last-check.md): no loss and no wrong answer, twelve failures of bounds on waits, and what did not run.
+- [A load generator that checks fifteen million answers](load-generator.md), and [sixty million](checking-sixty-million.md).
 - [Workloads that don't suit Weft](real-workloads.md)
 - [Two workloads that were held back](held-back-workloads.md)
 - [Making round trips visible, and measuring against R](measuring.md)
@@ -110,5 +150,6 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
 - [Tests that failed by chance](flaky-tests.md)
+- [CI failed twice, each time in one test of 275](ci-that-passes-every-time.md)
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.

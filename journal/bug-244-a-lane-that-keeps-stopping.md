@@ -1,6 +1,6 @@
 # Bug 244: a lane that kept stopping stayed named
 
-**Open in part:** a lane whose pauses are all under 150 ms still stays. It costs time, and no answer is wrong or missing.
+**Fixed.** The fix below missed pauses under 150 ms, and has been replaced by [the meter and its probe](one-table-of-health.md#after-it-was-merged).
 
 ## How it showed
 A tester of the core saw one wait of 5.2 s (L1) under a lane that was paused again and again. A developer of the pool repeated it with the check of the promises: a lane node was paused for 280 ms at a time, with breaks of 2 ms, beside four busy loops.

@@ -40,3 +40,6 @@ A whole trace can have gigabytes, which these tools can't hold. So a reply that 
 None: nothing changed.
 
 ## Review
+
+## Later: streamed up to 512 MiB
+Over HTTP, a saved transaction's `callTracer` trace is now [streamed](standard-methods.md#streaming), whole. That covers the sizes of all three paddings above. The test's trace has a gigabyte, which these tools could not hold, so it is still expected to fail. It now asks over HTTP.

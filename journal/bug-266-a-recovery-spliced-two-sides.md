@@ -227,7 +227,7 @@ History itself replays nothing onto a store whose proof it contradicts, so a hos
 **Tests.** `TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock` has lost its mark. `unlinked_test.go` has whole restores and recoveries, and `TestHistoryTellsAHostWithAPrunedProofThatItIsOfAForksOtherSide` a relay, the leader and history. Their proofs are altered by hand: no test has a fork between two real binaries.
 `TestALedgerOfAnotherSideIsRefused` now vouches for its gap, since its honest ledger lies in that gap. It still demands that the other side's is refused.
 
-### What is open
+### What it left open
 Each takes a release's fork and a host's disk of the wrong side, and can give wrong state.
 - **A host whose proof the relays have pruned, where history can't tell:** the network has none, it has dropped that block with its index, or it is away and the host does not need it. `TestAPrunedBatchOfAForksOtherSideIsNotConfirmed` stays marked.
   The hash is then nowhere to be had, and an honest host looks the same. To refuse would keep an honest group down until an operator came, or for as long as history is away. Relays could keep every batch's hash for good, at a reckoned 0.7 GB a day for 1,000 batches a second. That was not built.
@@ -246,10 +246,36 @@ A wrong "other side" from history would not stop the log: the leader changes onl
 
 `TestALedgerOfAnotherSideIsRefused` had stopped trying a gap that nobody vouches for. It now tries both, and without the word demands that the honest ledger is unlinked, not of another side.
 
-## The seventh fix is not in the product
-The fix of snapshots, ledgers and pruned proofs, which the two sections above describe, was taken out again, and is kept as [a patch](patches/snapshots-of-a-fork.patch). So the three cases that the sixth fix left are open.
+## The seventh fix was taken out for a while
+The fix of snapshots, ledgers and pruned proofs, which the two sections above describe, was taken out again.
 
 It refused an honest recovery that the first release makes. In `TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery`, a segment of empty blocks after the snapshot is damaged. If no merged index covers that segment yet,
 the snapshot lies "before a gap without an index", and `weft recover` demands `--join-gaps`. That depends on the merges' timing, so the test had passed before, and the review had not found it.
 
-Before the patch goes in, decide whether a gap that holds no position, after a snapshot whose own hash history confirms, needs the operator's word. The patch's other two cases don't depend on that.
+## The eighth fix: the last two cases
+**The seventh fix is back, and its rule stands:** a snapshot that no hash links to history's end needs the operator's word, even across a gap of empty blocks.
+We weighed an exception for a gap after which no position follows. But two sides of a fork can have the same last position, so a snapshot from before the gap and a ledger from after it could still be joined.
+The test above demanded a recovery without that word, which is what this bug forbids. It now gives `--join-gaps`, and demands the same state.
+
+**Relays keep the hashes of the newest 16 million batches,** beyond pruning. So a host's proof is compared without history. If neither the relay nor history has the hash, the host gets no entries until the operator vouches or wipes it.
+The first release kept no such hashes, so a proof from before the upgrade is still compared by its tenure alone.
+
+| Option | |
+|---|---|
+| Refuse every pruned proof that history can't confirm, and keep no hashes | An idle host's proof is soon pruned, so an honest network without history would wait for a person after a restart |
+| Keep every hash for good | About 1 GB a day at 1,000 batches a second (reckoned), on a disk that is otherwise bounded |
+| Record in the log which batches had another side | The node that notices the fork stops, and may never tell anybody |
+
+**An archive host's store that a restore keeps is compared with the restored store** by their tallies, which sum every result since the genesis. That needs no proof, so it also works after a recovery.
+If the archive ends before the snapshot's oldest position, the two are compared after the replay, and a store that differs is set aside (`TestARestoreKeepsNoArchiveWithOtherResults`).
+
+### Review
+A tester who had not written the eighth fix found no way for the wrong side to pass, and one refusal of an honest host, which is mended.
+
+- **A seeded relay lacked the hash of its own last batch.** After a recovery, a host that follows before the new log's first batch takes that batch as its proof. From the next batch on it was refused for as long as history was away. The seed now stores that hash.
+- **Nothing tested the refusal itself.** `TestAProofThatNothingConfirmsGetsNoEntriesUntilItIsVouchedFor` does, with the number that the message advises and with one less. It also fails without the seed's hash.
+- **Honest hosts, on real processes.** `TestAGroupThatWasLongStoppedIsNotRefusedByWipedRelays` stops one group and leaves another idle beyond the retention, kills history, and wipes every sequencer and the relay in turn. Both groups come back, since the hashes travel with a copy of the archive.
+  The 38 slow tests of archives, buckets, recoveries and the upgrade from the first release passed. A network with no history node at all ran only inside one process.
+- By reading: an idle host saves its proof each time that it prunes, so only a host that is *down* for 16 million batches outlives the hashes.
+- **`--join-gaps` in the test of damaged empty blocks was right, but less strict.** It also vouched where an index links the blocks, so a needless refusal would have passed, and it never demanded the refusal. The test now makes both cases on purpose: with an index the recovery takes no flag, and without one it must be refused first.
+  Its two neighbours don't depend on the merges' timing. They pass with every index deleted, and now delete them.

@@ -64,3 +64,7 @@ A reviewer tried three things on real processes, once each, with two gateways. E
 On the scripted network, 8 calls a second were never refused: with one gateway or three, a key that was hot or not, and the group or the log away for 3 or 40 s.
 Of 32 kinds of burst in an outage, two were refused in part, which is [bug 318](bug-318-a-burst-in-an-outage-was-refused.md). The tests passed once with the race detector, and the first fails without the fix.
 All of a client's late calls count as dear while its runs take over 3 ms on average, even the cheap ones.
+
+## A fix that was taken back
+We let a client keep only as many expensive calls as its measured runs fit into 15 s, and the scripted test passed. But on slow cores that refused part of a burst of 45 calls, all of which `TestABurstOfLongRunsThatReadTheBlockEnds` expects to run. It failed in two of five runs on a busy machine.
+The two tests ask for opposite things of nearly the same load. A long wait for a few dozen calls is what clients have had so far, so that stays.

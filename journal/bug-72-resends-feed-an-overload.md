@@ -1,6 +1,6 @@
 # Bug 72: resends feed an overload
 
-**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse, or takes more than a minute to get back in.
+**Open in part.** [Its largest cause](resends-at-other-gateways.md) was found later. Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse, or takes more than a minute to get back in.
 
 ## How it showed
 

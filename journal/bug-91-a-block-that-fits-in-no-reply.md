@@ -56,3 +56,6 @@ At that rate Ponder's 10 s, and Node's longest string of 512 MiB, are both reach
 No block that large came about in that trial, on four cores with one gateway.
 
 A block's full transactions have the same limit, at 32 MiB of calldata: see [bug 237](bug-237-a-block-with-much-calldata.md). Reverts' reasons no longer bring it about: see [bug 280](bug-280-long-revert-reasons.md).
+
+## Later: streamed
+Over HTTP, a block's transactions, receipts, logs and traces are now [streamed](standard-methods.md#streaming) if they fit in no reply, and `TestEveryBlockFitsInAReply` passes. The tools' own bounds, above, remain, and are listed with [bug 245](bug-245-a-trace-stops-indexers.md).

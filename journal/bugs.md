@@ -96,7 +96,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [88](bug-88-a-removed-gateways-witness.md) | A lane used a removed gateway's false witness for others' transactions | fixed |
 | [89](bug-89-history-ready-on-an-empty-disk.md) | A history node on an empty disk was ready before it had a copy | fixed |
 | [90](bug-90-a-restart-drops-filters.md) | A rolling restart of gateways lost filters that were in use | fixed |
-| [91](bug-91-a-block-that-fits-in-no-reply.md) | One block with many logs stops Ponder and Subsquid | [known issue](../docs/known-issues.md) |
+| [91](bug-91-a-block-that-fits-in-no-reply.md) | One block with many logs stops Ponder and Subsquid | fixed |
 | [92](bug-92-a-code-on-which-viem-drops-its-filter.md) | A starting gateway's error made viem drop its filter | fixed |
 | [93](bug-93-pages-of-a-large-move.md) | After a large move, nobody could read that part of the log | fixed |
 | [94](bug-94-a-founder-dies-before-its-first-write.md) | A founder that died before its first write left the new log waiting for ever | fixed |
@@ -125,7 +125,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [117](bug-117-a-memo-that-was-left-behind.md) | A sequencer that had moved and come back was vouched for, and saved transactions were lost | fixed |
 | [118](bug-118-giving-up-on-a-known-old-disk.md) | `weft node give-up` let a disk that was known to be old lead | fixed |
 | [119](bug-119-an-adopter-that-reaches-no-host.md) | Orphans went only to one gateway, though it reached no host | fixed |
-| [120](bug-120-a-brake-on-an-outages-backlog.md) | The brake held up first transactions while a group worked off an outage | [known issue](../docs/known-issues.md) |
+| [120](bug-120-a-brake-on-an-outages-backlog.md) | The brake held up first transactions while a group worked off an outage | [fixed](one-kind-of-admission.md) |
 | [121](bug-121-waits-for-a-free-stake.md) | Transactions waited for a stake that was free | fixed |
 | [122](bug-122-large-reads-that-wait.md) | Large reads that waited shut out their client's other large reads | fixed |
 | [123](bug-123-many-large-requests.md) | One client's many large requests held up all others | fixed |
@@ -248,7 +248,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [241](bug-241-history-in-a-dead-networks-folder.md) | A recovered dev network kept its history in the dead network's folder | fixed |
 | [242](bug-242-weft-up-loses-a-removed-node.md) | `weft up` could not stop a removed node once its machine had the new file | fixed |
 | [243](bug-243-admitted-before-the-teams-were-read.md) | A starting gateway admitted wallets' transactions before it had read the teams | fixed |
-| [244](bug-244-a-lane-that-keeps-stopping.md) | A lane that kept stopping stayed named | [known issue](../docs/known-issues.md) |
+| [244](bug-244-a-lane-that-keeps-stopping.md) | A lane that kept stopping stayed named | fixed |
 | [245](bug-245-a-trace-stops-indexers.md) | One cheap transaction stops indexers of call traces | [known issue](../docs/known-issues.md) |
 | [246](bug-246-a-system-transaction-waited-for-history.md) | A recent system transaction's lookup waited for history | fixed |
 | [247](bug-247-a-price-that-foundry-cannot-read.md) | One signed price kept Foundry from reading its block | fixed |
@@ -270,7 +270,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
 | [264](bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
 | [265](bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
-| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed; for a release's fork, a [known issue](../docs/known-issues.md) |
+| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed |
 | [267](bug-267-lost-and-found.md) | A recovery took a disk's `lost+found` for a node | fixed |
 | [268](bug-268-a-poll-behind-a-pile.md) | A poll behind a pile of calls took its events too late | fixed |
 | [269](bug-269-damage-that-no-restore-needs.md) | Damage that no restore needs stopped a recovery | fixed |
@@ -292,7 +292,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [285](bug-285-damage-that-a-change-of-nodes-did-not-compare.md) | A change of nodes took a damaged archive flag or metrics address, or a list that lacked a node | fixed |
 | [286](bug-286-the-status-did-not-name-a-crowded-log.md) | `weft status` did not say that the log is crowded | fixed |
 | [287](bug-287-the-status-passed-with-nothing-sealed.md) | `weft status` passed while nothing was sealed, if the leader had not heard from history since its start | fixed |
-| [288](bug-288-a-backlog-of-dear-calls.md) | A backlog of dear calls on one key takes over 45 s | narrowed: [known issue](../docs/known-issues.md) |
+| [288](bug-288-a-backlog-of-dear-calls.md) | A backlog of dear calls on one key takes over 45 s | a [known issue](../docs/known-issues.md) |
 | [289](bug-289-a-copy-stopped-the-original.md) | A copy of a network on the same machine stopped the other's log for good | fixed |
 | [290](bug-290-a-damaged-last-segment-in-a-bucket.md) | A damaged last segment in a bucket stopped a recovery, though a survivor had its blocks | fixed |
 | [291](bug-291-dropped-history-had-a-groups-input.md) | Dropping history could remove an input that a stopped group needed | fixed |
@@ -357,6 +357,31 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [350](bug-326-a-recovery-revives-keys.md) | A deposed leader's unsaved change of a team hid a later saved one in a recovery | fixed |
 | [351](bug-351-a-nonce-taken-without-a-wake.md) | The pool missed a wake-up, so a transaction waited | fixed |
 | [352](checks-of-version-2.md#bug-352-the-judge-called-a-right-trace-wrong) | The judge of the promises called a right trace wrong | fixed |
+| [355](bug-355-a-token-was-blamed-as-a-structure.md) | One void sent all transfers of the stablecoin through the lane, for two minutes | bounded: a mistaken blame now diverts 10,000 transactions at each gateway |
+| [354](bug-354-an-adopters-copy-forgot-reservations.md) | A long search began its reservations anew if an adopter offered it first | fixed |
+| [353](archive-in-segments.md#bug-353-a-catalogs-marker-could-outlive-its-name) | A loss of power during a start could leave a database that does not open | fixed |
+| [356](one-kind-of-admission.md#review) | A swamped host whose progress came in slow jumps passed for down, so its lag grew without bound | fixed |
+| [357](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | A sender whose creations fail goes on at about 30 nonces a second | [fixed](short-path.md#bug-357) |
+| [358](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | With one host in each group, a light call waited for over a second | a [known issue](../docs/known-issues.md) |
+| [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
+| [360](bug-360-a-number-found-a-strangers-transaction.md) | A number in the console's search found a stranger's transaction | fixed |
+| [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied results that only one host had computed | fixed |
+| [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | a [known issue](../docs/known-issues.md) |
+| [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |
+| [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |
+| [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep others' calls off the short path, and in one loop | a [known issue](../docs/known-issues.md) |
+| [372](short-path.md#bug-372-seed-5702) | First attempts that may not deploy kept voiding a factory's other calls | `go test ./internal/gateway/txpool -run BarredPayer` |
+| [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/serial -run ComeTogether` |
+| [377](the-lanes-waste.md#the-causes) | A backlog had swaps predicted, and so grew | `go test ./internal/gateway/txpool -run UntilTheNextSecond` |
+| [378](the-lanes-waste.md#the-causes) | One revert kept a busy sender off the short path | `go test ./internal/gateway/txpool -run BusySenderStays` |
+| [373](bug-373-finishers-borrow-entries.md) | `peak` collapsed at 400 groups: finishers asked hosts, which slept off their recomputations | `go test ./internal/attempt/finish ./internal/host -run 'ADeadNodesBacklog\|WithoutRecomputationsLeft'` |
+| [374](bug-374-racing-authorizations.md) | Racing authorizations kept their client distrusted, so their backlog drained slowly | `go test ./internal/gateway/txpool -run 'RacingAuth\|JustDelegated'` |
+| [375](bug-374-racing-authorizations.md#bug-375-a-sequencers-pruned-was-remembered) | After a sequencer's "pruned", reads within the retention needed history | `go test ./internal/platform/peers -run TestHostsGiveWhat` |
+| [366](work-that-overload-adds.md#bug-366-a-groups-window) | A group's window closed for a delay that less work would not shorten, and was the network's ceiling | `go test ./internal/gateway/txpool -run GetTheLogLate` |
+| [365](hosts-without-settlements.md) | With late settlements, 1,200 hosts asked and recomputed each other until no finisher got a core | bounded |
+| [369](hosts-cpu.md#bug-369-a-relay-that-changed-its-source-was-not-ready) | A relay said that it was not ready before it could leave a slow source | fixed |
+| [364](bug-364-a-finisher-gave-up-for-good.md) | A finisher that had turned to hosts could not take a late settlement, and its chain waited for overloaded hosts | `go test ./internal/attempt/finish -run TestALateSettlement` |
+| [370](hosts-without-settlements.md#bug-370-one-line-for-all-of-a-dead-lanes-attempts) | A dead lane's attempts in a group that was down held up its attempts in other groups | `go test ./internal/gateway/txpool -run TestADeadLanesAttemptsInAGroup` |
 
 ## Earlier bugs
 

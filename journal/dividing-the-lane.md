@@ -1,6 +1,6 @@
 # Dividing the lane
 
-A prototype, not yet built in. [peak.patch](patches/peak.patch) is the workload `peak`, ready to apply. [p-lane.patch](patches/p-lane.patch) has that and `lab/lanes`, which made every figure here.
+A prototype. [What was built](lane-workers.md) differs from it. [p-lane.patch](patches/p-lane.patch) applies to `d9dab741`, and has the workload `peak` and `lab/lanes`, which made every figure here.
 
 ## The problem
 

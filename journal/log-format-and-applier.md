@@ -1,6 +1,6 @@
 # The record's format, and a pipelined applier
 
-A prototype: [its patch](patches/p-log.patch) adds `lab/logproto` and `sequencer/flat`. Figures are per transaction, and are written `market` / `hot-pool`. They are measured unless they are marked *reasoned*.
+A prototype, which [has been built in](log-pipeline.md). Its patch, which `git show 43219764:journal/patches/p-log.patch` prints, applies to `d9dab741` and adds `lab/logproto` and `sequencer/flat`. Figures are per transaction, and are written `market` / `hot-pool`. They are measured unless they are marked *reasoned*.
 
 ## The problem, and the answer
 

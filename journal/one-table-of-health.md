@@ -1,7 +1,5 @@
 # One table of health
 
-**This is a patch, and is not yet applied:** `git apply journal/patches/p-health.patch`. Apply it before the pool, the lane, the sequencer or the hosts are rebuilt, since it touches their callers.
-
 ## The problem
 Each bug about a sick node added a detector, with timers of its own. They shared nothing: a host that had told one of them that it was stalled was healthy to the next.
 None of them measured speed, so a leader or a lane with a twentieth of a core kept its role, and `weft status` said that all was well ([bug 244](bug-244-a-lane-that-keeps-stopping.md)).
@@ -112,10 +110,49 @@ Three tests of stalls now read the report in place of `Stall`. The test of bug 2
 - **It changes version 2's formats:** `SubmitRequest`, which Raft's records hold, two fields of the sequencer's snapshot, and the wire. Delete dev networks of earlier commits. If version 2 has been released by then, the patch needs a version 3.
 
 ## What is left, and how to move it
-1. **`fetch`'s suspected groups.** Add `Watch` to `fetch.Hosts`, and call it from `watch` for fetches that are 25 ms old. Call `Overdue` at the deadline. `IsSuspected` becomes `IsDown`, and `OnReturn` fires when that turns false. Jobs would then park after 90 ms and not 250, so do it with the pool's tests at hand.
+1. **`fetch`'s suspected groups** now [ask the table](the-feed.md#witnesses).
 2. **The brakes.** Return a group's window by `Member.Report().Position`, which comes with every witness, and delete `Progress` and its polls. Mind that the position is the executed prefix: it does not tell light entries from heavy ones, and a host that stands by is behind on purpose.
 3. **The roll call** is the only detector that asks quiet groups. It goes when a sender's nonces meet in one place.
 4. **The lane's link.** Replies to `Offer` already carry the lane's report. Give `Watch` a form for one node, in place of `silentAfter` and `bypassAfter`. The four timers for shortfalls become one `Overdue`.
-5. **`Fitness.Hangs`** is a report of over 3 s; only the rule for a quorum with room needs care. `Hail` can be a ping whose caller the server counts. Keep `links.go` and `slowlinks.go`: they judge links and not nodes, and no report of a node can.
-6. **The simulation** still has its own map of suspected groups (`lab/sim/inputs.go`), and no meter. Give each node a `Table`, and call `Heard` and `Failed` in `call`. The pool's scripted network runs the real meter already.
+5. **The sequencer's fitness, and hails:** done, see below. `links.go` and `slowlinks.go` stay: they judge links and not nodes, and no report of a node can.
+6. **The simulation:** done, but for the meter, which only the pool's scripted network runs.
 7. **The rebuilt sequencer and lane** must keep calling `Env.MeasureSpeed`, with `HasWork` true if any of their serial loops has work.
+
+## After it was merged
+### What a whole run of the promises showed
+Nine of 48 scenarios broke bounds on waits, with seed 4403, on a machine that other tests disturbed. No answer was wrong. Three of the nine had failed before the table too.
+Three more were run again with that seed, on four cores of a busy machine: `lanes` and `move` passed with the table and without, and `history` failed both ways.
+In the three records that were read, the long waits came just after a group or a gateway had returned. Its backlog then saturated the cores, and even `eth_blockNumber` took 0.2 to 1.4 s. That is a matter of admission.
+
+The table did cause two things, in `abuse`, `history`, `storm` and `torrents`.
+
+**Leaders handed over under mere overload.** "Time with work, less CPU time" is high for whichever node has the most work on a crowded machine, and that is the leader. The same figure was too low under fine starvation, because the work then waits in sockets, where no loop sees it.
+
+| Measure of starvation | |
+|---|---|
+| Work less CPU time | Wrong both ways, as above. It now only calls for a probe |
+| The sum of the samples' lateness | About 50 ms in 100 for stops of 19 ms, and less for shorter ones (reckoned). It too only calls for a probe |
+| The kernel's count of time on the run queue | Not built. It is Linux's alone, and misses a stopped process |
+| A probe: spin until the *process* has used 6 ms | Failed. The process uses several cores in each turn, so the probe ends too soon. A leader was replaced after 2.0 s, and a lane not in 10 |
+| A probe of 6 ms on one thread | The leader after 0.9 s, and the lane after 1.9 |
+| **A probe of 8 ms on one thread** | The lane after 1.2 and 1.5 s. It counts as slow below a seventh of a core |
+
+These are single runs of `TestASlowLeaderOrLaneIsReplacedAndNamed`, in which the node runs 1 ms in each 20. Turns of 0.1 ms were only simulated (0.9 s), and `nice 19` was not tried again.
+A probe asks the same of every node, whatever its role. It runs only after a slot that was held up, at most three times a second, so it takes at most 3% of a core. It gives up a node that gets between a seventh and half of a core in short turns: that one is no longer replaced.
+
+On a quiet machine, 80,000 tx/s caused no hand-over in three runs, but nor did it before. **On four crowded cores some remain:** two in a run of `surge`, which took about 20 ms each, and eight in a run under the race detector.
+The likely cause (not measured) is that only a node that was held up runs a probe, so a follower with little work seems quicker than it is. To have followers probe whenever their leader nears the limit would test that.
+
+**Hand-overs failed, and were repeated each second.** That was older than the table, which only made it common. The leader went on proposing after it had named its heir, so the others had longer logs and refused their votes, and the old leader won again two terms later.
+It now holds its proposals for up to 150 ms. `TestAnHeirWinsUnderLoad` fails without that.
+
+### The rest of the move
+- `Fitness.Hangs` has left the wire: a sequencer hangs if its report says over 3 s. The leader's four reasons to hand over are one `switch`, over one list of heirs. A relapse now holds the report at 100 ms at most, or a disk that had hung twice would seem to hang for 30 s more.
+- A hail takes "I hear you" from the table, and keeps no times of its own.
+- Each simulated node has a `Table`, with real pings, in place of a map of suspected groups.
+
+### Scenarios
+`surge`, `pauses`, `cold-start`, `lost-zone`, `zone-reboots` and `sick` are the events that once fed themselves ([peak.go](../lab/promises/peak.go)).
+All have passed once at their own load, but `surge`. Its flood is twenty times what the contract can run, and what was admitted took over 45 s to drain ([bug 288](bug-288-a-backlog-of-dear-calls.md)).
+At `565cadce`, on four cores of a busy machine, `surge` failed again, and also held other senders up for 11 s. `lost-zone` then failed too: as the second zone returned, two hosts that had stayed said that they were catching up, and calls waited for up to 7.9 s. The causes were not found.
+`stutter` passes, on four cores of a busy machine. The race detector found nothing in `detector`, `peers`, `rpc` or the sequencer's tests of fitness, nor in a whole network under `zone-reboots`. That build is so much slower that the run broke bounds on waits.

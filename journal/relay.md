@@ -12,6 +12,8 @@ its return, on a machine where 147 ms also occurred without a fault.
 
 ## The disk
 
+This is the first release's archive. Entries have since moved to [segments](archive-in-segments.md).
+
 Lookups must see the newest batch. Instead of a second set of indexes in memory, a lookup has the waiting batches
 written first. Pebble runs without a write-ahead log, so that is only an insertion into its memtable.
 

@@ -124,7 +124,7 @@ tests:
         alertname: WeftSettlementDiffers
         exp_alerts:
           - exp_labels: {severity: page, node: host-0-0}
-            exp_annotations: {summary: host-0-0 has found a settlement that differs from its own result. See docs/quarantine.md.}
+            exp_annotations: {summary: host-0-0 has found a settlement that differs from another result. See docs/quarantine.md.}
       - eval_time: 20m
         alertname: WeftNodeInQuarantine
         exp_alerts:

@@ -3,14 +3,16 @@
 #
 #   scripts/peers.sh anvil|geth|weft WORKLOAD [RATE...]    without a rate it only installs
 #
+# Rates that are joined by commas share a node and its setup.
+#
 # PORT      the peer's port, and the next one (default 8645)
 # BLOCK     anvil's block time in seconds (default 0.04)
 # SHAPE     flags for weft dev (default: --groups 8 --gateways 2)
 # DURATION  of each run (default 10s), and LIMIT the seconds after which it is given up (default 300)
 # FLAGS     more flags for weft bench (anvil is fastest with --senders 1000 --contracts 100)
-# UNISWAP, TOOLS and WEFT as in tools.sh
+# UNISWAP, TOOLS, WEFT and NODES as in tools.sh
 set -euo pipefail
-[ $# -ge 2 ] || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
+[ $# -ge 2 ] || { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
 peer=$1 workload=$2 port=${PORT:-8645}
 shift 2
 # shellcheck source=tools.sh
@@ -41,7 +43,7 @@ start_geth() {
 		--http --ws --http.port "$port" --ws.port "$port" --authrpc.port $((port + 1)) --ipcdisable --cache 4096 \
 		--txpool.{globalslots,globalqueue,accountslots,accountqueue}=200000 &
 	# Its gas is never free, so every sender has to be funded.
-	flags=(--gas-price 1000000 --senders 20000)
+	flags=(--gas-price 1000000 --senders 20000 --block-receipts)
 }
 
 for rate in "$@"; do (
@@ -56,9 +58,16 @@ for rate in "$@"; do (
 		until (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do kill -0 $node && sleep 0.1 || exit 1; done
 		flags+=(--rpc "http://127.0.0.1:$port")
 	fi
-	echo -n "$peer, offered $rate, load average $(cut -d' ' -f1 /proc/loadavg): "
 	# shellcheck disable=SC2086
-	timeout --foreground -k 2 "${LIMIT:-300}" "$WEFT" bench --workload "$workload" --uniswap "$UNISWAP" --rate "$rate" \
+	timeout --foreground -k 2 "${LIMIT:-300}" "$WEFT" bench --workload "$workload" --uniswap "$UNISWAP" --rates "$rate" \
 		--duration "${DURATION:-10s}" --state-checks 5000 "${flags[@]}" ${FLAGS:-} 2>&1 |
-		awk '/^waits / { waits = $0 } { last = $0 } END { print last ~ / checked, / ? last : "unchecked: " last "; " waits }'
+		awk -v peer="$peer" -v rates="$rate" -v average="$(cut -d' ' -f1 /proc/loadavg)" '
+			function show(text) { print peer ", offered " rate[++shown] ", load average " average ": " cost[shown] text }
+			BEGIN { split(rates, rate, ",") }
+			/^CPU / { cost[++loads] = $2 " µs, " }
+			/^each tx / { cost[loads] = cost[loads] $(NF - 1) " void; " }
+			/^waits / { waits = $0 }
+			/ checked, [0-9]+ mismatches$/ { show($0); last = ""; next }
+			{ last = $0 }
+			END { if (last != "") show("unchecked: " last "; " waits) }'
 ) || true; done

@@ -11,6 +11,9 @@
 # For faults of your own, such as partitions and losses of power:
 #   promises.sh record OUT AT FLAGS... only the load and the judge; the flags are those of lab/promises
 #   promises.sh lane DATA              on the machine of the named lane, if that has work in flight, succeeds and prints its name
+# Beside weft bench at full rate, on any network that cluster.sh has started (with CONF=bin/cluster). Each takes 230 s:
+#   promises.sh peak-faults HOST DATA AT GROUP   on each machine; GROUP has bench's pool. Cut a zone off yourself, from second 105 to 125
+#   promises.sh peak-client OUT AT GROUP         on one more: records its own clients, and judges them
 #
 # BIN    default: bin/check             PORT    the first on loopback (32000)      LEAD  the seconds for the set-up on loopback (30)
 # SCALE  of the usual clients' load (1) MARKET  the rate of WORKLOAD (500), which is market unless it is set
@@ -131,9 +134,40 @@ do_faults() {
 	at 87 && act start role:gateway role:lane
 	at 91 && act kill all
 	at 92 && act start all
-	at $seconds
+	at $seconds && check_nodes
+}
+
+check_nodes() {
 	if "$bin/weft" up status --dir "$data" | grep -v ' running \|^NAME'; then echo "$host: those nodes are not running" && return 1; fi
 	! grep -H -A12 '^panic\|^fatal error' "$data"/logs/*.log
+}
+
+do_peak-faults() {
+	host=$1 data=$2 start=$3
+	local old=(host-2-1 host-3-2) empty=(sequencer-2 relay-0 host-1-0 "host-$4-0")
+	at 1 && copy "${old[@]}"
+	at 5 && act pause group:1
+	at 15 && act resume group:1
+	at 22 && act pause "group:$4"
+	at 32 && act resume "group:$4"
+	at 62 && to_lane kill
+	at 67 && act start role:gateway role:lane
+	at 74 && to_leader kill
+	at 77 && act start role:sequencer
+	at 85 && act pause gateway-0 && act kill gateway-1 history-0
+	at 88 && act resume gateway-0 && act start gateway-1 history-0
+	at 150 && act wipe "${empty[@]}" && act start "${empty[@]}" && put_back "${old[@]}"
+	at 185 && act kill all
+	at 186 && act start all
+	at 230 && check_nodes
+}
+
+do_peak-client() {
+	local t=$2
+	mkdir -p "$1"
+	"$bin/promises" -load "$file" -beside -strict -seed 2 -record "$1/record.json.gz" -at "$t" -duration 230s -scale "${SCALE:-1}" -probes \
+		-down "1:$((t + 6)):$((t + 15))" -down "$3:$((t + 23)):$((t + 32))" -without "$((t + 62)):$((t + 84))" \
+		-without "$((t + 85)):$((t + 95)):gateway-0,gateway-1" -without "$((t + 150)):$((t + 184))"
 }
 
 do_record() {

@@ -7,8 +7,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # The tests of these take minutes under the detector, and mostly have one goroutine.
-# Those of host, relay and history use the same code from many.
-slow='/internal/(evm|host/store|relay/logstore|history/catalog|ops/backup) '
+# Those of gateway/submit, host, relay and history use the same code from many.
+slow='/internal/(evm|gateway/txpool|host/store|relay/logstore|history/catalog|ops/backup) '
 
 packages=$(go list -f '{{.ImportPath}} {{join .Imports " "}} | {{join .TestImports " "}} {{join .XTestImports " "}}' ./internal/... |
 	grep -E ' sync(/atomic)? .*\|' | grep -vE "^[^ ]*$slow|\|.*/ops/devnet" | cut -d' ' -f1)

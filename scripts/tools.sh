@@ -4,6 +4,7 @@
 # TOOLS    where to install what is missing, once (default: a folder under $TMPDIR)
 # UNISWAP  a folder in which npm has installed Uniswap V2 (default: TOOLS)
 # WEFT     the weft binary (default: built from this tree)
+# NODES    the weft binary that runs the network, which may be of any version (default: WEFT)
 tools=${TOOLS:-${TMPDIR:-/tmp}/weft-peers}
 mkdir -p "$tools"
 [ -n "${UNISWAP:-}" ] || [ -d "${UNISWAP:=$tools}/node_modules/@uniswap" ] ||
@@ -20,7 +21,7 @@ own_node() {
 # start_weft FLAGS... starts a network in a new folder, $data.
 start_weft() {
 	data=$(mktemp -d)
-	"$WEFT" dev --dir "$data" --port 0 "$@" >"$data/output" 2>&1 &
+	"${NODES:-$WEFT}" dev --dir "$data" --port 0 "$@" >"$data/output" 2>&1 &
 	own_node TERM
 	until grep -qs http:// "$data/output"; do
 		kill -0 $node 2>/dev/null || { cat "$data/output" >&2 && exit 1; }

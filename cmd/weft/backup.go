@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -54,7 +55,7 @@ func backupCommand() *cobra.Command {
 			}
 			defer net.Close()
 			for _, g := range groups {
-				if g >= uint(net.Groups()) {
+				if g > math.MaxUint16 || len(net.Hosts(entry.Group(g))) == 0 {
 					return fmt.Errorf("there is no group %d", g)
 				}
 				schedule.Groups = append(schedule.Groups, entry.Group(g))
@@ -94,7 +95,9 @@ func restoreCommand() *cobra.Command {
 				return restoreNode(cmd.Context(), b, clusterFile, self, dir)
 			}
 			nodes := deploy.ByMachine(b.Cluster.Nodes)[machine]
-			if len(nodes) == 0 {
+			if m, _ := b.Cluster.MachineAt(machine); len(nodes) == 0 && m.Address == machine {
+				fmt.Printf("%s has no nodes, and needs nothing from the backup.\n", machine)
+			} else if len(nodes) == 0 {
 				return fmt.Errorf("the cluster file has no node on %q", machine)
 			}
 			for _, self := range nodes {

@@ -31,6 +31,7 @@ type benchFlags struct {
 	checkedNetwork
 	start                       startFlags
 	search                      searchFlags
+	rates                       []float64
 	listen                      string
 	afterSetup                  string
 	asJSON, verify, cold        bool
@@ -72,12 +73,15 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.StringSliceVar(&b.RPC, "rpc", nil, "endpoints (default: the gateways of --dir or --cluster, else http://127.0.0.1:8545)")
 	f.StringVar(&load.Workload, "workload", load.Workload, strings.Join(workload.Names(), ", ")+"; on real bytecode: "+strings.Join(protocols.Names(), ", "))
 	f.Float64Var(&load.Rate, "rate", load.Rate, "transactions a second")
+	f.Float64SliceVar(&b.rates, "rates", nil, "several rates after one setup, each for --duration and with its own report; they end once a median wait is over a second")
 	f.DurationVar(&load.Duration, "duration", load.Duration, "how long to send for")
 	f.Float64Var(&load.ThenRate, "then-rate", 0, "after --duration, go on at this rate, and report how the network recovers")
 	f.DurationVar(&load.ThenFor, "then-for", 0, "for so long")
 	cmd.MarkFlagsRequiredTogether("then-rate", "then-for")
 	f.Uint64Var(&load.Seed, "seed", 0, "decides every account and transaction (default: random)")
 	f.IntVar(&load.Senders, "senders", load.Senders, "how many accounts send")
+	f.IntVar(&load.Holders, "holders", 0, "draw users from so many accounts, to which lab/holders has given the hot token for this --seed; skips weft verify")
+	f.BoolVar(&load.Even, "even", false, "draw those evenly, so that hardly any slot is in a cache")
 	f.IntVar(&load.Contracts, "contracts", load.Contracts, "how many tokens, pools, fee contracts and apps to deploy")
 	f.IntVar(&load.OldSlots, "old-slots", load.OldSlots, "on real bytecode: how many balances and approvals to set up; fewer means fewer senders too")
 	f.StringVar(&load.Cache, "cache", "", "where real bytecode is kept once npm has fetched it (default: $WEFT_CACHE, else weft in the user's cache folder)")
@@ -96,6 +100,8 @@ func loadCommand(b *benchFlags) *cobra.Command {
 
 	b.start.addFlags(cmd)
 	b.search.addFlags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("rates", "rate")
+	cmd.MarkFlagsMutuallyExclusive("rates", "search")
 	f.IntVar(&b.Generators.Count, "generators", 1, "share the load among so many machines; each of the others runs weft bench join")
 	f.StringVar(&b.listen, "listen", ":7050", "where the other generators join this one")
 
@@ -120,12 +126,14 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.BoolVar(&b.CheckLive, "check-live", false, "replay during the load, on half the cores")
 	f.BoolVar(&b.Release, "release", false, "read the state back before the replay, so that the network can be stopped once bench says so")
 	f.IntVar(&b.StateChecks, "state-checks", b.StateChecks, "read about this many values back, drawn at random if the load wrote more")
+	f.BoolVar(&b.MeasureR, "measure-r", b.MeasureR, "end by timing plain go-ethereum on the first transactions")
 	f.BoolVar(&b.verify, "verify", true, "with --dir or --cluster, and without --release, end with weft verify")
 	f.DurationVar(&b.Patience, "patience", b.Patience, "give up on the transactions in flight when no receipt has come for this long")
 	f.DurationVar(&b.ResendAfter, "resend-after", 0, "the clients' time-out: give up a request that has had no answer for so long, and send it again (0: never)")
 	f.IntVar(&b.ResendRate, "resend-rate", 0, "slow the resends of refused transactions to about so many a second in all (0: each at least once a second)")
 	f.IntVar(&b.Sockets, "sockets", b.Sockets, "WebSockets to each endpoint")
 	f.BoolVar(&b.Sync, "sync", false, "on a node that is not Weft, wait in eth_sendRawTransactionSync instead of watching blocks")
+	f.BoolVar(&b.BlockReceipts, "block-receipts", false, "on a node that is not Weft, fetch the receipts by block; quicker on geth, slower on anvil")
 	f.Int64Var(&b.gasPrice, "gas-price", 0, "wei; for a node on which gas is not free, where every sender must then be funded")
 	f.StringVar(&b.FunderKey, "funder-key", "", "the key, in hex, of an account with native value (default: the last dev account)")
 	return cmd
@@ -159,19 +167,22 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 		defer net.Close()
 		b.Watch.Network = net
 	}
-	report, err := bench.Run(cmd.Context(), b.Config)
-	if report == nil {
+	if b.LastRatePast = time.Second; len(b.rates) == 0 {
+		b.rates = []float64{b.Load.Rate}
+	}
+	reports, err := bench.RunRates(cmd.Context(), b.Config, b.rates...)
+	if len(reports) == 0 {
 		return err
 	}
+	report := reports[len(reports)-1]
 	report.PrintCheck(text)
 	err = cmp.Or(report.Mismatches.Err(), err)
 
 	var audit *verify.Audit
-	if b.verify && !b.Release && b.path() != "" {
+	if b.verify && !b.Release && b.Load.Holders == 0 && b.path() != "" {
 		var failure error
 		if audit, failure = b.audit(cmd.Context()); failure == nil {
 			printAudit(text, audit)
-			report.Mismatches.Count += audit.Mismatches.Count
 			failure = audit.Err()
 		} else if errors.Is(failure, verify.ErrPruned) {
 			fmt.Fprintln(text, "not verified from genesis:", failure)
@@ -179,12 +190,17 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 		}
 		err = errors.Join(err, failure)
 	}
-	fmt.Fprintln(text, report.Summary())
-	if b.asJSON {
-		err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
-			*bench.Report
-			Verified *verify.Audit `json:"verified,omitempty"`
-		}{report, audit}))
+	for _, report := range reports {
+		if audit != nil {
+			report.Mismatches.Count += audit.Mismatches.Count
+		}
+		fmt.Fprintln(text, report.Summary())
+		if b.asJSON {
+			err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
+				*bench.Report
+				Verified *verify.Audit `json:"verified,omitempty"`
+			}{report, audit}))
+		}
 	}
 	return err
 }

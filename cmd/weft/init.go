@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/platform/text"
@@ -30,18 +32,17 @@ A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smalle
 share. Replicas never share a machine, and are spread over the zones. If no machine
 takes history nodes, they go to those with the least on a transaction's way.`
 
-const safeSequencers = 5
-
 // anonymousQuota lets strangers try a network out, but not fill it.
 var anonymousQuota = cluster.Quota{GasPerSecond: 10_000_000, StateBytes: 64 << 20}
 
 func initCommand() *cobra.Command {
 	var (
 		shape       = devnet.DefaultShape
-		ports       deploy.Ports
+		ports       layout.Ports
 		file        cluster.File
 		retention   time.Duration
-		out         string
+		firstBlock  uint64
+		out, dump   string
 		devAccounts bool
 		funds       []string
 		proxies     []string
@@ -49,10 +50,9 @@ func initCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{Use: "init MACHINES", Short: "Lay a network out on a list of machines", Long: initHelp, Args: cobra.ExactArgs(1)}
 	flags := cmd.Flags()
-	// With three, one dead and one restarting leave no quorum: see docs/nodes.md.
-	shape.Sequencers = safeSequencers
 	shapeFlags(cmd, &shape)
 	retentionFlag(cmd, &retention, cluster.DefaultRetentionSeconds)
+	flags.Lookup("sequencers").DefValue = "6 if three zones can take two each, and otherwise 5"
 	flags.Lookup("history").DefValue = "3, if there are that many machines; with 0 the past is dropped after the retention"
 	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
@@ -60,6 +60,8 @@ func initCommand() *cobra.Command {
 	flags.Uint64Var(&file.ChainID, "chain-id", 0, "the chain ID (default: a random one or, with --dev-accounts, that of weft dev)")
 	// cluster.Limits says why this, --require-key and --trusted-proxy are off, and cluster.File why TLS is.
 	flags.BoolVar(&file.Limits.AllowUnprotectedTxs, "allow-unprotected-txs", false, "take transactions that were signed without a chain ID, and so can be replayed from any chain")
+	flags.StringVar(&dump, "import", "", `begin with the state in this file, or - for standard input: a genesis of go-ethereum, or what "geth dump" wrote`)
+	flags.Uint64Var(&firstBlock, "first-block", 1, "the first block's number: with --import, one more than that of the block that was dumped")
 	flags.StringSliceVar(&funds, "fund", nil, "ADDRESS=ETHER to hold at genesis; may be repeated")
 	// With --dev-accounts, tools and benchmarks work with no setup; there is no gain to measure. It is off because anybody can then spend
 	// those funds, and fill the disks. Use it only for a test network. The journal has no entry on it.
@@ -72,6 +74,13 @@ func initCommand() *cobra.Command {
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if flags.Changed("import") && (dump == "" || dump == "-" && args[0] == "-") {
+			return errors.New("--import needs a file, or - unless the machines come from standard input")
+		}
+		if firstBlock == 0 {
+			return errors.New("--first-block must be at least 1")
+		}
+		file.GenesisBlock = firstBlock - 1
 		machines, err := readMachines(args[0])
 		if err != nil {
 			return err
@@ -79,12 +88,16 @@ func initCommand() *cobra.Command {
 		if fitting := deploy.HistoryNodes(machines); !flags.Changed("history") {
 			shape.History = fitting
 		}
+		if !flags.Changed("sequencers") {
+			shape.Sequencers = deploy.Sequencers(machines)
+		}
 		if file.Nodes, err = deploy.Place(machines, shape, ports); err != nil {
 			if !flags.Changed("sequencers") && strings.Contains(err.Error(), "for sequencer-") {
 				err = fmt.Errorf("%w (--sequencers 3 needs fewer machines, but stops if one restarts while another is dead)", err)
 			}
 			return err
 		}
+		file.Machines = machines
 		if file.Limits.TrustedProxies, err = parseNetworks(proxies); err != nil {
 			return fmt.Errorf("--trusted-proxy: %w", err)
 		}
@@ -105,7 +118,12 @@ func initCommand() *cobra.Command {
 		if err := fund(file.Genesis, funds); err != nil {
 			return err
 		}
-		if err := deploy.Write(out, &file); err != nil {
+		if dump == "" {
+			err = deploy.Write(out, &file)
+		} else {
+			err = writeWithImport(cmd.Context(), out, &file, dump, funds)
+		}
+		if err != nil {
 			return err
 		}
 		printLayout(machines, &file, out)
@@ -143,7 +161,7 @@ func defaultChainID(devAccounts bool) uint64 {
 	return 1<<30 + rand.Uint64N(1<<30)
 }
 
-func portFlags(cmd *cobra.Command, ports *deploy.Ports) {
+func portFlags(cmd *cobra.Command, ports *layout.Ports) {
 	cmd.Flags().IntVar(&ports.Base, "base-port", 7100, "each machine's first port; every node takes two")
 	cmd.Flags().IntVar(&ports.RPC, "port", 8545, "each machine's first port for clients")
 }
@@ -163,7 +181,7 @@ func parseNetworks(all []string) (networks []netip.Prefix, err error) {
 	return networks, nil
 }
 
-func readMachines(path string) ([]deploy.Machine, error) {
+func readMachines(path string) ([]cluster.Machine, error) {
 	read := os.ReadFile
 	if path == "-" {
 		read = func(string) ([]byte, error) { return io.ReadAll(os.Stdin) }
@@ -179,7 +197,7 @@ func readMachines(path string) ([]deploy.Machine, error) {
 	return deploy.ParseMachines(string(list))
 }
 
-func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
+func printLayout(machines []cluster.Machine, file *cluster.File, out string) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "MACHINE\tZONE\tSEQUENCERS\tRELAYS\tGATEWAYS\tLANES\tHOSTS\tHISTORY")
 	placed := deploy.ByMachine(file.Nodes)

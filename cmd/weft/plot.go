@@ -42,7 +42,7 @@ func plotCommand() *cobra.Command {
 		}
 		svg, ok := plot.RateByCores(reports)
 		if !ok {
-			return errors.New("rate-by-cores.svg was not drawn: it needs a run that held, and that counted the cores through --dir or --cluster")
+			return errors.New("rate-by-cores.svg was not drawn: it needs a run that was checked, and that counted the cores through --dir or --cluster")
 		}
 		return write("rate-by-cores.svg", svg)
 	}

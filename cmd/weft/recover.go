@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/platform/certs"
@@ -33,7 +36,7 @@ func recoverCommand() *cobra.Command {
 	var from, out, machinesFile string
 	var folders, logs []string
 	var options backup.RecoverOptions
-	var ports deploy.Ports
+	var ports layout.Ports
 	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network from a backup", Long: recoverHelp, Args: cobra.NoArgs}
 	requiredFlag(cmd, &from, "from", "the backup's folder")
 	requiredFlag(cmd, &out, "out", "a new folder for the cluster file and the certificates")
@@ -51,7 +54,7 @@ func recoverCommand() *cobra.Command {
 		}
 		next := *b.Cluster
 		if machinesFile != "" {
-			if next.Nodes, err = placeAgain(b.Cluster, machinesFile, ports); err != nil {
+			if next.Nodes, next.Machines, err = placeAgain(b.Cluster, machinesFile, ports); err != nil {
 				return err
 			}
 			options.Nodes = next.Nodes
@@ -81,11 +84,15 @@ func recoverCommand() *cobra.Command {
 		if err := deploy.Prepare(out, &next); err != nil {
 			return err
 		}
+		if err := b.CopyImport(cmd.Context(), out); err != nil {
+			fmt.Printf("%s lacks some of the import, which \"weft verify\" and a new backup will need: %v\n", out, err)
+		}
 		recovery, err := b.RecoverWith(cmd.Context(), options)
 		if err != nil {
 			return err
 		}
 		next.Nodes, next.History.VouchedBeforeBlock = recovery.Nodes, b.Cluster.History.VouchedBeforeBlock
+		next.RemovedGroups = slices.DeleteFunc(slices.Clone(next.RemovedGroups), func(g entry.Group) bool { return slices.Contains(recovery.NewGroups, g) })
 		if err := b.Rehome(context.WithoutCancel(cmd.Context()), &next, out); err != nil {
 			fmt.Printf("History could not be moved into %s: %v\nThe new network keeps it in %s, so don't delete that.\n", out, err, next.History.Store)
 		}
@@ -116,13 +123,14 @@ func writeRecovered(path, unfinished string, file *cluster.File) error {
 }
 
 // placeAgain lays out as many nodes of each role on other machines.
-func placeAgain(file *cluster.File, machinesFile string, ports deploy.Ports) ([]cluster.Node, error) {
+func placeAgain(file *cluster.File, machinesFile string, ports layout.Ports) ([]cluster.Node, []cluster.Machine, error) {
 	machines, err := readMachines(machinesFile)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	deploy.HistoryNodes(machines) // if no machine is meant for them, any may take them
-	return deploy.PlaceAgain(machines, file, ports)
+	nodes, err := deploy.PlaceAgain(machines, file, ports)
+	return nodes, machines, err
 }
 
 func printRecovery(r *backup.Recovery, from, out string) {
@@ -147,7 +155,7 @@ func printRecovery(r *backup.Recovery, from, out string) {
 		fmt.Printf("History lacks blocks %d to %d. No state is lost with them, but put their segments back, or drop them.\n", gap.First, gap.Last)
 	}
 	for _, g := range r.NewGroups {
-		fmt.Printf("Group %d was added after the backup last saved the list of nodes. Its hosts are laid out beside those of group 0.\n", g)
+		fmt.Printf("Group %d was added after the backup last saved the list of nodes. Its hosts are laid out beside those of the first group.\n", g)
 	}
 	if r.Unfinished > 0 {
 		fmt.Printf("%d saved transactions had not run by then, and will run when the network starts.\n", r.Unfinished)

@@ -8,7 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/model/layout"
 )
 
 func TestARecoveryOnOtherMachinesKeepsEachGroupsReplicas(t *testing.T) {
@@ -21,7 +21,7 @@ func TestARecoveryOnOtherMachinesKeepsEachGroupsReplicas(t *testing.T) {
 		file.Nodes = append(file.Nodes, cluster.Node{Role: cluster.Host, Group: g})
 	}
 	file.Nodes = append(file.Nodes, cluster.Node{Role: cluster.Host, Group: 1, Archive: true}, cluster.Node{Role: cluster.Host, Group: 3, Archive: true})
-	nodes, err := placeAgain(file, machines, deploy.Ports{Base: 7000, RPC: 8545})
+	nodes, _, err := placeAgain(file, machines, layout.Ports{Base: 7000, RPC: 8545})
 	got := map[entry.Group]int{}
 	for _, n := range nodes {
 		if n.Role == cluster.Host {

@@ -183,7 +183,7 @@ func (b *benchFlags) runTable(cmd *cobra.Command, workloads []string) error {
 }
 
 func (b benchFlags) measureRow(cmd *cobra.Command, name string, withAnvil bool) (row capacity.Row, err error) {
-	if b.Load.Workload = name; name == "market" && !cmd.Flags().Changed("contracts") && !cmd.Flags().Changed("senders") {
+	if b.Load.Workload = name; (name == "market" || name == "peak") && !cmd.Flags().Changed("contracts") && !cmd.Flags().Changed("senders") {
 		b.Load.Contracts, b.Load.Senders = capacity.FullContracts, capacity.FullSenders
 	}
 	row.Workload = name

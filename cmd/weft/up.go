@@ -6,38 +6,36 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/ops/machine"
 )
 
 func upCommand() *cobra.Command {
-	config := launch.Config{OnCrash: reportCrash}
+	config := launch.Config{OnCrash: func(p launch.Process) {
+		fmt.Fprintf(os.Stderr, "%s has ended (%s), and is started again; see %s\n", p.Name, p.Exit, p.Log)
+	}}
 	cmd := &cobra.Command{
 		Use:   "up --cluster FILE --machine NAME --dir FOLDER",
-		Short: "Run all of one machine's nodes, without systemd",
+		Short: "Run whatever nodes the log assigns to this machine",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			launcher, err := launch.Lock(config)
-			if err != nil {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Binary, err = os.Executable(); err != nil { // now, before another release takes its place
 				return err
 			}
-			defer launcher.Stop()
-			control, err := launcher.Start()
-			if err != nil {
+			err = runMachine(cmd.Context(), config)
+			if !errors.Is(err, machine.ErrRestart) {
 				return err
+			} else if cmd.Context().Err() != nil {
+				return nil
 			}
-			// One node's trouble is no reason to stop the machine's others.
-			if err := awaitReady(cmd.Context(), control); err == nil {
-				fmt.Printf("Ready: every node on %s.\n", config.Machine)
-			} else if cmd.Context().Err() == nil {
-				fmt.Fprintln(os.Stderr, err)
-			}
-			<-cmd.Context().Done()
-			return nil
+			fmt.Printf("Running %s again, since %v.\n", config.Binary, err)
+			return syscall.Exec(config.Binary, os.Args, os.Environ())
 		},
 	}
 	clusterFlag(cmd, &config.ClusterFile)
@@ -45,6 +43,29 @@ func upCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&config.Dir, "dir", "/var/lib/weft", "the folder for the nodes' data and logs")
 	cmd.AddCommand(controlCommands(&config.Dir)...)
 	return cmd
+}
+
+// runMachine returns once all the machine's nodes have stopped.
+func runMachine(ctx context.Context, config launch.Config) error {
+	launcher, err := launch.Lock(config)
+	if err != nil {
+		return err
+	}
+	defer launcher.Stop()
+	control, err := launcher.Listen()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	announce := func() { // one node's trouble is no reason to stop the machine's others
+		if err := awaitReady(ctx, control); err == nil {
+			fmt.Printf("Ready: every node on %s.\n", config.Machine)
+		} else if ctx.Err() == nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
+	}
+	return machine.Run(ctx, launcher, os.Stdout, func() { go announce() })
 }
 
 // awaitReady waits for every node, saying now and then what it waits for.
@@ -71,12 +92,13 @@ func reportCrash(p launch.Process) {
 func controlCommands(dir *string) []*cobra.Command {
 	var commands []*cobra.Command
 	for action, short := range map[launch.Action]string{
-		launch.Status: "List the nodes' processes",
-		launch.Kill:   "Kill nodes at once, as a crash would",
-		launch.Pause:  "Freeze nodes",
-		launch.Resume: "Wake frozen nodes",
-		launch.Wipe:   "Kill nodes and delete their data",
-		launch.Start:  "Start nodes that are down",
+		launch.Status:  "List the nodes' processes",
+		launch.Kill:    "Kill nodes at once, as a crash would",
+		launch.Pause:   "Freeze nodes",
+		launch.Resume:  "Wake frozen nodes",
+		launch.Wipe:    "Kill nodes and delete their data",
+		launch.Restart: "Stop nodes gently and start them again, one after another",
+		launch.Start:   "Start nodes that are down",
 	} {
 		cmd := &cobra.Command{
 			Use:   string(action) + " TARGET...",

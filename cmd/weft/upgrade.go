@@ -17,3 +17,22 @@ func upgradeCommand() *cobra.Command {
 	}
 	return editing(cmd, func(e *membership.Editor, _ []string) error { return e.Upgrade(cmd.Context(), compat.Rules.Newest) })
 }
+
+func restartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restart --cluster FILE",
+		Short: "Restart every machine's nodes in turn, from the binary that the machine has now",
+		Long: "Restart every machine's nodes in turn, from the binary that the machine has now. Each waits until every node is ready.\n" +
+			"If this is interrupted, run it again: it goes on where it was.",
+		Args: cobra.NoArgs,
+	}
+	dryRun := dryRunFlag(cmd)
+	// There is no gain to measure. It is off because no node can go back afterwards. See journal/machines-and-healing.md.
+	upgrade := cmd.Flags().Bool("upgrade", false, `then switch the log to this release's rules, as "weft upgrade" does`)
+	return editing(cmd, func(e *membership.Editor, _ []string) error {
+		if err := e.Restart(cmd.Context(), *dryRun); err != nil || *dryRun || !*upgrade {
+			return err
+		}
+		return e.Upgrade(cmd.Context(), compat.Rules.Newest)
+	})
+}

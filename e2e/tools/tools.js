@@ -29,8 +29,8 @@ export function startAnvil(args) {
 export const hardhat = (args, env) => run(`${root}node_modules/.bin/hardhat`, args, env)
 
 // A contract as forge built it.
-export function built(name, file = name) {
-  const { abi, bytecode } = readJSON(`build/out/${file}.sol/${name}.json`)
+export function built(name, file = name, folder = 'out') {
+  const { abi, bytecode } = readJSON(`build/${folder}/${file}.sol/${name}.json`)
   return { abi, bytecode: bytecode.object }
 }
 

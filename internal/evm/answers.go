@@ -13,7 +13,6 @@ type answers struct {
 	next  int // in given
 	// strayed means that a run did not begin with the questions of the one before.
 	strayed bool
-	asking  bool // state has been called, and has not returned
 }
 
 type answer struct {
@@ -23,14 +22,34 @@ type answer struct {
 	ok    bool
 }
 
+// A placedAnswer was given after so many of a run's accesses.
+type placedAnswer struct {
+	answer
+	after int
+}
+
 type question struct {
 	key    entry.Key // for code, its address and hash
 	isCode bool
 }
 
 func (a *answers) reset(state State) { *a = answers{state: state, given: emptied(a.given)} }
-func (a *answers) rewind()           { a.next = 0 }
 func (a *answers) repeated() bool    { return !a.strayed && a.next == len(a.given) }
+
+// recall begins with all that a world has been told in its last run.
+func (a *answers) recall(w *world) {
+	a.reset(w.state)
+	others := w.otherAnswers
+	for i := 0; ; i++ {
+		for ; len(others) > 0 && others[0].after == i; others = others[1:] {
+			a.given = append(a.given, others[0].answer)
+		}
+		if i == len(w.accesses) {
+			return
+		}
+		a.given = append(a.given, answer{question: question{key: w.accesses[i].Key}, value: w.accesses[i].Before, ok: true})
+	}
+}
 
 func (a *answers) Get(key entry.Key) (common.Hash, bool) {
 	given := a.ask(question{key: key})
@@ -56,13 +75,12 @@ func (a *answers) ask(q question) *answer {
 		}
 	}
 	fresh := answer{question: q}
-	a.asking = true
 	if q.isCode {
 		fresh.code, fresh.ok = a.state.Code(q.key.Address, q.key.Slot)
 	} else {
 		fresh.value, fresh.ok = a.state.Get(q.key)
 	}
-	if a.asking = false; !a.strayed {
+	if !a.strayed {
 		a.next++
 	}
 	a.given = append(a.given, fresh)

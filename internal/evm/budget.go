@@ -54,7 +54,7 @@ func (m *meter) onEnter(depth int, kind byte, from, to common.Address, input []b
 	}
 	m.waiting = append(m.waiting[:depth], waiting)
 	m.check(gas)
-	precompile := m.world.Precompile(to)
+	precompile := precompileAt(to)
 	if precompile == nil || op == vm.SELFDESTRUCT {
 		return
 	}

@@ -31,7 +31,7 @@ func (c *codeCount) add(accesses []Access) {
 		accesses = accesses[len(accesses)-1:]
 	}
 	for i := range accesses {
-		if a := &accesses[i]; a.Key.Kind == entry.Code && a.Before != (common.Hash{}) {
+		if a := &accesses[i]; a.Key.Kind == entry.Code && entry.IsCodeHash(a.Before) {
 			c.different[a.Before] = true
 		}
 	}

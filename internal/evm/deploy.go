@@ -42,7 +42,7 @@ func (m *Machine) showingDeployment(hooks *tracing.Hooks) *tracing.Hooks {
 func (w *world) leavesNewCode() bool {
 	for i := range w.accesses {
 		a := &w.accesses[i]
-		if a.Key.Kind == entry.Code && a.Before == (common.Hash{}) && a.After != a.Before && !w.has(a.Key.Address, destructed) {
+		if a.Key.Kind == entry.Code && a.Before == (common.Hash{}) && entry.IsCodeHash(a.After) && !w.has(a.Key.Address, destructed) {
 			return true
 		}
 	}

@@ -20,19 +20,13 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// shakeRandomContracts compares runs of the contracts that a seed makes. Each call is a small change
-// from the one before, so that it takes some of the same traces, and leaves them at some new place.
-func (tw twins) shakeRandomContracts(seed uint64) {
-	defer func() {
-		if tw.Failed() {
-			tw.Logf("the seed was %d", seed)
-		}
-	}()
-	r, state := rand.New(rand.NewPCG(seed, 0)), newMemory()
-	deploy := func(i int, damaged bool) {
+// randomWorld returns the state that a seed makes, and a function that deploys a contract again with other immutables.
+func randomWorld(r *rand.Rand, seed uint64, stateful bool) (state *memory, deploy func(i int, damaged bool)) {
+	state = newMemory()
+	deploy = func(i int, damaged bool) {
 		level := i / 2
 		source := rand.New(rand.NewPCG(seed, uint64(1+level)))
-		code := randomContract(source, r, contracts[2*level+2:], level > 0 && source.IntN(2) == 0)
+		code := randomContract(source, r, contracts[2*level+2:], level > 0 && source.IntN(2) == 0, stateful)
 		if damaged {
 			code[r.IntN(len(code))] = byte(r.Uint32())
 		}
@@ -45,8 +39,21 @@ func (tw twins) shakeRandomContracts(seed uint64) {
 			state.values[entry.Key{Address: address, Slot: common.Hash{31: slot}}] = common.Hash{31: byte(r.IntN(3))}
 		}
 	}
-	state.deploy(delegator, types.AddressToDelegation(contracts[len(contracts)-1]))
+	delegates := []common.Address{contracts[len(contracts)-1], contracts[len(contracts)-1], contracts[0], delegator, {19: 4}}
+	state.deploy(delegator, types.AddressToDelegation(delegates[seed%uint64(len(delegates))]))
+	return state, deploy
+}
 
+// shakeRandomContracts compares runs of the contracts that a seed makes. Each call is a small change
+// from the one before, so that it takes some of the same traces, and leaves them at some new place.
+func (tw twins) shakeRandomContracts(seed uint64) {
+	defer func() {
+		if tw.Failed() {
+			tw.Logf("the seed was %d", seed)
+		}
+	}()
+	r := rand.New(rand.NewPCG(seed, 0))
+	state, deploy := randomWorld(r, seed, false)
 	data := []byte{1, 2, 3, 4}
 	for range 4 {
 		data = append(data, randomWord(r).PaddedBytes(32)...)

@@ -57,6 +57,7 @@ type generator struct {
 	callees    []common.Address
 	readOnly   bool
 	wild       bool // it also does what traces leave to the interpreter
+	stateful   bool // many of its words come from the state, and it leaves them all there
 
 	// variables has an element for each word of the running function's stack: false if it must not change.
 	variables []bool
@@ -66,8 +67,8 @@ type generator struct {
 
 type function struct{ start, arguments int }
 
-func randomContract(r, immutables *rand.Rand, callees []common.Address, readOnly bool) []byte {
-	g := &generator{Rand: r, Program: program.New(), immutables: immutables, callees: callees, readOnly: readOnly, wild: r.IntN(8) == 0}
+func randomContract(r, immutables *rand.Rand, callees []common.Address, readOnly, stateful bool) []byte {
+	g := &generator{Rand: r, Program: program.New(), immutables: immutables, callees: callees, readOnly: readOnly, stateful: stateful, wild: r.IntN(8) == 0}
 	main := g.forward()
 	g.op(-1, vm.JUMP)
 	for range g.IntN(4) {
@@ -76,6 +77,11 @@ func randomContract(r, immutables *rand.Rand, callees []common.Address, readOnly
 	main()
 	if g.IntN(2) == 0 {
 		g.op(0, vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY)
+	}
+	for stateful && g.IntN(3) > 0 {
+		g.stateWord()
+		g.push(g.IntN(200))
+		g.op(-2, vm.MSTORE)
 	}
 	for range pick(r, 2, 3, 5, 8, 14, 14, 14+g.IntN(400)*g.IntN(2)*g.IntN(2)) {
 		g.expression(g.IntN(2))
@@ -199,7 +205,21 @@ func (g *generator) binary() vm.OpCode {
 		vm.LT+vm.OpCode(g.IntN(5)), vm.AND+vm.OpCode(g.IntN(3)), vm.AND, vm.BYTE+vm.OpCode(g.IntN(4)))
 }
 
+// stateWord pushes a word that comes from the state, or may.
+func (g *generator) stateWord() {
+	if g.IntN(4) == 0 {
+		g.op(1, pick(g.Rand, vm.SELFBALANCE, vm.CALLVALUE, vm.CALLVALUE))
+		return
+	}
+	g.push(g.IntN(4))
+	g.op(0, pick(g.Rand, vm.SLOAD, vm.SLOAD, vm.SLOAD, vm.TLOAD))
+}
+
 func (g *generator) leaf() {
+	if g.stateful && g.IntN(8) == 0 {
+		g.stateWord()
+		return
+	}
 	switch choice := g.IntN(16); {
 	case choice < 6 && len(g.variables) > 0:
 		g.op(1, vm.DUP1+vm.OpCode(g.IntN(min(16, len(g.variables)))))
@@ -321,7 +341,7 @@ func (g *generator) statements(depth, most int) {
 			g.loop(depth - 1)
 		case choice < 39:
 			g.computedJump()
-		case !g.readOnly && g.IntN(2) == 0:
+		case !g.readOnly && !g.stateful && g.IntN(2) == 0:
 			g.create()
 		case g.wild:
 			g.rarity()
@@ -534,6 +554,16 @@ func (g *generator) rarity() {
 
 // end shows the variables and memory.
 func (g *generator) end() {
+	if g.stateful && !g.readOnly {
+		g.Op(vm.PUSH0)
+		for i := range min(len(g.variables), 15) {
+			g.Op(vm.DUP2+vm.OpCode(i), vm.ADD, vm.PUSH1, 3, vm.MUL)
+		}
+		for offset := 0; offset < 330; offset += 32 {
+			g.Push(offset).Op(vm.MLOAD, vm.ADD, vm.PUSH1, 3, vm.MUL)
+		}
+		g.Op(vm.PUSH1, 9, vm.SSTORE)
+	}
 	if g.IntN(16) == 0 {
 		g.Op(vm.STOP)
 		return

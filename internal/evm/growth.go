@@ -13,7 +13,7 @@ import (
 func (r *Result) Growth() (growth entry.Growth) {
 	for i := range r.Accesses {
 		access := &r.Accesses[i]
-		existed, exists := access.Before != (common.Hash{}), access.After != (common.Hash{})
+		existed, exists := !isZero(&access.Before), !isZero(&access.After)
 		if existed == exists {
 			continue
 		}
@@ -25,8 +25,10 @@ func (r *Result) Growth() (growth entry.Growth) {
 		case entry.Storage, entry.Balance:
 			growth.Clearable = addBytes(growth.Clearable, access.Key.Contract(), bytes)
 		case entry.Code:
-			growth.Permanent += bytes
-			growth.Created = append(growth.Created, access.Key.Address)
+			growth.Permanent += max(bytes, 0) // nobody is repaid for a pointer that is cleared
+			if entry.IsCodeHash(access.After) {
+				growth.Created = append(growth.Created, access.Key.Address)
+			}
 		default:
 			growth.Permanent += bytes
 		}

@@ -8,8 +8,8 @@
 // Ethereum's semantics allow:
 //
 //   - Gas is metered but free. No fee moves, and a balance change of zero is no access.
-//   - A signer has no code, and its nonce is the message's. Its Nonce key says
-//     only "has sent", and only the transaction with nonce 0 touches it.
+//   - A signer has no code unless it has delegated, and its nonce is the message's. Its Nonce key says
+//     only "has sent", and only the transaction or authorization with nonce 0 touches it.
 //   - Precompiles have no code to read.
 //   - An account that does not exist is the same as an empty one.
 //
@@ -47,7 +47,7 @@ var (
 type State interface {
 	// Get is called at most once for each key in a run, and never for a Logs key.
 	Get(entry.Key) (common.Hash, bool)
-	// Code returns the code behind the value of a Code key. The hash is never zero.
+	// Code returns the code behind the value of a Code key. That is always a hash: see entry.IsCodeHash.
 	Code(address common.Address, hash common.Hash) ([]byte, bool)
 }
 
@@ -60,6 +60,9 @@ type Message struct {
 	Gas        uint64
 	Data       []byte
 	AccessList types.AccessList
+	// Authorizations are those of EIP-7702. Delegations has the signer and the fate of each.
+	Authorizations []types.SetCodeAuthorization
+	Delegations    entry.Delegations
 	// Call marks an eth_call: From may be a contract, "has sent" is left alone,
 	// and gas has no cap.
 	Call bool
@@ -90,6 +93,15 @@ type Result struct {
 	// Accesses is in order of first use, and includes those of reverted frames.
 	Accesses []Access
 	Code     [][]byte // deployed, and still there at the end
+}
+
+// Untraceable says why a tracer's output means nothing after a finished run, or returns nil:
+// the message is invalid and never started, or the run stopped in the middle of its calls.
+func (r *Result) Untraceable() error {
+	if r.PeakGas == 0 || r.Err == ErrTooMuchCode {
+		return r.Err
+	}
+	return nil
 }
 
 // A Machine runs messages one at a time, and reuses its memory between them.
@@ -125,15 +137,17 @@ func NewMachine(chainID uint64) *Machine {
 		Random:      new(common.Hash),
 	}, &m.world, ChainConfig(chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
-	m.evm.SetPrecompiles(precompiles)
-	m.use(Traces)
+	m.world.precompiles = rememberedPrecompiles(&m.world.verified)
+	m.evm.SetPrecompiles(m.world.precompiles)
+	m.UseTraces(Traces)
 	return m
 }
 
 // Recycle takes back a result's Accesses, its largest part, for a later run to use.
 func (m *Machine) Recycle(r *Result) { m.world.spare, r.Accesses = emptied(r.Accesses), nil }
 
-func (m *Machine) use(traces *compiled.Cache) {
+// UseTraces gives the Machine other traces than the process's. Whether a run can be recorded depends on what has been compiled before.
+func (m *Machine) UseTraces(traces *compiled.Cache) {
 	m.traces, m.runner = traces, compiled.NewRunner(traces, &m.world, m.create, &m.evm.Context, m.chainID)
 }
 
@@ -161,7 +175,7 @@ func (m *Machine) finish(result *Result) *Result {
 
 // aborted is the result of a run that the world has unwound.
 func (m *Machine) aborted(env Env, msg *Message, compiledGasLeft uint64) *Result {
-	m.spent = msg.Gas - min(m.meter.total, compiledGasLeft, msg.Gas)
+	m.spent = max(msg.Gas-min(m.meter.total, compiledGasLeft, msg.Gas), msg.authorizationGas())
 	if m.world.codes.exceeded() {
 		return m.failForCode(env, msg)
 	}
@@ -171,9 +185,8 @@ func (m *Machine) aborted(env Env, msg *Message, compiledGasLeft uint64) *Result
 // Spent returns about how much gas the last aborted run had used, if it had a budget. It is for sharing cores, and decides no outcome.
 func (m *Machine) Spent() uint64 { return m.spent }
 
-// Verified reports whether the last run, if it had a budget, checked a signature or a proof. The process
-// remembers their results, so a run that is made beforehand on another core takes that work off a later one.
-func (m *Machine) Verified() bool { return m.world.verifies }
+// Verified returns the results of the signatures and proofs that the last run checked, for Remember. The caller may keep them.
+func (m *Machine) Verified() []byte { return m.world.verified }
 
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)
@@ -201,6 +214,9 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 
 	if hooks != nil && hooks.OnTxStart != nil {
 		tx := types.NewTx(&types.LegacyTx{Nonce: msg.Nonce, Gas: msg.Gas, To: msg.To, Value: msg.Value.ToBig(), Data: msg.Data})
+		if len(msg.Authorizations) > 0 {
+			tx = types.NewTx(&types.SetCodeTx{Nonce: msg.Nonce, Gas: msg.Gas, To: *msg.To, Value: &msg.Value, Data: msg.Data, AuthList: msg.Authorizations})
+		}
 		hooks.OnTxStart(m.evm.GetVMContext(), tx, msg.From)
 	}
 	result, invalid := m.apply(msg)
@@ -216,11 +232,12 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 
 // apply returns an error only for a message that Check would have refused.
 func (m *Machine) apply(msg *Message) (*Result, error) {
-	opensBlock := msg.To != nil && m.world.isEmitter(*msg.To)
+	opensBlock := msg.To != nil && m.world.isEmitter(msg.To)
 	if msg.From == entry.SystemAddress && !msg.Call && !opensBlock { // only a trace of a block has these
 		m.emitFrame(msg, nil)
 		return &Result{}, nil
 	}
+	m.authorize(msg)
 	if !m.world.admit(msg) {
 		return m.failUnfunded(msg)
 	}
@@ -228,6 +245,7 @@ func (m *Machine) apply(msg *Message) (*Result, error) {
 	call := core.Message{
 		From: msg.From, To: msg.To, Nonce: msg.Nonce, Value: &msg.Value, GasLimit: msg.Gas,
 		Data: msg.Data, AccessList: msg.AccessList, GasPrice: &free, GasFeeCap: &free, GasTipCap: &free,
+		SetCodeAuthorizations: skipped(len(msg.Authorizations)), // admit has applied them
 	}
 	call.SkipNonceCheck().SkipEOACheck()
 	if msg.Call {
@@ -270,7 +288,7 @@ func LeastGas(msg *Message) (uint64, error) {
 }
 
 func fixedGas(msg *Message) (intrinsic, floor uint64, err error) {
-	if intrinsic, err = core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, &msg.Value, osaka); err == nil {
+	if intrinsic, err = core.IntrinsicGas(msg.Data, msg.AccessList, msg.Authorizations, msg.From, msg.To, &msg.Value, osaka); err == nil {
 		floor, err = core.FloorDataGas(osaka, msg.From, msg.To, &msg.Value, msg.Data, msg.AccessList)
 	}
 	return intrinsic, floor, err

@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
+
+	"weft.dev/weft/internal/model/packing"
 )
 
 var blake2F, pointEvaluation = common.Address{19: 9}, common.Address{19: 10}
@@ -16,9 +18,6 @@ var blake2F, pointEvaluation = common.Address{19: 9}, common.Address{19: 10}
 var precompiles = func() vm.PrecompiledContracts {
 	all := vm.ActivePrecompiledContracts(osaka)
 	all[blake2F], all[pointEvaluation] = preemptibleBlake2F{all[blake2F]}, promptPointEvaluation{all[pointEvaluation]}
-	for address, p := range all {
-		all[address] = remembered{p, address}
-	}
 	return all
 }()
 
@@ -29,21 +28,35 @@ func precompileAt(a common.Address) vm.PrecompiledContract {
 	return precompiles[a]
 }
 
+// PrecompilesByName has the names of EIP-7910.
+func PrecompilesByName() map[string]common.Address {
+	byName := map[string]common.Address{}
+	for address, p := range precompiles {
+		byName[p.Name()] = address
+	}
+	return byName
+}
+
 // IsPrecompile reports whether a call of the address runs no code of the state.
 func IsPrecompile(a common.Address) bool { return isPrecompile(a) }
 
 func isPrecompile(a common.Address) bool { return precompileAt(a) != nil }
-
-// isHashOrCopy reports whether a precompile is SHA-256, RIPEMD-160 or the identity, which are cheap.
-func isHashOrCopy(precompile common.Address) bool {
-	return precompile[18] == 0 && precompile[19] >= 2 && precompile[19] <= 4
-}
 
 // A remembered precompile keeps its recent outputs. A gateway runs a transaction more than
 // once, and checking its signatures or proofs can take far longer than all its opcodes.
 type remembered struct {
 	vm.PrecompiledContract
 	address common.Address
+	noted   *[]byte // the calls of the run in progress: see Machine.Verified
+}
+
+// rememberedPrecompiles returns the precompiles of one Machine.
+func rememberedPrecompiles(noted *[]byte) vm.PrecompiledContracts {
+	all := make(vm.PrecompiledContracts, len(precompiles))
+	for address, p := range precompiles {
+		all[address] = remembered{p, address, noted}
+	}
+	return all
 }
 
 type precompileCall struct {
@@ -54,7 +67,11 @@ type precompileCall struct {
 // recentOutputs lasts two seconds of one core's ECRECOVERs, in about 10 MB.
 var recentOutputs = lru.NewCache[precompileCall, []byte](1 << 15)
 
-const maxRememberedBytes = 128 // of an output
+const (
+	maxRememberedBytes = 128 // of an output
+	// A run notes no more calls once they take maxNotedBytes, which is over 700 signatures.
+	maxNotedBytes = 64 << 10
+)
 
 func (p remembered) Run(input []byte) ([]byte, error) {
 	// ECRECOVER's price is the least that is worth it, and the price must also cover hashing the input.
@@ -62,12 +79,34 @@ func (p remembered) Run(input []byte) ([]byte, error) {
 		return p.PrecompiledContract.Run(input)
 	}
 	call := precompileCall{p.address, sha256.Sum256(input)}
-	if output, ok := recentOutputs.Get(call); ok {
-		return bytes.Clone(output), nil
+	output, ok := recentOutputs.Get(call)
+	if !ok {
+		var err error
+		if output, err = p.PrecompiledContract.Run(input); err != nil || len(output) > maxRememberedBytes {
+			return output, err
+		}
+		output = bytes.Clone(output)
+		recentOutputs.Add(call, output)
 	}
-	output, err := p.PrecompiledContract.Run(input)
-	if err == nil && len(output) <= maxRememberedBytes {
-		recentOutputs.Add(call, bytes.Clone(output))
+	if len(*p.noted) < maxNotedBytes {
+		*p.noted = packing.AppendBytes(append(append(*p.noted, call.address[:]...), call.input[:]...), output)
 	}
-	return output, err
+	return bytes.Clone(output), nil
+}
+
+// Remember takes what Machine.Verified has returned in another process, so that no run here repeats those checks.
+// A process whose runs are the second computation of an entry, as a host's are, must not call it.
+func Remember(verified []byte) error {
+	r := packing.Read(verified)
+	for r.Left() > 0 {
+		var call precompileCall
+		copy(call.address[:], r.Take(len(call.address)))
+		copy(call.input[:], r.Take(len(call.input)))
+		if output := r.Bytes(); r.Failed() || len(output) > maxRememberedBytes {
+			r.Fail()
+		} else {
+			recentOutputs.Add(call, append([]byte(nil), output...))
+		}
+	}
+	return r.Close()
 }

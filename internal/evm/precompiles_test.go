@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/crypto/kzg4844"
 )
 
@@ -112,10 +113,41 @@ func TestASlowPrecompileRunsOnceForAnInput(t *testing.T) {
 		runs    int
 	}{{ripemd, long, 1}, {ripemd, long, 1}, {ripemd, long, 1}, {ripemd, long[:1000], 2}, {common.Address{19: 1}, long, 3}, {ripemd, nil, 4}, {ripemd, nil, 5}} {
 		plain := vm.PrecompiledContractsOsaka[c.address]
-		got, err := remembered{counted{plain, &runs}, c.address}.Run(c.input)
+		got, err := remembered{counted{plain, &runs}, c.address, new([]byte)}.Run(c.input)
 		if want, _ := plain.Run(c.input); err != nil || !bytes.Equal(got, want) || runs != c.runs {
 			t.Errorf("call %d: got %x, %v after %d runs; want %x", i, got, err, runs, want)
 		}
 		clear(got) // it is the caller's
+	}
+}
+
+func TestWhatAnotherProcessHasVerifiedIsNotComputedAgain(t *testing.T) {
+	key, _ := crypto.GenerateKey()
+	signed, ecrecover, runs := common.Hash{1}, common.Address{19: 1}, 0
+	signature, _ := crypto.Sign(signed[:], key)
+	valid := slices.Concat(signed[:], make([]byte, 31), []byte{27 + signature[64]}, signature[:64])
+	machine := NewMachine(1)
+	machine.world.precompiles[ecrecover] = remembered{counted{precompiles[ecrecover], &runs}, ecrecover, &machine.world.verified}
+	for input, want := range map[string]common.Address{string(valid): crypto.PubkeyToAddress(key.PublicKey), "no signature": {}} {
+		msg := &Message{From: sender, To: &ecrecover, Call: true, Gas: 100_000, Data: []byte(input)}
+		machine.Run(Env{}, msg, newMemory())
+		verified := machine.Verified()
+		if machine.Trace(Env{}, msg, newMemory(), nil); !bytes.Equal(machine.Verified(), verified) {
+			t.Errorf("the interpreter has verified %x, and the traces %x", machine.Verified(), verified)
+		}
+		recentOutputs.Purge()
+		for size := 1; size < len(verified); size++ {
+			if Remember(verified[:size]) == nil || recentOutputs.Len() > 0 {
+				t.Fatalf("the first %d bytes of %d were taken", size, len(verified))
+			}
+		}
+		if err := Remember(verified); err != nil {
+			t.Fatal(err)
+		}
+		clear(verified) // it is the caller's
+		runs = 0
+		if got := machine.Run(Env{}, msg, newMemory()).Output; common.BytesToAddress(got) != want || runs > 0 {
+			t.Errorf("got %x after %d recoveries, want %x", got, runs, want)
+		}
 	}
 }

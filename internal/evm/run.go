@@ -28,20 +28,24 @@ const checkOneIn = 256
 //
 // The first run through any trace is repeated on the interpreter, and so is a random sample of
 // the others. The interpreter's result is the one that counts, and a difference turns traces off.
-func (m *Machine) Run(env Env, msg *Message, state State) *Result {
+func (m *Machine) Run(env Env, msg *Message, state State) *Result { return m.run(env, msg, state, nil) }
+
+// run is Run, and records a slice unless recorded is nil. A run that leaves no slice then has no result.
+func (m *Machine) run(env Env, msg *Message, state State, recorded *cells) *Result {
 	if !m.traces.On() {
 		return m.Trace(env, msg, state, nil)
 	}
-	m.answers.reset(state)
-	quick := m.runCompiled(env, msg)
+	quick := m.runCompiled(env, msg, state, recorded)
 	if quick != nil && quick.returned() {
 		m.traces.Hits.Add(1)
+	} else if recorded != nil {
+		return nil
 	}
 	if quick != nil && (quick.OverBudget || !m.runner.Unchecked() && rand.Uint32N(checkOneIn) != 0) {
 		return quick
 	}
 
-	m.answers.rewind()
+	m.answers.recall(&m.world)
 	result := m.Trace(env, msg, &m.answers, nil)
 	switch {
 	case result.OverBudget && (quick == nil || quick.Aborted):
@@ -63,8 +67,12 @@ func (r *Result) returned() bool {
 }
 
 // runCompiled does what apply and core.ApplyMessage would. It returns nil to leave the run to them.
-func (m *Machine) runCompiled(env Env, msg *Message) (result *Result) {
+func (m *Machine) runCompiled(env Env, msg *Message, state State, recorded *cells) (result *Result) {
+	m.begin(env, msg, state, nil)
 	if msg.To == nil || msg.From == entry.SystemAddress {
+		return nil
+	}
+	if recorded != nil && len(msg.Authorizations) > 0 { // their refunds depend on balances, behind the recorder's back
 		return nil
 	}
 	intrinsic, floor, err := fixedGas(msg)
@@ -81,20 +89,26 @@ func (m *Machine) runCompiled(env Env, msg *Message) (result *Result) {
 			result = m.aborted(env, msg, m.runner.GasLeft())
 		case p == overBudget{}:
 			result = &Result{OverBudget: true}
-		case m.answers.asking:
+		case m.world.asking:
 			panic(p) // it is the caller's own
 		default:
 			m.traces.Fault(fmt.Errorf("a call to %v: %v", msg.To, p))
 		}
 	}()
 	w, budget := &m.world, cmp.Or(env.Budget, NoLimit)
-	m.begin(env, msg, &m.answers, nil)
+	m.authorize(msg)
 	if admitted = w.admit(msg); !admitted {
 		return nil
 	}
 	w.senderNonce++
 	w.Prepare(osaka, msg.From, common.Address{}, msg.To, nil, msg.AccessList)
-	exit := m.runner.Run(&compiled.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas, IntrinsicGas: intrinsic, Budget: budget})
+	call := compiled.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas, IntrinsicGas: intrinsic, Budget: budget}
+	var exit compiled.Exit
+	if recorded == nil {
+		exit = m.runner.Run(&call)
+	} else {
+		exit, recorded.slice = m.runner.Record(&call, recorded)
+	}
 	if exit.Status == compiled.GaveUp {
 		return nil
 	}

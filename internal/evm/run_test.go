@@ -36,7 +36,7 @@ type twins struct {
 
 func newTwins(t *testing.T) twins {
 	tw := twins{t, NewMachine(1), NewMachine(1)}
-	tw.quick.use(compiled.NewCache())
+	tw.quick.UseTraces(compiled.NewCache())
 	return tw
 }
 
@@ -179,6 +179,7 @@ func (tw twins) shake(r *rand.Rand, env Env, msg *Message, state *memory, times 
 	tw.run(env, msg, state, 0)
 	tw.run(env, msg, state, 1+r.IntN(len(ran.Accesses)+2))
 	tw.checkBudget(env, msg, state, ran.PeakGas)
+	tw.shakeRecording(r, env, msg, state, ran, times)
 	for range times {
 		mutant, changed := mutate(r, *msg, state, ran)
 		later := Env{Block: env.Block + r.Uint64N(2), Time: env.Time + r.Uint64N(2), Ancestry: env.Ancestry, Budget: pick(r, 0, 0, NoLimit, ran.PeakGas, r.Uint64N(ran.PeakGas+1))}
@@ -265,7 +266,7 @@ func TestMachinesShareTraces(t *testing.T) {
 	forEachWorkload(t, 2000, func(t *testing.T, state *memory, stream *workload.Stream) {
 		machines := []twins{newTwins(t), newTwins(t)}
 		traces := machines[0].quick.traces
-		machines[1].quick.use(traces)
+		machines[1].quick.UseTraces(traces)
 		for d := stream.Next(); d != nil; d = stream.Next() {
 			var results [2]*Result
 			var both sync.WaitGroup

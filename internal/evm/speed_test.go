@@ -28,6 +28,9 @@ func (r *replay) Get(entry.Key) (common.Hash, bool) {
 }
 
 func (r *replay) Code(common.Address, common.Hash) ([]byte, bool) {
+	if r.next == len(r.given) {
+		return nil, false
+	}
 	r.next++
 	return r.given[r.next-1].code, true
 }
@@ -48,7 +51,7 @@ func BenchmarkTraces(b *testing.B) {
 				state.apply(machine.Trace(env, msg, &machine.answers, nil))
 				runs = append(runs, replay{env: env, msg: msg, given: slices.Clone(machine.answers.given)})
 			}
-			machine.use(traces)
+			machine.UseTraces(traces)
 			b.ReportMetric(timeRuns(machine, runs, 1, machine.Run), "µs/cold")
 			b.ReportMetric(100*float64(traces.Hits.Load())/float64(b.N), "%hit")
 			b.ReportMetric(timeRuns(machine, runs, 5, machine.Run), "µs/warm")
@@ -114,7 +117,7 @@ func BenchmarkHostileCode(bench *testing.B) {
 			var fresh, interpreted time.Duration
 			var gas uint64
 			for bench.Loop() {
-				machine.use(compiled.NewCache())
+				machine.UseTraces(compiled.NewCache())
 				start := time.Now()
 				gas += machine.Run(Env{}, msg, state).PeakGas
 				between := time.Now()

@@ -31,7 +31,7 @@ func (w *world) GetBalance(a common.Address) *uint256.Int {
 func (w *world) AddBalance(a common.Address, amount *uint256.Int, _ tracing.BalanceChangeReason) (before uint256.Int) {
 	if !amount.IsZero() {
 		before = *w.balance(a)
-		w.store(w.account(a).balance, new(uint256.Int).Add(&before, amount).Bytes32())
+		*w.change(w.account(a).balance) = new(uint256.Int).Add(&before, amount).Bytes32()
 	}
 	return before
 }
@@ -41,10 +41,16 @@ func (w *world) SubBalance(a common.Address, amount *uint256.Int, why tracing.Ba
 }
 
 func (w *world) GetNonce(a common.Address) uint64 {
+	if w.forbidden != nil { // this ends the check
+		isTaken := w.isForbidden(a)
+		if w.forbidden = nil; isTaken {
+			return 1
+		}
+	}
 	if w.hasLocalNonce(a) {
 		return w.senderNonce
 	}
-	access := w.fetch(&w.account(a).nonce, a, entry.Nonce, common.Hash{})
+	access := w.fetch(&w.account(a).nonce, a, entry.Nonce)
 	nonce := binary.BigEndian.Uint64(access.After[24:])
 	if a == w.sender && access.After == access.Before { // the call raised it before its code was known
 		nonce += w.senderNonce - w.firstNonce
@@ -52,42 +58,36 @@ func (w *world) GetNonce(a common.Address) uint64 {
 	return nonce
 }
 
-func (w *world) SetNonce(a common.Address, nonce uint64, _ tracing.NonceChangeReason) {
+func (w *world) SetNonce(a common.Address, nonce uint64, why tracing.NonceChangeReason) {
+	if why == tracing.NonceChangeContractCreator && w.keepsNonce(a, nonce-1) {
+		return
+	}
 	if w.hasLocalNonce(a) {
 		w.senderNonce = nonce
 		return
 	}
 	row := w.account(a)
-	w.fetch(&row.nonce, a, entry.Nonce, common.Hash{})
-	w.store(row.nonce, uint256.NewInt(nonce).Bytes32())
+	w.fetch(&row.nonce, a, entry.Nonce)
+	*w.change(row.nonce) = uint256.NewInt(nonce).Bytes32()
 }
 
 func (w *world) GetCodeHash(a common.Address) common.Hash {
-	if hash := w.codeHash(a, w.account(a)); hash != (common.Hash{}) {
-		return hash
+	if w.isForbidden(a) {
+		return types.EmptyCodeHash
 	}
-	return types.EmptyCodeHash
+	switch hash := w.codeHash(w.account(a)); {
+	case hash == nil:
+		return types.EmptyCodeHash
+	case entry.IsPointer(*hash):
+		return crypto.Keccak256Hash(w.GetCode(a))
+	default:
+		return *hash
+	}
 }
 
 func (w *world) GetCode(a common.Address) []byte {
-	row := w.account(a)
-	hash := w.codeHash(a, row)
-	if hash == (common.Hash{}) {
-		return nil
-	}
-	if row.bytecode == nil && w.isEmitter(a) {
-		row.bytecode = entry.EmitterCode
-	}
-	if row.bytecode == nil {
-		code, ok := w.state.Code(a, hash)
-		if !ok {
-			panic(abort{})
-		}
-		if row.bytecode = code; code == nil {
-			row.bytecode = []byte{} // so as not to ask again
-		}
-	}
-	return row.bytecode
+	code, _ := w.code(w.account(a))
+	return code
 }
 
 func (w *world) GetCodeSize(a common.Address) int { return len(w.GetCode(a)) }
@@ -95,15 +95,15 @@ func (w *world) GetCodeSize(a common.Address) int { return len(w.GetCode(a)) }
 // SetCode is only called for a new contract, with code that is not empty.
 func (w *world) SetCode(a common.Address, code []byte, _ tracing.CodeChangeReason) []byte {
 	row := w.account(a)
-	w.fetch(&row.code, a, entry.Code, common.Hash{})
-	w.store(row.code, crypto.Keccak256Hash(code))
+	w.fetch(&row.code, a, entry.Code)
+	*w.change(row.code) = crypto.Keccak256Hash(code)
 	row.bytecode = code
 	return nil
 }
 
 // Empty looks at the keys that change least first, and stops as soon as it knows.
 func (w *world) Empty(a common.Address) bool {
-	return a != w.sender && w.codeHash(a, w.account(a)) == common.Hash{} && w.GetNonce(a) == 0 && w.balance(a).IsZero()
+	return a != w.sender && w.codeHash(w.account(a)) == nil && w.GetNonce(a) == 0 && w.balance(a).IsZero()
 }
 
 // Exist changes nothing that a contract can see since EIP-161, and an honest answer would cost three reads.
@@ -115,15 +115,15 @@ func (w *world) GetState(a common.Address, key common.Hash) common.Hash {
 }
 
 func (w *world) GetStateAndCommittedState(a common.Address, key common.Hash) (current, committed common.Hash) {
-	access := w.fetch(&w.slot(&a, &key).value, a, entry.Storage, key)
+	access := w.fetchSlot(w.findSlot(&a, &key))
 	return access.After, access.Before
 }
 
 func (w *world) SetState(a common.Address, key, value common.Hash) common.Hash {
-	row := w.slot(&a, &key)
-	before := w.fetch(&row.value, a, entry.Storage, key).After
+	i := w.findSlot(&a, &key)
+	before := w.fetchSlot(i).After
 	if value != before {
-		w.store(row.value, value)
+		*w.change(w.slots[i].value) = value
 	}
 	return before
 }
@@ -134,7 +134,7 @@ func (w *world) GetTransientState(a common.Address, key common.Hash) common.Hash
 
 func (w *world) SetTransientState(a common.Address, key, value common.Hash) {
 	i := w.findSlot(&a, &key)
-	row := &w.slots.rows[i]
+	row := &w.slots[i]
 	w.journal = append(w.journal, undo{kind: undoTransient, index: i, value: row.transient})
 	row.transient = value
 }
@@ -154,9 +154,7 @@ func (w *world) Prepare(_ params.Rules, sender, _ common.Address, to *common.Add
 	}
 }
 
-func (w *world) AddressInAccessList(a common.Address) bool {
-	return w.has(a, warm) || a == common.Address{} /* the coinbase */ || isPrecompile(a)
-}
+func (w *world) AddressInAccessList(a common.Address) bool { return w.has(a, warm) }
 
 func (w *world) SlotInAccessList(a common.Address, key common.Hash) (addressWarm, slotWarm bool) {
 	return w.AddressInAccessList(a), w.slot(&a, &key).warm
@@ -173,10 +171,15 @@ func (w *world) AddLog(log *types.Log) {
 		traced.Index = uint(len(w.logs))
 		w.hooks.OnLog(&traced)
 	}
-	w.Log(log.Address, log.Topics, log.Data)
+	w.logs = append(w.logs, entry.Log{Address: log.Address, Topics: log.Topics, Data: log.Data})
 }
 
-func (w *world) AddAddressToAccessList(a common.Address) { w.mark(a, warm) }
+func (w *world) AddAddressToAccessList(a common.Address) {
+	if !w.isForbidden(a) {
+		w.mark(a, warm)
+	}
+}
+
 func (w *world) CreateContract(a common.Address)         { w.mark(a, created) }
 func (w *world) IsNewContract(a common.Address) bool     { return w.has(a, created) }
 func (w *world) SelfDestruct(a common.Address)           { w.mark(a, destructed) }
@@ -184,25 +187,6 @@ func (w *world) HasSelfDestructed(a common.Address) bool { return w.has(a, destr
 func (w *world) AddRefund(gas uint64)                    { w.refund += gas }
 func (w *world) SubRefund(gas uint64)                    { w.refund -= gas }
 func (w *world) GetRefund() uint64                       { return w.refund }
-
-// These three serve compiled traces.
-
-func (w *world) WarmSlot(a common.Address, key common.Hash) (current, original common.Hash, wasCold bool) {
-	i := w.findSlot(&a, &key)
-	wasCold = w.warmSlot(i)
-	access := w.fetch(&w.slots.rows[i].value, a, entry.Storage, key)
-	return access.After, access.Before, wasCold
-}
-
-func (w *world) Log(from common.Address, topics []common.Hash, data []byte) {
-	w.logs = append(w.logs, entry.Log{Address: from, Topics: topics, Data: data})
-}
-
-func (w *world) Precompile(a common.Address) vm.PrecompiledContract {
-	p := precompileAt(a)
-	w.verifies = w.verifies || p != nil && !isHashOrCopy(a)
-	return p
-}
 
 // The rest serves tries, blocks and later forks.
 

@@ -72,8 +72,7 @@ func TestARunStopsSoonAfterItsGas(t *testing.T) {
 		if name == "a fixed price" {
 			most = 20
 		}
-		m.answers.reset(state)
-		if r := m.runCompiled(Env{}, callWith(21_500, 3)); r != nil || len(m.world.journal) > 2+most { // two for warming accounts
+		if r := m.runCompiled(Env{}, callWith(21_500, 3), state, nil); r != nil || len(m.world.journal) > 2+most { // two for warming accounts
 			t.Errorf("%s: %d steps, and then %+v", name, len(m.world.journal)-2, r)
 		}
 	}
@@ -215,7 +214,7 @@ func TestChainsThatShareTracesKeepTheirIDs(t *testing.T) {
 	traces, state := compiled.NewCache(), newMemory(program.New().Op(vm.CHAINID, vm.PUSH0, vm.SSTORE))
 	for _, chainID := range []uint64{1, 2} {
 		tw := twins{t, NewMachine(chainID), NewMachine(chainID)}
-		tw.quick.use(traces)
+		tw.quick.UseTraces(traces)
 		tw.run(Env{}, callWith(100_000, 0), state, 0)
 		tw.wantHits(1)
 	}

@@ -32,20 +32,34 @@ type Tx struct {
 }
 
 // Bytes bounds the memory that a transaction takes once it is decoded, besides its own fields.
-func (tx *Tx) Bytes() int { return len(tx.Raw) + listGrowth*tx.listBytes }
+func (tx *Tx) Bytes() int {
+	return len(tx.Raw) + listGrowth*tx.listBytes + authorizationBytes*cap(tx.Authorizations)
+}
+
+// authorizationBytes is what a decoded authorization takes, with its part of the Delegations.
+const authorizationBytes = 168
 
 // An access list grows by listGrowth at most as it is decoded. One of its elements takes leastTupleBytes before that.
 const listGrowth, leastTupleBytes = 4, 23
 
 var anyHead = &types.Header{Number: new(big.Int), Difficulty: new(big.Int), GasLimit: entry.BlockGasLimit}
 
-// Check does all the validation that needs no state, and recovers the sender.
+// Check does all the validation that needs no state, and recovers the sender. See also WithAuthorities.
 // Its errors have go-ethereum's wording, which clients match on. The Tx keeps raw.
 func Check(raw []byte, chainID uint64) (*Tx, error) {
+	tx, err := CheckHashed(raw, common.Hash{}, chainID)
+	if err == nil {
+		tx.Hash = crypto.Keccak256Hash(raw)
+	}
+	return tx, err
+}
+
+// CheckHashed is Check for a caller that has the transaction's hash.
+func CheckHashed(raw []byte, hash common.Hash, chainID uint64) (*Tx, error) {
 	if len(raw) > MaxTxBytes {
 		return nil, fmt.Errorf("%w: transaction size %d, limit %d", txpool.ErrOversizedData, len(raw), MaxTxBytes)
 	}
-	if len(raw) > 0 && (raw[0] == types.BlobTxType || raw[0] == types.SetCodeTxType) {
+	if len(raw) > 0 && raw[0] == types.BlobTxType {
 		return nil, fmt.Errorf("%w: type %d", core.ErrTxTypeNotSupported, raw[0])
 	}
 	signed := new(types.Transaction)
@@ -53,10 +67,10 @@ func Check(raw []byte, chainID uint64) (*Tx, error) {
 		return nil, err
 	}
 	config := ChainConfig(chainID)
-	signer := types.NewLondonSigner(config.ChainID)
+	signer := types.NewPragueSigner(config.ChainID)
 	err := txpool.ValidateTransaction(signed, anyHead, signer, &txpool.ValidationOptions{
 		Config:  config,
-		Accept:  1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType,
+		Accept:  1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,
 		MaxSize: MaxTxBytes,
 		MinTip:  common.Big0,
 	})
@@ -78,20 +92,20 @@ func Check(raw []byte, chainID uint64) (*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
-	tx.Hash = crypto.Keccak256Hash(raw)
+	tx.Hash = hash
 	return tx, nil
 }
 
 // Decode reads a transaction that has passed Check, without the cost of its
-// signature. Hash is left unset, and Data points into raw.
+// signature. Hash and Delegations are left unset, and Data points into raw.
 func Decode(raw []byte, sender common.Address) (*Tx, error) { return decode(raw, sender, true) }
 
-// Skim is Decode for bytes that have yet to be checked. It leaves out the access list, which can take milliseconds.
+// Skim is Decode for bytes that have yet to be checked. It leaves out the access list and the authorizations, which can take milliseconds.
 func Skim(raw []byte) (*Tx, error) { return decode(raw, common.Address{}, false) }
 
 func decode(raw []byte, sender common.Address, withList bool) (*Tx, error) {
 	txType, body := byte(types.LegacyTxType), raw
-	if len(raw) > 0 && (raw[0] == types.AccessListTxType || raw[0] == types.DynamicFeeTxType) {
+	if len(raw) > 0 && (raw[0] == types.AccessListTxType || raw[0] == types.DynamicFeeTxType || raw[0] == types.SetCodeTxType) {
 		txType, body = raw[0], raw[1:]
 	}
 	var f fields
@@ -103,7 +117,7 @@ func decode(raw []byte, sender common.Address, withList bool) (*Tx, error) {
 	}
 	tx.Nonce = f.uint64()
 	f.bytes(32) // gas price, or tip
-	if txType == types.DynamicFeeTxType {
+	if txType >= types.DynamicFeeTxType {
 		f.bytes(32) // fee cap
 	}
 	tx.Gas = f.uint64()
@@ -116,6 +130,9 @@ func decode(raw []byte, sender common.Address, withList bool) (*Tx, error) {
 	tx.Data = f.bytes(MaxTxBytes)
 	if txType != types.LegacyTxType {
 		tx.AccessList, tx.listBytes = f.accessList(withList)
+	}
+	if txType == types.SetCodeTxType && withList {
+		tx.Authorizations = f.authorizations()
 	}
 	if f.err != nil {
 		return nil, fmt.Errorf("malformed transaction: %w", f.err)
@@ -164,12 +181,24 @@ func (f *fields) accessList(decodes bool) (list types.AccessList, bytes int) {
 	if f.err != nil {
 		return nil, 0
 	}
-	var content, rest []byte
-	if content, rest, f.err = rlp.SplitList(f.rest); len(content) == 0 || !decodes {
+	var content []byte
+	whole := f.rest
+	if content, f.rest, f.err = rlp.SplitList(whole); len(content) == 0 || !decodes {
 		return nil, len(content)
 	}
 	tuples, _ := rlp.CountValues(content) // if that fails, so does the decoding
 	list = make(types.AccessList, 0, min(tuples, len(content)/leastTupleBytes))
-	f.err = rlp.DecodeBytes(f.rest[:len(f.rest)-len(rest)], &list)
+	f.err = rlp.DecodeBytes(whole[:len(whole)-len(f.rest)], &list)
 	return list, len(content)
+}
+
+func (f *fields) authorizations() (list []types.SetCodeAuthorization) {
+	whole := f.rest
+	if f.err == nil {
+		_, f.rest, f.err = rlp.SplitList(whole)
+	}
+	if f.err == nil {
+		f.err = rlp.DecodeBytes(whole[:len(whole)-len(f.rest)], &list)
+	}
+	return list
 }

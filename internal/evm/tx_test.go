@@ -33,6 +33,7 @@ func validTxs() [][]byte {
 		signed(&types.LegacyTx{Nonce: 300, Gas: MaxTxGas, Data: []byte{1}, Value: big.NewInt(5), GasPrice: big.NewInt(1e9)}),
 		signed(&types.AccessListTx{To: &a, Gas: 50000, AccessList: list}),
 		signed(&types.DynamicFeeTx{To: &b, Nonce: 1, Gas: 50000, GasFeeCap: big.NewInt(9), GasTipCap: big.NewInt(2), Data: []byte("data"), AccessList: list}),
+		signed(&types.SetCodeTx{To: b, Gas: 90000, AccessList: list, AuthList: []types.SetCodeAuthorization{{Address: a, Nonce: 2}}}),
 	}
 }
 
@@ -54,7 +55,7 @@ func TestCheckRefuses(t *testing.T) {
 		"rlp:":                                  append(validTxs()[0], 0),
 		"oversized data":                        signed(&types.LegacyTx{To: &a, Gas: MaxTxGas, Data: make([]byte, MaxTxBytes)}),
 		"type not supported: type 3":            signed(&types.BlobTx{Gas: 21000}),
-		"type not supported: type 4":            signed(&types.SetCodeTx{Gas: 21000}),
+		"at least one authorization":            signed(&types.SetCodeTx{Gas: 21000}),
 		"invalid transaction v, r, s":           highS,
 		"invalid chain id":                      sign(types.LatestSignerForChainID(big.NewInt(1)), &types.LegacyTx{To: &a, Gas: 21000}),
 		"intrinsic gas too low":                 signed(&types.LegacyTx{To: &a, Gas: 20999}),
@@ -96,7 +97,7 @@ func FuzzCheck(f *testing.F) {
 			!bytes.Equal(tx.Data, want.Data()) || !slices.EqualFunc(tx.AccessList, want.AccessList(), sameTuple) {
 			t.Fatalf("decoded %+v from %x", tx.Message, raw)
 		}
-		if r := machine.Run(Env{}, &tx.Message, newMemory()); r.GasUsed == 0 {
+		if r := machine.Run(Env{}, &tx.WithAuthorities(chainID, NoLimit, unheardOf).Message, newMemory()); r.GasUsed == 0 {
 			t.Fatalf("Check accepted what Run finds invalid: %v", r.Err)
 		}
 	})

@@ -127,7 +127,8 @@ func TestAFilledTransactionCanBeSignedAndSent(t *testing.T) {
 	tooMuch["gas"], tooMuch["nonce"] = "0x10000", "0x63"
 	u.equal("what was given", u.call("eth_fillTransaction", tooMuch).Get("tx.[gas,nonce,maxFeePerGas]"), `["0x10000","0x63","0x0"]`)
 	u.fails(-32602, "chainId", "eth_fillTransaction", object{"chainId": "0x1"})
-	u.fails(-32000, "not supported", "eth_fillTransaction", object{"type": "0x4"})
+	u.fails(-32000, "not supported", "eth_fillTransaction", object{"type": "0x3"})
+	u.fails(-32602, "needs an authorizationList", "eth_fillTransaction", object{"type": "0x4"})
 }
 
 // The latest block takes transactions until it is sealed. Each round's first transaction makes the open block the latest.

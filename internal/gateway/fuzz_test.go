@@ -47,6 +47,8 @@ func samples(t testing.TB) []sample {
 		{"eth_getTransactionByHash", `TX`}, {"eth_getRawTransactionByHash", `TX`}, {"eth_getTransactionReceipt", `TX`},
 		{"eth_getLogs", criteria}, {"eth_newFilter", criteria}, {"eth_getFilterChanges", u.call("eth_newBlockFilter").Raw}, {"eth_uninstallFilter", `"0x1"`},
 		{"eth_feeHistory", `"0x4",BLOCK,[10,50]`}, {"web3_sha3", `DATA`},
+		{"trace_block", `BLOCK`}, {"trace_filter", `{"fromBlock":"0x1","toBlock":"0x1","mode":"union","after":0,"count":1}`},
+		{"ots_getBlockTransactions", `BLOCK,0,25`}, {"ots_hasCode", `ADDRESS,BLOCK`}, {"ots_getTransactionBySenderAndNonce", `ADDRESS,0`}, {"erigon_getHeaderByNumber", `1`},
 		{"weft_groupOf", `ADDRESS`}, {"weft_digests", `"0x1"`}, {"weft_attempts", `TX`},
 	}
 	for i := range all {

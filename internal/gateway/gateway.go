@@ -56,8 +56,6 @@ func Run(ctx context.Context, env *node.Env) error {
 	go readyWhileHostsAnswer(ctx, env)
 	go readyOnceLed(ctx, env, meter, installed)
 	server := jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics)
-	pipeline.OnLate(server.Ended)
-	pipeline.OnDropped(server.Dropped)
 	env.BeforeStop(func(ctx context.Context) { server.Drain(ctx, env.Cluster.DrainNotice()) })
 	return server.Serve(ctx, listener)
 }

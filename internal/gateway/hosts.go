@@ -50,7 +50,7 @@ func readyWhileHostsAnswer(ctx context.Context, env *node.Env) {
 			silent = 0
 		}
 		reaches.Store(silent == 0)
-		cutOff.Store(silent >= silentRounds && (env.Network.Groups() > 1 || anotherReachesHosts(env.Network)))
+		cutOff.Store(silent >= silentRounds && (len(env.Network.Groups()) > 1 || anotherReachesHosts(env.Network)))
 	}
 }
 

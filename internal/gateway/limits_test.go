@@ -76,7 +76,7 @@ func TestTracesStopAtTheirBound(t *testing.T) {
 // Ponder and Subsquid need a result for each of a block's transactions.
 func TestEveryTransactionOfABlockHasACallTrace(t *testing.T) {
 	known.Bug(t, 245)
-	u := newUser(t)
+	u := newUser(t).overHTTP()
 	receipt := u.succeed(nil, hostile.Call(common.Address{1}, 500, 1<<20))
 	traces := u.call("debug_traceBlockByNumber", receipt.Get("blockNumber").Str, object{"tracer": "callTracer"})
 	u.equal("errors", traces.Get("#.error"), "[]")

@@ -199,7 +199,7 @@ func (h *historian) unlessCopying(err error) error {
 
 // unindexedUpTo counts the blocks in which no hash can be looked up, those beyond the store's end too.
 func (h *historian) unindexedUpTo(block uint64) uint64 {
-	count := block - min(block, h.catalog.End().LastBlock)
+	count := block - min(block, max(h.catalog.End().LastBlock, h.catalog.FirstBlock()-1))
 	for _, gap := range h.catalog.Unindexed() {
 		if gap.First <= block {
 			count += min(gap.Last, block) - gap.First + 1

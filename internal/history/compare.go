@@ -7,26 +7,24 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// compareBlock compares each of a block's records with its settlement, which describes the receipt that a gateway gave out.
+// compare compares a record with its settlement, which describes the receipt that a gateway gave out.
 // No block is sealed without that. Only a recovery has records whose settlements are lost.
 //
 // If they differ, some node is faulty, and history can't tell which. So the writer stops, and drops all that it has
 // not stored yet. The next writer tries again, and gets past the block if the fault was this one's.
-func compareBlock(b *block, records []*segment.Record) error {
-	describe := func(s *entry.Settlement) string {
+func compare(r *segment.Record, given *entry.Settlement) error {
+	if given == nil {
+		return nil
+	}
+	own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce)
+	if agree(&own, given) {
+		return nil
+	}
+	describe := func(s entry.Settlement) string {
 		return fmt.Sprintf("verdict %d, gas %d and logs with checksum %016x", s.Verdict, s.GasUsed, s.Receipt)
 	}
-	for i, r := range records {
-		given := b.notes[i]
-		if given == nil {
-			continue
-		}
-		if own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce); !agree(&own, given) {
-			return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
-				given.Position, b.Number, describe(&own), describe(given))
-		}
-	}
-	return nil
+	return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
+		given.Position, r.Entry.Block, describe(own), describe(*given))
 }
 
 func agree(own, given *entry.Settlement) bool {

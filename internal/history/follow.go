@@ -3,8 +3,10 @@ package history
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"weft.dev/weft/internal/history/segment"
@@ -17,11 +19,15 @@ import (
 
 const (
 	// The blocks that wait for a settlement take this much memory, or are this many, at most. Beyond that the log is only searched for it.
-	mostWaitingBytes  = segmentBytes
+	mostWaitingBytes  = 4 * segmentBytes
 	mostWaitingBlocks = 60 * int(entry.BlocksPerSecond)
 	// Batches are cheaper together.
 	tailPause   = 50 * time.Millisecond
 	tailTimeout = 3 * time.Second
+	// pagesAhead may be decoded before they are needed.
+	pagesAhead = 4
+	// decodedBytesPerCore of compressed batches take a core about a millisecond.
+	decodedBytesPerCore = 256 << 10
 	// A fork shows a few records after it began, and then stops the log. So this many of the newest blocks are never sealed.
 	// Nor is one that is not Checked yet, since records may be on their way for longer.
 	forkBlocks = 4
@@ -157,8 +163,10 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 		}
 		return reply.Batches, nil
 	}
-	for {
-		reply, err := t.fetch(ctx, last.Seq)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for decoded := range fetchAll(ctx, network, last.Seq) {
+		reply, err := decoded()
 		if err != nil {
 			return err
 		}
@@ -184,10 +192,31 @@ func follow(ctx context.Context, network *peers.Network, after *segment.Block, b
 				return err
 			}
 		}
-		if last.Seq >= reply.End {
-			wait.For(ctx, tailPause)
-		}
 	}
+	return ctx.Err()
+}
+
+// fetchAll yields the log after a batch, until a fetch fails or the context ends. It fetches each page while earlier ones are decoded and used.
+func fetchAll(ctx context.Context, network *peers.Network, after uint64) <-chan func() (*page, error) {
+	pages, t := make(chan func() (*page, error), pagesAhead), tailer{network: network}
+	go func() {
+		defer close(pages)
+		for {
+			p, err := t.fetchCompressed(ctx, after)
+			if err != nil {
+				_ = hand(ctx, pages, func() (*page, error) { return nil, err }) // or else nobody waits for it
+				return
+			}
+			decoded := sync.OnceValues(p.decode)
+			go decoded()
+			if after = p.first + uint64(len(p.Batches)) - 1; hand(ctx, pages, decoded) != nil {
+				return
+			} else if after >= p.End {
+				wait.For(ctx, tailPause)
+			}
+		}
+	}()
+	return pages
 }
 
 // A tailer stays with one relay for as long as that has news.
@@ -196,24 +225,68 @@ type tailer struct {
 	source  *peers.Member
 }
 
+// A page is a protocol.TailReply, decoded.
+type page struct {
+	Batches []*entry.Batch
+	End     uint64
+	Tenures entry.Tenures
+}
+
+// A compressedPage is a protocol.TailReply with the Seq of its first batch.
+type compressedPage struct {
+	*protocol.TailReply
+	first uint64
+}
+
+func fetchFrom(ctx context.Context, source *peers.Member, after uint64) (*compressedPage, error) {
+	reply, err := protocol.Tail.Call(ctx, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
+	if err != nil {
+		return nil, err
+	} else if len(reply.Batches) == 0 {
+		return &compressedPage{TailReply: reply}, nil
+	}
+	first, err := reply.Batches[0].Parse()
+	if err != nil {
+		return nil, err
+	}
+	return &compressedPage{reply, first.Header.Seq}, nil
+}
+
+func (p *compressedPage) decode() (*page, error) {
+	batches := make([]*entry.Batch, len(p.Batches))
+	err := inParallel(min(1+p.Batches.Msgsize()/decodedBytesPerCore, runtime.GOMAXPROCS(0)), len(batches), func(i int) (err error) {
+		batches[i], err = p.Batches[i].Unpack()
+		return err
+	})
+	return &page{batches, p.End, p.Tenures}, err
+}
+
 // fetch returns at least one batch.
-func (t *tailer) fetch(ctx context.Context, after uint64) (*protocol.TailReply, error) {
+func (t *tailer) fetch(ctx context.Context, after uint64) (*page, error) {
+	p, err := t.fetchCompressed(ctx, after)
+	if err != nil {
+		return nil, err
+	}
+	return p.decode()
+}
+
+func (t *tailer) fetchCompressed(ctx context.Context, after uint64) (*compressedPage, error) {
 	var failure error
 	for began := time.Now(); time.Since(began) < longestSilence && ctx.Err() == nil; wait.For(ctx, tailPause) {
-		var oldest *protocol.TailReply
+		var oldest *compressedPage
 		mayHave := false
 		for _, source := range t.sources() {
 			call, cancel := context.WithTimeout(ctx, tailTimeout)
-			reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
+			reply, err := fetchFrom(call, source, after)
 			switch cancel(); {
 			case err != nil:
 				failure, mayHave = err, mayHave || rpc.CodeOf(err) != rpc.Pruned && time.Since(began) < longestSilence/3
 			case len(reply.Batches) == 0:
 				failure = fmt.Errorf("%s has no batch after %d", source.Name, after)
-			case reply.Batches[0].Seq == after+1:
+			case reply.first == after+1:
 				t.source = source
 				return reply, nil
-			case oldest == nil || reply.Batches[0].Seq < oldest.Batches[0].Seq:
+			case oldest == nil || reply.first < oldest.first:
 				oldest = reply
 			}
 		}

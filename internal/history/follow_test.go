@@ -32,9 +32,9 @@ func TestHistoryNeverJoinsTwoLogs(t *testing.T) {
 	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
 	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 		if request.After < 5 {
-			return &protocol.TailReply{Batches: one.Batches[request.After:5]}, nil
+			return &protocol.TailReply{Batches: entry.CompressAll(one.Batches[request.After:5])}, nil
 		}
-		return &protocol.TailReply{Batches: other.Batches[request.After:]}, nil
+		return &protocol.TailReply{Batches: entry.CompressAll(other.Batches[request.After:])}, nil
 	})
 	for _, sealed := range []*entry.Batch{one.Batches[1], one.Batches[4]} { // it meets the other log on its way, or at once
 		err := follow(t.Context(), c.Dial(certs.Operator), &segment.Block{Seq: sealed.Seq, Hash: sealed.Hash}, make(chan *block, 10))
@@ -62,9 +62,9 @@ func TestNoBlockIsSealedBeforeALaterRecordHasPinnedIt(t *testing.T) {
 	var have atomic.Uint64
 	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 		if request.After == have.Load() { // which ends the following
-			return &protocol.TailReply{Batches: []*entry.Batch{{Seq: request.After + 1}}}, nil
+			return &protocol.TailReply{Batches: entry.CompressAll([]*entry.Batch{{Seq: request.After + 1}})}, nil
 		}
-		return &protocol.TailReply{Batches: log[request.After:have.Load()]}, nil
+		return &protocol.TailReply{Batches: entry.CompressAll(log[request.After:have.Load()])}, nil
 	})
 	for batches, want := range map[uint64]int{end: pinned, end + 1: end + 1 - forkBlocks} {
 		have.Store(batches)
@@ -86,9 +86,9 @@ func TestABlockIsGivenOnlyWithItsSettlementsHoweverLate(t *testing.T) {
 	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
 	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 		if request.After == end { // which ends the following
-			return &protocol.TailReply{Batches: []*entry.Batch{{Seq: end + 1, Parent: 7}}}, nil
+			return &protocol.TailReply{Batches: entry.CompressAll([]*entry.Batch{{Seq: end + 1, Parent: 7}})}, nil
 		}
-		return &protocol.TailReply{Batches: log[request.After:min(request.After+100, end)], End: end}, nil
+		return &protocol.TailReply{Batches: entry.CompressAll(log[request.After:min(request.After+100, end)]), End: end}, nil
 	})
 	blocks, mostHeld := make(chan *block, end), 0
 	err := follow(t.Context(), c.Dial(certs.Operator), new(segment.Block), blocks, func(b *entry.Batch) { mostHeld = max(mostHeld, int(b.Block)-len(blocks)) })
@@ -119,11 +119,11 @@ func TestALogWhoseSettlementsAllComeLateIsFetchedOnlyAFewTimes(t *testing.T) {
 	var fetched atomic.Uint64
 	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 		if request.After == end || fetched.Load() > 3*end { // which ends the following
-			return &protocol.TailReply{Batches: []*entry.Batch{{Seq: request.After + 1, Parent: 7}}}, nil
+			return &protocol.TailReply{Batches: entry.CompressAll([]*entry.Batch{{Seq: request.After + 1, Parent: 7}})}, nil
 		}
 		batches := log[request.After:min(request.After+100, end)]
 		fetched.Add(uint64(len(batches)))
-		return &protocol.TailReply{Batches: batches, End: end}, nil
+		return &protocol.TailReply{Batches: entry.CompressAll(batches), End: end}, nil
 	})
 	blocks := make(chan *block, end)
 	err := follow(t.Context(), c.Dial(certs.Operator), new(segment.Block), blocks)

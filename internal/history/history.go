@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/checkpoint"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -70,6 +71,7 @@ type historian struct {
 	shared  bool
 	catalog *catalog.Catalog
 	library *Library
+	pledges *checkpoint.Keeper
 	metrics *metrics
 	round   time.Duration
 
@@ -121,7 +123,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	roster, _ := env.Roster()
 	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
-	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
+	h.library, h.pledges, h.metrics = NewLibrary(h.catalog, env.Network), h.newKeeper(), newMetrics(h)
 	h.serve()
 
 	var upkeep sync.WaitGroup
@@ -131,6 +133,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	upkeep.Go(func() { h.mergeIndexes(ctx, catalog.Large) })
 	upkeep.Go(func() { h.scrub(ctx) })
 	upkeep.Go(func() { h.keepProof(ctx) })
+	upkeep.Go(func() { h.copyPledges(ctx) })
+	upkeep.Go(func() { h.indexAddresses(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
 	var lag node.Lag
 	env.ReadyUnless(lag.NotReady)

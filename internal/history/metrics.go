@@ -1,6 +1,9 @@
 package history
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"weft.dev/weft/internal/history/catalog"
@@ -10,6 +13,8 @@ type metrics struct {
 	storeUp, writing                             prometheus.Gauge
 	receipts, delegated                          prometheus.Counter
 	entries, sealedBytes, copied, contradictions prometheus.Counter
+
+	running, building, indexing, storing atomic.Int64 // for how long the writer's stages have worked
 }
 
 func newMetrics(h *historian) *metrics {
@@ -32,7 +37,7 @@ func newMetrics(h *historian) *metrics {
 	watch("missing_blocks", "Blocks that the store should have, and lacks.", func() uint64 { return blocksIn(h.catalog.Gaps()) })
 	watch("unindexed_blocks", "Blocks that no index covers. While there are any, an unknown hash gets an error, not null.",
 		func() uint64 { return blocksIn(h.catalog.Unindexed()) })
-	return &metrics{
+	m := &metrics{
 		storeUp:        gauge("store_up", "Whether the store answers, and holds this network's history."),
 		writing:        gauge("writing", "Whether this node is the one that seals."),
 		receipts:       counter("receipts_total", "Outcomes that it has given to gateways."),
@@ -42,6 +47,10 @@ func newMetrics(h *historian) *metrics {
 		copied:         counter("copied_segments_total", "Segments that it has copied from other nodes."),
 		contradictions: counter("contradictions_total", "Times that a receipt differed from the one in its settlement, which stops sealing. It should stay at 0."),
 	}
+	for name, busy := range map[string]*atomic.Int64{"run": &m.running, "build": &m.building, "index": &m.indexing, "store": &m.storing} {
+		h.env.MeasureLoop(name, func() time.Duration { return time.Duration(busy.Load()) })
+	}
+	return m
 }
 
 func blocksIn(gaps []catalog.Gap) (blocks uint64) {

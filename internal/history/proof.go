@@ -29,6 +29,14 @@ func (h *historian) prove(ctx context.Context, block uint64) error {
 	return err
 }
 
+// sideOf compares a batch with history's hashes, if it has this log's name.
+func (h *historian) sideOf(ctx context.Context, p protocol.Proof) (segment.Side, error) {
+	if p.Log != h.env.Server.Log.Load() {
+		return segment.Unlinked, nil
+	}
+	return h.catalog.Linked().SideOfHash(ctx, p.Block, p.Hash)
+}
+
 // checkEnd returns entry.ErrFork if the relays go on from another batch than the last that is sealed. All that the node
 // serves is linked to that batch. If no relay has the next one yet, the node's proof stops a log that has gone back.
 func (h *historian) checkEnd(ctx context.Context) error {
@@ -61,9 +69,12 @@ func (h *historian) anchor(ctx context.Context) {
 // askAbout reports whether some relay's log goes on from a block's last batch. It also names a relay whose log goes on from another.
 func (h *historian) askAbout(end *segment.Block) (goesOn bool, other string) {
 	for name, reply := range health.AskAll(h.env.Network.Relays(), protocol.Tail, &protocol.TailRequest{After: end.Seq}) {
-		switch {
-		case len(reply.Batches) == 0:
-		case reply.Batches[0].Parent == end.Hash:
+		if len(reply.Batches) == 0 {
+			continue
+		}
+		switch next, err := reply.Batches[0].Parse(); {
+		case err != nil:
+		case next.Header.Parent == end.Hash:
 			goesOn = true
 		default:
 			other = name

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,48 +31,81 @@ type replayer struct {
 	sealAll func(context.Context) error
 
 	window []*results // the last is the present block's
+	// encoders has one for each core. Blocks use the two sets in turn, so that a block's records can be added to a draft while the next block runs.
+	encoders [2][]*segment.Encoder
 }
 
 // results are what later entries may need of a block's outcomes.
 type results struct {
 	first    entry.Position
-	outcomes []*entry.Outcome // nil where one is not known
+	outcomes []result
 }
 
-// replay returns a block's records, and the code that it brought or created. behind is as for pool.run.
-func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*segment.Record, [][]byte, error) {
+type result struct {
+	verdict entry.Verdict // 0 if it is not known
+	changes []entry.Change
+	code    [][]byte
+}
+
+// A replayed is a block as a segment takes it.
+type replayed struct {
+	records       []segment.Encoded // good until the next block but one is replayed
+	code          [][]byte          // that the block brought or created
+	contradiction error             // from the first record that differs from its settlement
+}
+
+// replay runs a block. behind is as for coresFor.
+func (r *replayer) replay(ctx context.Context, b *block, behind float64) (*replayed, error) {
 	r.library.add(b.code)
 	jobs := make([]*job, len(b.entries))
-	var independent []*job
-	for i, e := range b.entries {
-		if jobs[i] = fromLog(e, b.notes[i]); jobs[i] != nil {
-			independent = append(independent, jobs[i])
+	_ = inParallel(coresFor(len(jobs), behind), len(jobs), func(i int) error {
+		if jobs[i] = fromLog(b.entries[i], b.notes[i]); jobs[i] != nil {
+			jobs[i].index = i
 		}
+		return nil
+	})
+	present, encoders := &results{b.First, make([]result, len(jobs))}, r.nextEncoders()
+	records, contradictions := make([]segment.Encoded, len(jobs)), make([]error, len(jobs))
+	keep := func(core int, j *job) {
+		o, record := j.outcome, segment.RecordOf(j.Work, j.outcome)
+		present.outcomes[j.index] = result{o.Verdict, o.Changes, o.Code}
+		records[j.index], contradictions[j.index] = encoders[core].Encode(record), compare(record, b.notes[j.index])
 	}
-	if err := r.run(ctx, independent, behind); err != nil {
-		return nil, nil, err
+	if err := r.run(ctx, slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j == nil }), behind, keep); err != nil {
+		return nil, err
 	}
 
-	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
 	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
-	records, code := make([]*segment.Record, len(b.entries)), b.code
+	code := b.code
 	var lost error
-	for i, j := range jobs {
-		if j == nil {
-			var err error
-			if j, err = r.fromOutcomes(ctx, b.entries[i], b.notes[i]); errors.Is(err, errInputLost) {
+	for i := range jobs {
+		if jobs[i] == nil {
+			j, err := r.fromOutcomes(ctx, b.entries[i], b.notes[i])
+			if errors.Is(err, errInputLost) {
 				lost = err
 				continue // later blocks may need the rest
 			} else if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
+			j.index = i
+			keep(0, j)
 		}
-		o := j.outcome
-		records[i], code = segment.RecordOf(j.Work, o), append(code, o.Code...)
-		present.outcomes[i] = &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
+		code = append(code, present.outcomes[i].code...)
 	}
 	r.metrics.entries.Add(float64(len(records)))
-	return records, code, lost
+	return &replayed{records, code, cmp.Or(contradictions...)}, lost
+}
+
+func (r *replayer) nextEncoders() []*segment.Encoder {
+	next := r.encoders[0]
+	for len(next) < max(runtime.NumCPU(), runtime.GOMAXPROCS(0)) {
+		next = append(next, new(segment.Encoder))
+	}
+	for _, e := range next {
+		e.Reset()
+	}
+	r.encoders = [...][]*segment.Encoder{r.encoders[1], next}
+	return next
 }
 
 // fromLog returns nil unless the entry and its settlement say all that it needs.
@@ -122,8 +157,8 @@ func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry
 func (r *replayer) outcome(ctx context.Context, p entry.Position) (*entry.Outcome, error) {
 	for _, block := range slices.Backward(r.window) {
 		if p >= block.first && int(p-block.first) < len(block.outcomes) {
-			if o := block.outcomes[p-block.first]; o != nil {
-				return o, nil
+			if o := block.outcomes[p-block.first]; o.verdict != 0 {
+				return &entry.Outcome{Verdict: o.verdict, Changes: o.changes, Code: o.code}, nil
 			}
 			return nil, errInputLost
 		}

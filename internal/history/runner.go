@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
@@ -16,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -32,12 +32,12 @@ type Library struct {
 
 	sealed  *catalog.Catalog
 	network *peers.Network
-	cached  *lru.SizeConstrainedCache[common.Hash, []byte]
+	cached  *codecache.Cache
 }
 
 // NewLibrary returns a library. The network may be nil.
 func NewLibrary(sealed *catalog.Catalog, network *peers.Network) *Library {
-	return &Library{sealed: sealed, network: network, cached: lru.NewSizeConstrainedCache[common.Hash, []byte](cachedCodeBytes)}
+	return &Library{sealed: sealed, network: network, cached: codecache.New(cachedCodeBytes)}
 }
 
 // add saves looking for code that is about to be needed.

@@ -33,7 +33,7 @@ type Salvage struct {
 // It leaves out those that belong only to the new log, unless they are the last of all.
 func (s *Salvage) Seal(ctx context.Context, first uint64) error {
 	end, isLast := new(segment.Block), first > s.Catalog.End().LastBlock
-	if first > 1 {
+	if first > s.Catalog.FirstBlock() {
 		var err error
 		if end, err = s.Catalog.Block(ctx, first-1); err != nil {
 			return err
@@ -116,13 +116,13 @@ func (w *salvager) add(ctx context.Context, b *block, log uint64) error {
 			return err
 		}
 	}
-	records, code, err := w.replay(ctx, b, farBehind) // as many cores as it takes without asking other nodes
+	ran, err := w.replay(ctx, b, farBehind) // as many cores as it takes without asking other nodes
 	if err == nil {
-		err = compareBlock(b, records)
+		err = ran.contradiction
 	}
 	if err == nil {
 		w.log = log
-		w.draft.Add(&b.Block, records, code)
+		w.draft.AddEncoded(&b.Block, ran.records, ran.code)
 	}
 	return err
 }

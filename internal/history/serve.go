@@ -70,16 +70,27 @@ func (h *historian) serve() {
 		}
 		return &protocol.InputsReply{Entry: r.Entry, Inputs: r.Work().Inputs}, nil
 	})
+	genesis := h.env.Genesis()
 	handle(h, protocol.Code, func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
-		code, err := h.catalog.Code(ctx, request.Hash)
+		code, err := genesis.Code(request.Hash)
+		if code == nil && err == nil {
+			code, err = h.catalog.Code(ctx, request.Hash)
+		}
 		return &protocol.CodeReply{Code: code}, err
 	})
-	firstNonces := h.env.Cluster.GenesisNonces()
 	handle(h, protocol.Sender, func(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
 		began := time.Now()
+		first, err := genesis.Sender(request.Address)
+		if err != nil {
+			return nil, err
+		}
 		sent, err := h.catalog.Linked().Sent(ctx, request.Address, request.At)
-		sent = max(sent, firstNonces[request.Address]) // no segment has those
+		sent = max(sent, first.Nonce) // no segment has those
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
+	})
+	handle(h, protocol.CompareBatch, func(ctx context.Context, p *protocol.Proof) (*protocol.CompareBatchReply, error) {
+		side, err := h.sideOf(ctx, *p)
+		return &protocol.CompareBatchReply{SameSide: side == segment.SameSide, OtherSide: side == segment.OtherSide}, err
 	})
 	handle(h, protocol.Entries, h.entries)
 	handle(h, protocol.Replay, inReplayTurn(h.replayGroup))
@@ -95,6 +106,9 @@ func (h *historian) serve() {
 		h.wanted.Store(request.Number)
 		return &protocol.None{}, nil
 	})
+	sealSoon := h.sealer()
+	h.serveProofs(sealSoon)
+	h.serveActivity(large, sealSoon)
 	h.catalog.ServeCopies(h.env.Server)
 	h.env.OnHealth(func(health *protocol.HealthReply) {
 		claim := h.claim() // not the store's end: the removal of another node goes by this
@@ -188,6 +202,9 @@ func (h *historian) entries(ctx context.Context, request *protocol.EntriesReques
 }
 
 func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
+	if side, _ := h.sideOf(ctx, request.Reached); side == segment.OtherSide { // the host may not need an object that can't be read
+		return nil, rpc.Errorf(rpc.Invalid, "%v: this host's store has seen another batch %d than history has. Wipe the host", entry.ErrFork, request.Reached.Seq)
+	}
 	reply := &protocol.OutcomesReply{Through: request.After, Stored: h.catalog.End().Last}
 	if request.After >= reply.Stored {
 		return reply, nil

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	shareEntries = 32
 	shareGas     = 10_000_000
 	farBehind    = 0.75
+	// A core runs about this many entries in half the time of a block.
+	entriesPerCore = 2000
 	// Another node has this many shares open at once. One that fails or is this slow gets none for a while.
 	sharesPerNode = 4
 	shareTimeout  = 2 * time.Second
@@ -30,6 +33,7 @@ const (
 // A job is an entry whose inputs are all known.
 type job struct {
 	*entry.Work
+	index   int // in its block
 	gas     uint64
 	outcome *entry.Outcome
 }
@@ -66,42 +70,75 @@ func sharesOf(jobs []*job) chan []*job {
 	return shares
 }
 
-// run gives every job its outcome. behind, from 0 to 1, says how much to call on. While the
-// writer keeps up it takes one core, which disturbs a shared machine least.
-func (p *pool) run(ctx context.Context, jobs []*job, behind float64) error {
+// coresFor returns how many cores a block gets. behind, from 0 to 1, says how much to call on. While
+// the writer keeps up it takes no more than the block needs, which disturbs a shared machine least.
+func coresFor(entries int, behind float64) int {
+	others := runtime.GOMAXPROCS(0) - 1
+	return 1 + min(entries/entriesPerCore+int(behind*behind*float64(others)), others)
+}
+
+// inParallel calls a function with each index below n, on some cores. It returns the error of the lowest index.
+func inParallel(cores, n int, each func(i int) error) error {
+	failures := make([]error, cores)
+	part := func(core int) {
+		for i := n * core / cores; i < n*(core+1)/cores && failures[core] == nil; i++ {
+			if err := each(i); err != nil {
+				failures[core] = err
+			}
+		}
+	}
+	var others sync.WaitGroup
+	for core := 1; core < cores; core++ {
+		others.Go(func() { part(core) })
+	}
+	part(0)
+	others.Wait()
+	return cmp.Or(failures...)
+}
+
+// run gives every job its outcome, and then calls ended with it. behind is as for coresFor.
+// Calls with the same core never overlap.
+func (p *pool) run(ctx context.Context, jobs []*job, behind float64, ended func(core int, j *job)) error {
 	shares := sharesOf(jobs)
-	group, running := errgroup.WithContext(ctx)
+	delegated := make(chan []*job, len(shares))
+	var helpers sync.WaitGroup
 	if behind > farBehind { // the others get the first shares, as they take longest over one
 		for _, m := range slices.Repeat(p.helpers(), sharesPerNode) {
 			first := <-shares
-			group.Go(func() error { p.delegate(running, m, first, shares); return nil })
+			helpers.Go(func() { p.delegate(ctx, m, first, shares, delegated) })
 		}
 	}
-	for i := range min(1+int(behind*behind*float64(runtime.GOMAXPROCS(0)-1)), len(shares)) {
-		runner := p.runner(i)
-		group.Go(func() error {
+	cores := coresFor(len(jobs), behind)
+	err := p.runHere(ctx, shares, cores, ended)
+	for range shares { // which are left only after an error
+	}
+	helpers.Wait()
+	if close(delegated); err != nil {
+		return err
+	}
+	return p.runHere(ctx, delegated, cores, ended)
+}
+
+// runHere runs the jobs that have no outcome yet, and ends them all.
+func (p *pool) runHere(ctx context.Context, shares chan []*job, cores int, ended func(core int, j *job)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for core := range min(cores, len(shares)) {
+		runner := p.runner(core)
+		group.Go(func() (err error) {
 			for share := range shares {
-				if err := runAll(running, runner, share); err != nil {
-					return err
+				for _, j := range share {
+					if j.outcome == nil {
+						if j.outcome, err = runner.Run(ctx, j.Work); err != nil {
+							return err
+						}
+					}
+					ended(core, j)
 				}
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if left := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.outcome != nil }); len(left) > 0 {
-		return p.run(ctx, left, min(behind, farBehind))
-	}
-	return nil
-}
-
-func runAll(ctx context.Context, runner *Runner, jobs []*job) (err error) {
-	for i := 0; i < len(jobs) && err == nil; i++ {
-		jobs[i].outcome, err = runner.Run(ctx, jobs[i].Work)
-	}
-	return err
+	return group.Wait()
 }
 
 func (p *pool) helpers() []*peers.Member {
@@ -111,9 +148,10 @@ func (p *pool) helpers() []*peers.Member {
 	})
 }
 
-// delegate has another node run a share, and then more. It may leave some jobs without an outcome.
-func (p *pool) delegate(ctx context.Context, m *peers.Member, share []*job, more <-chan []*job) {
+// delegate has another node run a share, and then more. It passes on each share that it takes, though some jobs may get no outcome.
+func (p *pool) delegate(ctx context.Context, m *peers.Member, share []*job, more <-chan []*job, taken chan<- []*job) {
 	for ; share != nil; share = <-more {
+		taken <- share
 		request := &protocol.RunRequest{}
 		for _, j := range share {
 			request.Runs = append(request.Runs, protocol.Run{Entry: j.Entry, Inputs: j.Inputs, Doomed: j.Doomed})

@@ -60,15 +60,16 @@ func TestAWriterThatIsBehindSharesItsWorkWithThoseWhoAnswer(t *testing.T) {
 	<-serving
 	p := &pool{chainID: c.File.ChainID, library: library, network: c.Dial("history-0"), metrics: &metrics{delegated: prometheus.NewCounter(prometheus.CounterOpts{})}}
 	alone, shared := hashingJobs(), hashingJobs()
-	if err := p.run(t.Context(), alone, 0); err != nil || helped.Load() > 0 {
+	end := func(_ int, j *job) { j.index++ }
+	if err := p.run(t.Context(), alone, 0, end); err != nil || helped.Load() > 0 {
 		t.Fatalf("a writer that keeps up asked %d times, and got %v", helped.Load(), err)
 	}
-	if err := p.run(t.Context(), shared, 1); err != nil || helped.Load() == 0 {
+	if err := p.run(t.Context(), shared, 1, end); err != nil || helped.Load() == 0 {
 		t.Fatalf("a writer that is behind asked %d times, and got %v", helped.Load(), err)
 	}
 	for i, j := range shared {
-		if want := alone[i].outcome; want.Verdict != entry.Committed || j.outcome.Digest != want.Digest || !reflect.DeepEqual(j.outcome.Changes, want.Changes) {
-			t.Fatalf("got %+v, want %+v", j.outcome, want)
+		if want := alone[i].outcome; j.index != 1 || want.Verdict != entry.Committed || j.outcome.Digest != want.Digest || !reflect.DeepEqual(j.outcome.Changes, want.Changes) {
+			t.Fatalf("a job ended %d times, with %+v, not %+v", j.index, j.outcome, want)
 		}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
 )
@@ -57,7 +56,7 @@ func (u *unsealed) save(ctx context.Context, store objects.Store, log uint64) er
 		return nil
 	}
 	last := batches[len(batches)-1].Seq
-	data, err := (&protocol.TailReply{Batches: batches, End: last}).MarshalMsg([]byte{byte(compat.Written)})
+	data, err := entry.CompressAll(batches).MarshalMsg([]byte{byte(compat.Written)})
 	if err != nil {
 		return err
 	}
@@ -108,16 +107,18 @@ func ReadUnsealed(ctx context.Context, store objects.Store, log uint64) ([]*entr
 	if err := compat.Unsealed.Check(compat.Version(data[0])); err != nil {
 		return nil, fmt.Errorf("%s: %w", newest.Name, err)
 	}
-	var content protocol.TailReply
+	var batches []*entry.Batch
+	var compressed entry.CompressedBatches
 	if compat.Version(data[0]) == compat.Version1 {
-		err = stored.From1(data[1:], &content, func(old *version1.Unsealed) protocol.TailReply {
-			return protocol.TailReply{Batches: stored.EachPointer(old.Batches, stored.BatchFrom1)}
+		err = stored.From1(data[1:], &batches, func(old *version1.Unsealed) []*entry.Batch {
+			return stored.EachPointer(old.Batches, stored.BatchFrom1)
 		})
-	} else {
-		err = stored.Whole(content.UnmarshalMsg(data[1:]))
+	} else if err = stored.Whole(compressed.UnmarshalMsg(data[1:])); err == nil {
+		batches, err = compressed.Unpack()
+		err = compat.UnknownShape(err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", newest.Name, err)
 	}
-	return content.Batches, nil
+	return batches, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// segmentBytes, before compression, is about three seconds of the log at 25,000 transactions a second.
+	// segmentBytes, before compression, is about a second of the log at 100,000 transactions a second.
 	segmentBytes = 128 << 20
 	queuedBlocks = 32 // it is behind when they fill up
 	putTimeout   = time.Minute
@@ -29,17 +30,18 @@ var (
 	errGaveWay   = errors.New("another node writes from here on")
 )
 
-// A writer is a pipeline: one goroutine follows the log, one runs its blocks and fills a
-// segment, and one stores the segment before. It keeps nothing, so another can take over at any time.
+// A writer is a pipeline: one goroutine follows the log, one runs its blocks, one fills a segment,
+// one indexes the segment before, and one stores that. It keeps nothing, so another can take over at any time.
 type writer struct {
 	replayer
 	droppedBefore uint64 // the first block that the operator wants kept
 	log           *slog.Logger
 	logName       uint64 // of the log that it follows
 
-	draft  *segment.Builder
+	draft  *segment.Builder // may be used only after adding.Wait
+	adding sync.WaitGroup
 	last   uint64                // the last block in any of its drafts
-	full   chan *segment.Builder // nil asks only to be taken, once all before it are stored
+	full   chan *segment.Builder // a nil is only passed on: see awaitStored
 	blocks uint64                // in a segment, at most
 	wanted *atomic.Uint64        // a block after which the draft is sealed at once
 
@@ -69,7 +71,7 @@ func (h *historian) newWriter(after uint64) *writer {
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed, mayGive: h.mayGiveBlock,
 	}
-	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.hand(ctx, nil)) }
+	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.awaitStored(ctx)) }
 	return w
 }
 
@@ -129,13 +131,16 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 		}
 		return cmp.Or(w.sealAll(ctx), errOvertaken)
 	}
-	records, code, err := w.replay(ctx, b, behind)
+	began := time.Now()
+	ran, err := w.replay(ctx, b, behind)
+	w.metrics.running.Add(int64(time.Since(began)))
+	w.adding.Wait()                   // the next block will overwrite the records of the block before this one
 	if errors.Is(err, errInputLost) { // the gap grows by this block
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err := compareBlock(b, records); err != nil {
+	if err := ran.contradiction; err != nil {
 		w.metrics.contradictions.Inc()
 		w.log.Error("history contradicts the log", "error", err)
 		if b.Number < w.droppedBefore { // the operator has given it up, so that sealing can go on
@@ -143,65 +148,119 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 		}
 		return err
 	}
-	if b.Number != w.last+1 {
-		if w.mayGive(w.last+1) != "" {
-			w.log.Warn("these blocks can't be sealed here, and await a copy", "first", w.last+1, "last", b.Number-1)
+	if next := max(w.last+1, w.catalog.FirstBlock()); b.Number != next {
+		if w.mayGive(next) != "" {
+			w.log.Warn("these blocks can't be sealed here, and await a copy", "first", next, "last", b.Number-1)
 		} else {
-			w.log.Error("history has a gap: these blocks can't be sealed", "first", w.last+1, "last", b.Number-1)
+			w.log.Error("history has a gap: these blocks can't be sealed", "first", next, "last", b.Number-1)
 		}
 		if err := w.seal(ctx); err != nil {
 			return err
 		}
 	}
-	w.draft.Add(&b.Block, records, code)
-	if w.last = b.Number; w.draft.Bytes() >= segmentBytes || w.draft.Blocks() >= w.blocks || w.isWanted() {
+	return w.addToDraft(ctx, &b.Block, ran)
+}
+
+// addToDraft has a block added while the next one runs, and seals the draft when that is due.
+func (w *writer) addToDraft(ctx context.Context, b *segment.Block, ran *replayed) error {
+	if w.draft.Bytes() >= segmentBytes {
+		if err := w.seal(ctx); err != nil {
+			return err
+		}
+	}
+	blocks, wanted := w.draft.Blocks()+1, w.wanted.Load()
+	w.last = b.Number
+	w.adding.Go(func() {
+		began := time.Now()
+		w.draft.AddEncoded(b, ran.records, ran.code)
+		w.metrics.building.Add(int64(time.Since(began)))
+	})
+	backupWaits := wanted <= w.last && wanted > w.last-blocks
+	if blocks >= w.blocks || backupWaits {
 		return w.seal(ctx)
 	}
 	return nil
 }
 
-// isWanted reports whether the draft has the block that a backup is waiting for.
-func (w *writer) isWanted() bool {
-	wanted := w.wanted.Load()
-	return wanted <= w.last && wanted > w.last-w.draft.Blocks()
-}
-
 // seal passes the draft on, if it has anything.
 func (w *writer) seal(ctx context.Context) error {
-	if w.draft.Blocks() == 0 {
+	if w.adding.Wait(); w.draft.Blocks() == 0 {
 		return nil
 	}
 	full := w.draft
 	w.draft = segment.NewBuilder()
-	return w.hand(ctx, full)
+	return hand(ctx, w.full, full)
 }
 
-func (w *writer) hand(ctx context.Context, full *segment.Builder) error {
+func hand[T any](ctx context.Context, to chan<- T, value T) error {
 	select {
-	case w.full <- full:
+	case to <- value:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (w *writer) store(ctx context.Context) error {
+// awaitStored returns once all that has been sealed is stored. The first nil goes through both stages of store, and until then the second is not taken.
+func (w *writer) awaitStored(ctx context.Context) error {
+	return cmp.Or(hand(ctx, w.full, nil), hand(ctx, w.full, nil))
+}
+
+// takeEach works on one value after another, until that fails or the context ends.
+func takeEach[T any](ctx context.Context, from <-chan T, work func(T) error) error {
 	for {
 		select {
-		case full := <-w.full:
-			if full == nil {
-				continue
-			}
-			ref, data := full.Finish()
-			ref.Log = w.logName
-			putting, cancel := context.WithTimeout(ctx, putTimeout)
-			err := w.catalog.Add(putting, ref, data)
-			if cancel(); err != nil {
+		case value := <-from:
+			if err := work(value); err != nil {
 				return err
 			}
-			w.metrics.sealedBytes.Add(float64(len(data)))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// An indexed is a whole segment.
+type indexed struct {
+	ref  segment.Ref
+	data []byte
+}
+
+// store runs the last two stages.
+func (w *writer) store(ctx context.Context) error {
+	stages, ctx := errgroup.WithContext(ctx)
+	segments := make(chan *indexed)
+	stages.Go(func() error {
+		return takeEach(ctx, w.full, func(full *segment.Builder) error { return hand(ctx, segments, w.index(full)) })
+	})
+	stages.Go(func() error {
+		return takeEach(ctx, segments, func(s *indexed) error { return w.put(ctx, s) })
+	})
+	return stages.Wait()
+}
+
+func (w *writer) index(full *segment.Builder) *indexed {
+	if full == nil {
+		return nil
+	}
+	began := time.Now()
+	ref, data := full.Finish()
+	ref.Log = w.logName
+	w.metrics.indexing.Add(int64(time.Since(began)))
+	return &indexed{ref, data}
+}
+
+func (w *writer) put(ctx context.Context, s *indexed) error {
+	if s == nil {
+		return nil
+	}
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, putTimeout)
+	defer cancel()
+	if err := w.catalog.Add(ctx, s.ref, s.data); err != nil {
+		return err
+	}
+	w.metrics.sealedBytes.Add(float64(len(s.data)))
+	w.metrics.storing.Add(int64(time.Since(began)))
+	return nil
 }

@@ -75,7 +75,7 @@ func (b *bench) seal(entries []*entry.Entry, settled []entry.Settlement, settled
 		a.add(batch)
 		for next := a.next(); next != nil; next = a.next() {
 			if err := w.add(ctx, next, 0); err != nil {
-				_ = w.hand(ctx, nil) // wait for what is being stored
+				_ = w.awaitStored(ctx) // the first error says more
 				return err
 			}
 		}

@@ -86,7 +86,7 @@ func (r *replica) replayNext(ctx context.Context) (*protocol.OutcomesReply, erro
 	if r.historyDropped = true; len(nodes) == 0 {
 		return nil, errNoHistory
 	}
-	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
+	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position(), Reached: r.store.Reached()}
 	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.replayer }), 0)
 	var refusals []string
 	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {

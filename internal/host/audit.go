@@ -30,7 +30,7 @@ func (r *replica) audit(ctx context.Context) error {
 	for round := 0; ; round++ {
 		// By the time that it is asked about, the others have this position too.
 		count, at := r.store.Count(), r.position()
-		if !wait.For(ctx, auditEvery) {
+		if !wait.For(ctx, wait.UntilBeat(auditEvery)) {
 			return ctx.Err()
 		}
 		if count != confirmed {
@@ -57,6 +57,11 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	}
 	peers := r.survey(ctx, at)
 	r.life.compared.Add(float64(len(peers)))
+	for _, p := range peers {
+		if p.agrees {
+			r.agree(p.At)
+		}
+	}
 	voters := peers
 	if i := slices.IndexFunc(peers, func(p peer) bool { return p.differs }); i >= 0 && peers[i].At != at {
 		at = peers[i].At
@@ -85,12 +90,39 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	return peers
 }
 
-// seekVote compares at the store's end. It tries again if some replica was too slow, and no other has got that far.
+// agree notes that a second computation has had the store's results up to a position.
+func (r *replica) agree(p entry.Position) {
+	for old := r.agreed.Load(); old < uint64(p) && !r.agreed.CompareAndSwap(old, uint64(p)); {
+		old = r.agreed.Load()
+	}
+	r.checked() // which tells the outbox
+}
+
+// checked is protocol.StockReply.Checked.
+func (r *replica) checked() entry.Position {
+	e, agreed := r.engine.Load(), entry.Position(r.agreed.Load())
+	if e == nil || e.store != r.store {
+		return agreed
+	}
+	e.settlements.mu.Lock()
+	defer e.settlements.mu.Unlock()
+	e.settlements.outbox.Agreed(agreed)
+	return e.settlements.outbox.Checked()
+}
+
+// seekVote compares at the store's end. Until a replica has got that far, it tries again if one was too slow, or is following the log there.
 func (r *replica) seekVote(ctx context.Context, tries int) []peer {
-	for at := r.position(); ; tries-- {
+	at, deadline := r.position(), time.Now().Add(time.Duration(tries-1)*surveyTimeout)
+	for {
 		began := time.Now()
 		peers := r.compare(ctx, at)
-		if tries == 1 || time.Since(began) < surveyTimeout || slices.ContainsFunc(peers, func(p peer) bool { return p.Stored >= at }) {
+		hasVoted := slices.ContainsFunc(peers, func(p peer) bool { return p.Stored >= at || p.differs })
+		willVote := time.Now().Before(deadline) && slices.ContainsFunc(peers, func(p peer) bool { return p.Following })
+		if time.Since(began) >= surveyTimeout {
+			tries--
+			willVote = tries > 0
+		}
+		if hasVoted || !willVote || !wait.For(ctx, storeEvery) {
 			return peers
 		}
 	}
@@ -119,7 +151,7 @@ func (e *engine) sample(tasks []*schedule.Task) {
 	if e.shared.Load() != nil {
 		return
 	}
-	if i := slices.IndexFunc(tasks, func(t *schedule.Task) bool { return len(t.Entry.Groups) > 1 }); i >= 0 {
+	if i := slices.IndexFunc(tasks, func(t *schedule.Task) bool { return !t.IsAccepted() && len(t.Entry.Groups) > 1 }); i >= 0 {
 		e.shared.Store(&sharedOutcome{tasks[i].Entry.Position, tasks[i].Entry.Groups, tasks[i].Outcome.Digest})
 	}
 }

@@ -31,9 +31,7 @@ func TestAHostNoticesAWrongInputThatItTookForItsOwnKey(t *testing.T) {
 		note := execute.New(1).Run(&entry.Work{Entry: en, Inputs: []common.Hash{told}}, nil, nil).Settlement(en.Sender, 0)
 		note.Source = entry.NodeIDOf("gateway-0")
 		reply := &protocol.FollowReply{Entries: []*entry.Entry{en}, Settled: []entry.Settlement{note}, Watermark: 2, Last: 2}
-		if _, err := e.receive(time.Now(), reply, nil); err != nil {
-			t.Fatal(err)
-		}
+		e.receive(time.Now(), reply, nil, 0)
 		e.loops.Go(e.storeResults)
 		for position, _ := e.store.Position(); position < 2; position, _ = e.store.Position() {
 			time.Sleep(time.Millisecond)

@@ -26,7 +26,7 @@ func (r *replica) reportCredits(ctx context.Context) error {
 	for pause := rand.N(creditsEvery); wait.For(ctx, pause); { // hosts that start together would otherwise all report together
 		last := r.store.LastCredit()
 		if pause = protocol.StandbyCreditsEvery; r.reportsFirst() {
-			pause, due = creditsEvery, last
+			pause, due = wait.UntilBeat(creditsEvery), last
 		}
 		// Only a host that follows the log knows that its store is of this log.
 		if credited < due && r.engine.Load() != nil && !r.disputed.Load() {
@@ -50,13 +50,14 @@ func (r *replica) reportsFirst() bool {
 func (r *replica) sendCredits(ctx context.Context, due entry.Position) (credited entry.Position, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, creditsTimeout)
 	defer cancel()
-	known, _, err := peers.AskLeader(ctx, r.env.Network, protocol.Credited, &protocol.CreditedRequest{Group: r.env.Self.Group})
+	_, sequencers := r.env.Network.RelaysByRole() // the leader comes last
+	known, err := peers.Ask(ctx, sequencers, protocol.Credited, &protocol.CreditedRequest{Group: r.env.Self.Group}, creditsEvery)
 	if err != nil {
 		return 0, err
 	}
 	for credited = known.Through; credited < due; {
 		report := r.store.Credits(credited, creditsInReport)
-		if _, _, err := peers.AskLeader(ctx, r.env.Network, protocol.ReportCredits, report); err != nil {
+		if _, err := peers.Ask(ctx, sequencers, protocol.ReportCredits, report, creditsEvery); err != nil {
 			return credited, err
 		}
 		credited = report.Through

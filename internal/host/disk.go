@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"syscall"
 
 	"weft.dev/weft/internal/host/store"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -68,10 +68,10 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	} else if err != nil {
 		return err
 	}
+	r := &replica{host: h, store: s, origin: rand.Uint64(), scrubber: scrubber, copied: copied}
 	if _, started := s.Position(); !started {
-		err = s.Apply([]protocol.Result{{Outcome: h.env.Cluster.GenesisOutcome(h.env.Self.Group)}}, 0)
+		err = r.begin(ctx)
 	}
-	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied}
 	if err == nil {
 		err = r.run(ctx)
 	}

@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/host/compare"
+	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
@@ -24,7 +23,6 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
-	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
@@ -35,11 +33,11 @@ const (
 	fewStoredEvery = 300 * time.Millisecond
 	// forgetEvery is how long, at least, whole outcomes stay in memory for others to ask for.
 	forgetEvery = 500 * time.Millisecond
+	// A runner lags if an entry is not stored laggingTicks of those after it has heard of the entry's position.
+	laggingTicks = 2
 	// maxWait bounds how long a caller is kept waiting for a position.
-	maxWait      = time.Second
-	linksPerWake = 8
-	// tasksAtOnce bounds those that wait for one goroutine.
-	tasksAtOnce    = 16
+	maxWait        = time.Second
+	keptResults    = 8192
 	codeCacheBytes = 64 << 20
 )
 
@@ -49,20 +47,22 @@ type engine struct {
 	ctx         context.Context
 	loops       *errgroup.Group
 	store       *store.Store
-	code        *lru.SizeConstrainedCache[common.Hash, []byte]
 	loading     singleflight.Group // of code
 	executors   sync.Pool
 	follower    follower
+	sharing     sharing
 	fetcher     fetcher
 	settlements settlements
 	readiness   readiness
-	overdue     sync.Map // has the groups that are passed over
+	executed    atomic.Uint64 // the end of the graph's executed prefix, for reports
+	isCrowded   atomic.Bool   // so many light tasks are ready or running that batches fill several cores
 	pages       pageBudget
 	searching   sync.Mutex // for events
 	longRuns    longRuns
 	stalls      stalls
 	unstored    signal
 	storeNow    signal
+	storing     []protocol.Result             // storePrefix's scratch space
 	shared      atomic.Pointer[sharedOutcome] // a recent one, for the audit
 
 	readingAhead chan struct{} // has an element for each piece of code that is being loaded ahead
@@ -73,6 +73,7 @@ type engine struct {
 	graph     *schedule.Graph
 	lightRuns runQueue
 	heavyRuns runQueue
+	announced entry.Position    // the end of the executed prefix when unstored was last raised for that
 	watchers  schedule.Watchers // one is told nil if its outcome takes too long
 	advanced  chan struct{}     // closed when the watermark or the store moves; nil if nobody waits
 }
@@ -91,7 +92,6 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	stored, _ := s.Position()
 	e := &engine{
 		host: h, store: s,
-		code:      lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		follower:  follower{hurry: make(signal, 1), overtaken: make(signal, 1), called: make(signal, 1), placed: stored == 0},
 		readiness: readiness{changed: make(signal, 1)},
 		longRuns:  make(longRuns, longRunsAtOnce),
@@ -103,8 +103,14 @@ func newEngine(ctx context.Context, h *host, s *store.Store) *engine {
 	e.readingAhead = make(chan struct{}, readAheadAtOnce)
 	e.lightAhead, e.heavyAhead = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.settlements.Comparer = compare.New(h.env.Self.Group)
+	e.settlements.outbox = runner.NewOutbox(stored, s.Lineage())
+	e.settlements.Found = e.settlements.outbox.Judge
+	e.graph.SetLineage(s.Lineage())
+	e.executed.Store(uint64(stored))
 	e.loops, e.ctx = errgroup.WithContext(ctx)
-	e.executors.New = func() any { return execute.New(h.env.Cluster.ChainID) }
+	e.executors.New = func() any {
+		return &executor{Executor: execute.New(h.env.Cluster.ChainID), reader: codeReader{engine: e}}
+	}
 	return e
 }
 
@@ -129,9 +135,16 @@ func (e *engine) change(f func()) {
 	e.unlockAndStart()
 }
 
-func (e *engine) unlockAndStart() {
+func (e *engine) unlockAndStart() { e.start(e.unlockAndAsk()) }
+
+// unlockAndAsk is unlockAndStart, but leaves the ready tasks to the caller.
+func (e *engine) unlockAndAsk() []*schedule.Task {
 	ready, needs, urged := e.takeReady(nil), e.graph.Needs(), e.graph.Urged()
+	answers := e.watchers.Answered(e.graph)
 	e.mu.Unlock()
+	for _, a := range answers {
+		a.Tell(a.Outcome)
+	}
 	for _, t := range urged {
 		e.askLead(t)
 	}
@@ -144,129 +157,7 @@ func (e *engine) unlockAndStart() {
 		e.ask(needs[0].Lead, needs[:n])
 		needs = needs[n:]
 	}
-	var unhurried []*schedule.Task
-	for _, t := range ready {
-		if e.unhurried(t) {
-			unhurried = append(unhurried, t)
-		} else {
-			workers.Go(func() { e.execute(t, nil) })
-		}
-	}
-	for tasks := range slices.Chunk(unhurried, tasksAtOnce) {
-		workers.Go(func() { e.execute(tasks[0], tasks[1:]) })
-	}
-}
-
-// unhurried reports whether a task may wait for others on their goroutine, whose caches are warm.
-func (e *engine) unhurried(t *schedule.Task) bool { return e.follower.resting.Load() && !heavy(t) }
-
-// message decodes a transaction ahead of its turn. The gateway has checked it.
-func message(en *entry.Entry) *evm.Message {
-	tx, err := evm.Decode(en.Raw, en.Sender)
-	if err != nil {
-		return nil
-	}
-	return &tx.Message
-}
-
-// execute runs a task, and goes on with one that it made ready: a busy pool's
-// chain of swaps stays on one goroutine, with no hand-off between them. When there is none it takes one of later.
-func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
-	x := e.executors.Get().(*execute.Executor)
-	defer e.executors.Put(x)
-	var ready []*schedule.Task
-	var chores []chore
-	reader := &codeReader{engine: e}
-	for links := 0; t != nil; {
-		if !e.unhurried(t) { // a batch fills one core for a moment, and needs no more
-			workers.Review()
-		}
-		reader.begin(t.Entry, heavy(t))
-		outcome := e.longRuns.run(x, t, reader)
-		reader.end()
-		if outcome == nil {
-			return // the engine has stopped
-		}
-		for _, code := range outcome.Code {
-			e.code.Add(crypto.Keccak256Hash(code), code)
-		}
-		if t.Depth == 0 {
-			e.metrics.executed[outcome.Verdict].Inc()
-		} else {
-			e.metrics.recomputed.Inc()
-			e.metrics.recomputeDepth.Observe(float64(t.Depth))
-		}
-
-		e.lockEagerly()
-		e.finish(t, outcome)
-		watchers := e.watchers.AnsweredBy(t)
-		ready = e.takeReady(ready)
-		t = nil
-		chains := 0
-		for _, r := range ready {
-			if chains += min(r.Waiters(), 1); t == nil || r.Waiters() > t.Waiters() {
-				t = r
-			}
-		}
-		if chains == 0 && len(later) > 0 { // or a long queue would keep those earlier tasks waiting
-			t = nil
-		}
-		e.mu.Unlock()
-
-		for _, r := range ready {
-			switch {
-			case r == t:
-			case e.unhurried(r) && len(later) < tasksAtOnce:
-				later = append(later, r)
-			default:
-				chores = append(chores, chore{task: r})
-			}
-		}
-		if t == nil && len(later) > 0 {
-			t, later = later[0], later[1:]
-		}
-		for _, w := range watchers {
-			chores = append(chores, chore{tell: w.Tell, outcome: outcome})
-		}
-		// Waking another thread takes as long as half a swap, so a chain does it once for several links.
-		if links++; t == nil {
-			e.do(chores)
-		} else if links%linksPerWake == 0 || chains > 1 || heavy(t) {
-			if e.unstored.raise(); len(chores) > 0 {
-				go e.do(chores)
-				chores = nil
-			}
-		}
-	}
-}
-
-// A chore is what a finished task leaves to do: start another, or tell a watcher.
-type chore struct {
-	task    *schedule.Task
-	tell    func(*entry.Outcome)
-	outcome *entry.Outcome
-}
-
-func (e *engine) do(chores []chore) {
-	for _, c := range chores {
-		if c.task != nil {
-			workers.Go(func() { e.execute(c.task, nil) })
-		} else {
-			c.tell(c.outcome)
-		}
-	}
-	e.unstored.raise()
-}
-
-// lockEagerly spins for the lock before it sleeps. Nobody holds it for long, and
-// a chain that sleeps has lost a few links by the time that it runs again.
-func (e *engine) lockEagerly() {
-	for range 20_000 {
-		if e.mu.TryLock() {
-			return
-		}
-	}
-	e.mu.Lock()
+	return ready
 }
 
 // library finds code that an entry's witness names. The log has all of it.
@@ -300,7 +191,8 @@ func (e *engine) loadCode(hash common.Hash) ([]byte, error) {
 
 // storeResults moves the executed prefix from the graph to the store.
 func (e *engine) storeResults() error {
-	for {
+	var storedAt time.Time
+	for count := 0; ; storedAt = time.Now() {
 		select {
 		case <-e.unstored:
 		case <-e.store.Broken():
@@ -308,52 +200,83 @@ func (e *engine) storeResults() error {
 		case <-e.ctx.Done():
 			return e.ctx.Err()
 		}
-		e.mu.Lock()
-		tasks, through := e.graph.Prefix()
-		e.mu.Unlock()
+		e.gather(storedAt, count)
+		var err error
+		if count, err = e.storePrefix(); err != nil {
+			return err
+		}
+	}
+}
 
-		results := make([]protocol.Result, len(tasks))
-		for i, t := range tasks {
-			results[i] = protocol.ResultOf(t.Entry, t.Outcome, e.env.Self.Group)
-		}
-		own, err := e.resultsToCompare(tasks)
-		if err != nil {
-			return err
-		}
-		if err := e.store.Apply(results, through); err != nil {
-			return err
-		}
-		e.compareSettlements(nil, own)
-		e.sample(tasks)
-		// In small steps, because the lock is on the hot chain's way.
-		for left := len(tasks); left > 0; left -= 16 {
-			e.mu.Lock()
-			e.graph.Stored(min(left, 16))
-			e.mu.Unlock()
-		}
-		e.mu.Lock()
-		e.graph.Shed()
-		e.announce()
-		e.metrics.backlog.Set(float64(e.graph.Backlog()))
-		e.unlockAndStart()
-		e.metrics.stored.Set(float64(through))
-		if len(tasks) >= fewEntries {
-			time.Sleep(storeEvery)
-			continue
-		}
+// gather waits until the write after one of so many results is due. It comes before a write, so that an idle host sets no timer.
+func (e *engine) gather(storedAt time.Time, count int) {
+	if count >= fewEntries || e.standingBy() { // the latter has gathered its entries before it took them
+		time.Sleep(storeEvery - time.Since(storedAt))
+	} else if rest := fewStoredEvery - time.Since(storedAt); rest > 0 {
 		select {
-		case <-time.After(fewStoredEvery):
+		case <-time.After(rest):
 		case <-e.storeNow:
 			time.Sleep(storeEvery / 5)
 		case <-e.ctx.Done():
 		}
 	}
+	select {
+	case <-e.unstored: // this write takes that too
+	default:
+	}
+}
+
+// storePrefix returns how many results it has stored.
+func (e *engine) storePrefix() (int, error) {
+	began := time.Now()
+	defer func() { e.busy.storing.Add(int64(time.Since(began))) }()
+	e.mu.Lock()
+	tasks, through := e.graph.Prefix()
+	diverged := e.graph.Diverged()
+	e.mu.Unlock()
+
+	results := e.storing[:0]
+	for _, t := range tasks {
+		results = append(results, *t.Result)
+	}
+	if cap(results) <= keptResults {
+		e.storing = results
+	}
+	defer clear(e.storing[:min(len(results), cap(e.storing))])
+	own, err := e.resultsToCompare(tasks)
+	if err != nil {
+		return 0, err
+	}
+	if err := e.store.Apply(results, through); err != nil {
+		return 0, err
+	}
+	e.compareResults(tasks, own, through)
+	e.sample(tasks)
+	// In steps, because readers and runs wait for the lock.
+	for left := len(tasks); left > 0; left -= 2 * largestChunk {
+		e.mu.Lock()
+		e.graph.Stored(min(left, 2*largestChunk))
+		e.mu.Unlock()
+	}
+	e.mu.Lock()
+	e.graph.Shed()
+	e.announce()
+	e.metrics.backlog.Set(float64(e.graph.Backlog()))
+	e.unlockAndStart()
+	e.metrics.stored.Set(float64(through))
+	e.checkSpeed()
+	if diverged != 0 {
+		return 0, e.differsFromRunner(diverged)
+	}
+	return len(results), nil
 }
 
 func (e *engine) forget() error {
-	ticks, overdue := 0, entry.Position(0)
+	ticks, overdue, due := 0, entry.Position(0), entry.Position(0)
 	for range wait.Every(e.ctx, forgetEvery) {
-		ticks++
+		if ticks++; ticks%laggingTicks == 0 {
+			due = e.checkPace(due)
+		}
 		if ticks%overdueTicks == 0 {
 			through := overdue
 			overdue = e.watermark()
@@ -362,8 +285,15 @@ func (e *engine) forget() error {
 				return nil
 			})
 		}
-		e.change(e.graph.Forget)
+		e.change(func() {
+			e.watchers.DropUnwanted(e.graph)
+			e.graph.Forget()
+		})
+		if stored, _ := e.store.Position(); uint64(stored) < e.executed.Load() { // a batch's last run may wait long for its code
+			e.unstored.raise()
+		}
 		e.fetcher.forget()
+		e.settlements.forget()
 		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })
 	}
 	return e.ctx.Err()
@@ -407,12 +337,15 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 	for {
 		e.mu.Lock()
 		missing := check()
+		if missing != 0 { // an entry that it has urged may have become final at once
+			missing = check()
+		}
 		if missing == 0 {
 			return nil
 		}
 		e.called()
 		var progress <-chan struct{}
-		if t := e.graph.Task(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
+		if t := e.graph.Find(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
 			finished := make(signal, 1)
 			e.watch(missing, schedule.Watcher{Tell: func(*entry.Outcome) { finished.raise() }})
 			e.graph.Urge(t)
@@ -423,7 +356,9 @@ func (e *engine) until(ctx context.Context, check func() (missing entry.Position
 			}
 			progress = e.advanced
 			if missing <= e.graph.Watermark() {
+				e.unstored.raise()
 				e.storeNow.raise()
+				e.graph.RunThrough(missing)
 				if overdue == nil { // the settlements that the store lacks are usually about to come
 					overdue = time.AfterFunc(suspectAfter, func() { e.change(func() { e.graph.UrgeThrough(missing) }) })
 					defer overdue.Stop()

@@ -19,16 +19,14 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
-func idleEngine(ctx context.Context, t *testing.T, c *nodetest.Cluster) *engine {
+func idleEngine(ctx context.Context, t testing.TB, c *nodetest.Cluster) *engine {
 	env := c.Start("host-0-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
 	s, err := store.Open(env.FS, "state", store.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { s.Close() })
-	h := &host{env: env, metrics: newMetrics(env.Metrics)}
-	h.life = newLifeMetrics(h)
-	return newEngine(ctx, h, s)
+	return newEngine(ctx, newHost(env), s)
 }
 
 func TestCodeThatManyRunsWantIsFetchedOnce(t *testing.T) {

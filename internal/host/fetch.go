@@ -20,6 +20,8 @@ import (
 const (
 	fetchAtOnce  = 64
 	fetchTimeout = 5 * time.Second
+	// An unsettled entry that the host may not recompute yet is fetched again after refetchAfter, since it may then be settled.
+	refetchAfter = 100 * time.Millisecond
 	// oldAtOnce bounds the look-ups of what the relays have pruned.
 	oldAtOnce = 4
 )
@@ -42,7 +44,8 @@ type fetcher struct {
 // A want is why an entry is to be fetched.
 type want struct {
 	needs     []schedule.Need
-	recompute bool // a caller has asked for its outcome
+	recompute bool      // a caller has asked for its outcome
+	notBefore time.Time // see refetchAfter
 }
 
 type fetched struct {
@@ -50,6 +53,7 @@ type fetched struct {
 	note *entry.Settlement
 	// spared says that the relay has pruned its block, and so has compared that with history's.
 	spared bool
+	isPaid bool // see mayUse. The fetcher's lock guards it
 }
 
 func (f *fetcher) forget() {
@@ -63,8 +67,8 @@ func (e *engine) fetch(p entry.Position, needs ...schedule.Need) {
 	f := &e.fetcher
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if en := f.entries[p]; en != nil {
-		e.use(en, &want{needs, needs == nil})
+	if en := f.entries[p]; en != nil && e.mayUse(en) {
+		e.use(en, &want{needs: needs, recompute: needs == nil})
 		return
 	}
 	w := f.wanted[p]
@@ -74,6 +78,12 @@ func (e *engine) fetch(p entry.Position, needs ...schedule.Need) {
 	}
 	w.needs, w.recompute = append(w.needs, needs...), w.recompute || needs == nil
 	f.wake.raise()
+}
+
+// mayUse charges once for an entry whose inputs have yet to be found. An entry that has its inputs never waits.
+func (e *engine) mayUse(en *fetched) bool {
+	en.isPaid = en.isPaid || !en.isUnsettled() || e.thrift.mayRecompute()
+	return en.isPaid
 }
 
 func (e *engine) use(en *fetched, w *want) {
@@ -87,20 +97,28 @@ func (e *engine) use(en *fetched, w *want) {
 }
 
 func (e *engine) fetchEntries() error {
+	var again <-chan time.Time
 	for f := &e.fetcher; ; {
 		select {
 		case <-f.wake:
+		case <-again:
+			again = nil
 		case <-e.ctx.Done():
 			return e.ctx.Err()
 		}
-		for some := range slices.Chunk(e.stillWanted(), fetchAtOnce) {
+		due, wantsAny := e.stillWanted()
+		for some := range slices.Chunk(due, fetchAtOnce) {
 			e.fetchEach(some)
+		}
+		if wantsAny && again == nil {
+			again = time.After(refetchAfter)
 		}
 	}
 }
 
-// stillWanted returns the positions to fetch, and forgets those that nobody waits for any more.
-func (e *engine) stillWanted() []entry.Position {
+// stillWanted returns the positions to fetch now, and forgets those that nobody waits for any more.
+// Of those that have been fetched before, it returns only the oldest, which are the likeliest to be settled.
+func (e *engine) stillWanted() (due []entry.Position, wantsAny bool) {
 	f := &e.fetcher
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -109,7 +127,16 @@ func (e *engine) stillWanted() []entry.Position {
 	maps.DeleteFunc(f.wanted, func(p entry.Position, w *want) bool {
 		return len(e.watchers[p]) == 0 && !slices.ContainsFunc(w.needs, e.graph.Lacks)
 	})
-	return slices.Sorted(maps.Keys(f.wanted))
+	now, repeated := time.Now(), 0
+	for _, p := range slices.Sorted(maps.Keys(f.wanted)) {
+		w := f.wanted[p]
+		if w.notBefore.IsZero() {
+			due = append(due, p)
+		} else if repeated++; repeated <= fetchAtOnce && !now.Before(w.notBefore) {
+			due = append(due, p)
+		}
+	}
+	return due, len(f.wanted) > 0
 }
 
 // fetchEach does not let a position that can't be had keep the others.
@@ -206,7 +233,7 @@ func (e *engine) refuse(p entry.Position, err error) {
 func (e *engine) askRelays(positions []entry.Position) error {
 	ctx, cancel := context.WithTimeout(e.ctx, fetchTimeout)
 	defer cancel()
-	request := &protocol.EntriesRequest{Positions: positions, Sources: true}
+	request := &protocol.EntriesRequest{Positions: positions, Sources: true, Limit: len(positions) + e.thrift.recomputesLeft()}
 	reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Entries, request, 4*peers.Patience)
 	if err != nil {
 		return err
@@ -219,10 +246,16 @@ func (e *engine) askRelays(positions []entry.Position) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, en := range reply.Entries {
-		f.entries[en.Position] = &fetched{en, notes[en.Position], reply.PrunedThrough > 0 && en.Block <= reply.PrunedThrough}
-		if w := f.wanted[en.Position]; w != nil {
+		got := &fetched{Entry: en, note: notes[en.Position], spared: reply.PrunedThrough > 0 && en.Block <= reply.PrunedThrough}
+		f.entries[en.Position] = got
+		switch w := f.wanted[en.Position]; {
+		case w == nil:
+		case e.mayUse(got):
 			delete(f.wanted, en.Position)
-			e.use(f.entries[en.Position], w)
+			e.use(got, w)
+			f.wake.raise() // others may now be among the oldest
+		default:
+			w.notBefore = time.Now().Add(refetchAfter)
 		}
 	}
 	return nil

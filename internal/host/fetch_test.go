@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
 
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/cluster"
@@ -31,6 +32,7 @@ type stage struct {
 	sealed        atomic.Bool                      // history has every outcome
 	cut           atomic.Pointer[entry.Entry]      // the relay has put this in the place of the one that it had
 	prunedThrough uint64                           // the last block that the relay has pruned; it has spared those of its entries
+	isSpent       bool                             // the host has no recomputations left, and gets none
 	hung          bool                             // group 1 answers only pings; otherwise it has pruned everything
 	askedFor      sync.Map                         // the positions that group 1 was asked for
 	asked         atomic.Int64                     // and how often
@@ -74,6 +76,9 @@ func (s *stage) start(t *testing.T, log ...*entry.Entry) *stage {
 	play("host-1-0", s.playGroup)
 	ctx, cancel := context.WithCancel(t.Context())
 	s.engine = idleEngine(ctx, t, c)
+	if s.isSpent {
+		s.thrift.recomputes = rate.NewLimiter(0, 0)
+	}
 	var running sync.WaitGroup
 	running.Go(func() { _ = s.run() })
 	t.Cleanup(func() {
@@ -182,10 +187,10 @@ func TestARecomputationThatCannotFinishFails(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "can't be recomputed: ")
 	})
 	s.eventually("nothing is left of it", func() bool {
-		wanted := s.stillWanted()
+		_, wantsAny := s.stillWanted()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return len(wanted) == 0 && s.graph.Task(4) == nil && s.graph.Task(5) == nil
+		return !wantsAny && s.graph.Task(4) == nil && s.graph.Task(5) == nil
 	})
 	s.eventually("the host is ready, since its own entries lack nothing", func() bool { return s.env.NotReady() == "" })
 
@@ -246,7 +251,9 @@ func TestAHostThatStandsStillSaysSo(t *testing.T) {
 		t.Errorf("it says %q", why)
 	}
 
-	s.change(func() { s.graph.Finish(task, &entry.Outcome{Position: en.Position, Verdict: entry.Void}) })
+	outcome := &entry.Outcome{Position: en.Position, Verdict: entry.Void}
+	new(executor).prepare(task, outcome, 0)
+	s.change(func() { s.graph.Finish(task, outcome) })
 	s.unstored.raise()
 	s.eventually("the host is ready again", func() bool { return s.env.NotReady() == "" })
 }
@@ -303,4 +310,19 @@ func TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings(t *testing.T) {
 	if asked > links/2 { // it is 1, unless a late ping has had the group suspected at first
 		t.Errorf("the host waited for the group at %d of %d links", asked, links)
 	}
+}
+
+// Bug 373.
+func TestAHostWithoutRecomputationsLeftStillTakesEntriesThatHaveTheirInputs(t *testing.T) {
+	s := (&stage{isSpent: true}).start(t, link(1, 0, 1), link(2, 1, 1), link(3, 2, 0), link(4, 0, 1), link(5, 4, 0))
+	go s.outcome(3, false)
+	s.eventually("the unsettled entry has been put off", func() bool {
+		s.fetcher.mu.Lock()
+		defer s.fetcher.mu.Unlock()
+		w := s.fetcher.wanted[2]
+		return w != nil && !w.notBefore.IsZero()
+	})
+	s.expectRight(5, false)
+	s.cut.Store(link(2, 0, 1))
+	s.expectRight(3, false)
 }

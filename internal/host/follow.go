@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -27,8 +30,14 @@ const (
 	// A host stands by once nobody has waited for one of its entries for standbyAfter.
 	standbyAfter = 100 * time.Millisecond
 
+	// A quiet group works in cycles of longestRest: its runner fetches, runs and stores the entries, and the other replicas take the results at once.
+	// Longer cycles would save more, but witnesses would be older.
+	longestRest = 300 * time.Millisecond
+
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
+	// A host whose runner has not brought it to the end for staleAfter fetches the entries itself.
+	staleAfter = 1500 * time.Millisecond
 	// deafAfter is how long all relays may take over a position that is known to be saved.
 	deafAfter = 150 * time.Millisecond
 	// maxBacklog bounds the entries in memory. The rest wait at the relay.
@@ -36,31 +45,34 @@ const (
 	maxBacklogBytes = 64 << 20
 	maxCreations    = 4096 // of at most 24 KB each
 	maxUnsettled    = 1024
+	pagesAtOnce     = 8
+	// A reply's entries go to the graph in chunks, which double between these sizes. So the first runs
+	// soon, and yet a large reply seldom waits for the lock, which takes as long as adding a hundred entries.
+	firstChunk, largestChunk = 16, 256
 )
 
 // A pace says how long a host that stands by rests between two requests for entries: for about as long as a batch takes to gather.
 type pace struct {
-	batch             int
-	shortest, longest time.Duration
+	batch    int
+	shortest time.Duration
 }
 
 var (
 	// Witnesses should be recent, and should not wait for a long batch to be run.
-	witnessPace = pace{batch: 32, shortest: 5 * time.Millisecond, longest: 100 * time.Millisecond}
-	// Longer rests would save more, but the entries must still be in the relay's memory.
-	sparePace = pace{batch: 200, shortest: 40 * time.Millisecond, longest: 350 * time.Millisecond}
+	witnessPace = pace{batch: 32, shortest: 25 * time.Millisecond}
+	sparePace   = pace{batch: 200, shortest: 40 * time.Millisecond}
 )
 
 // next returns the rest that follows one in which so many entries have gathered.
 func (p pace) next(rest time.Duration, got int) time.Duration {
-	return min(max(rest*time.Duration(p.batch)/time.Duration(got), p.shortest), p.longest)
+	return min(max(rest*time.Duration(p.batch)/time.Duration(got), p.shortest), longestRest)
 }
 
 var started = time.Now()
 
 // A follower is what an engine knows of the log's end.
 type follower struct {
-	current   atomic.Int64 // when the last request that reached the end was sent
+	current   atomic.Int64 // when the last request was sent whose end of the log has been reached
 	last      atomic.Uint64
 	dense     atomic.Bool // entries come so fast that asking for the watermark would bring it no sooner
 	deaf      atomic.Bool // no relay answers
@@ -70,6 +82,14 @@ type follower struct {
 	called    signal
 	calledAt  atomic.Int64
 	askedAt   atomic.Int64 // for a witness
+	// promptedAt is when a replica that gives witnesses last asked for results.
+	promptedAt atomic.Int64
+
+	// receiving is held while a reply is added, so that the graph and the comparer get the same entries.
+	receiving sync.Mutex
+	ends      step.FIFO[logEnd] // those that the watermark has yet to reach
+	newerEnd  logEnd            // becomes olderEnd once it is keepingUp/2 old
+	olderEnd  atomic.Pointer[logEnd]
 
 	// The engine's lock guards these.
 	wanted  entry.Position
@@ -78,58 +98,142 @@ type follower struct {
 	placed  bool // the network's placement is right up to the watermark
 }
 
-// current reports whether the engine is near enough to the log's end to give witnesses.
-func (e *engine) current() bool {
-	at := e.follower.current.Load()
-	return at != 0 && !e.follower.deaf.Load() && time.Since(started)-time.Duration(at) < currentFor
+// A logEnd is where the log ended when a request was sent, or later.
+type logEnd struct {
+	position entry.Position
+	sent     time.Duration
 }
 
-// followLog keeps one request for the group's next entries open at a relay.
+// noteEnd is called with receiving held.
+func (f *follower) noteEnd(end logEnd, watermark entry.Position) {
+	f.last.Store(uint64(end.position))
+	if end.sent-f.newerEnd.sent >= keepingUp/2 {
+		f.olderEnd.Store(new(f.newerEnd))
+		f.newerEnd = end
+	}
+	f.ends.Push(end)
+	for f.ends.Len() > 0 && (f.ends.Peek().position <= watermark || end.sent-f.ends.Peek().sent > currentFor) {
+		if old := f.ends.Pop(); old.position <= watermark {
+			f.current.Store(max(f.current.Load(), int64(old.sent)))
+		}
+	}
+	if end.position <= watermark { // an earlier relay may have been further
+		f.current.Store(max(f.current.Load(), int64(end.sent)))
+	}
+}
+
+// current reports whether the engine is near enough to the log's end to give witnesses.
+func (e *engine) current() bool { return e.heardEndWithin(currentFor) }
+
+func (e *engine) heardEndWithin(age time.Duration) bool {
+	at := e.follower.current.Load()
+	return at != 0 && !e.follower.deaf.Load() && time.Since(started)-time.Duration(at) < age
+}
+
+// followLog keeps one request open: at the group's runner for its next results or, on the runner, at a relay for the next entries.
 func (e *engine) followLog() error {
 	for streak, got, current, rest := 0, 0, false, time.Duration(0); ; {
-		request, patience := e.followRequest(), idlePatience
-		if streak >= busyReplies {
-			patience = busyPatience
-		}
-		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries)
+		runner := e.chooseRunner()
+		e.follower.dense.Store(runner == nil && streak >= busyReplies && got >= denseEntries)
 		was := current
 		if current = e.current(); current != was {
 			e.readiness.changed.raise()
 		}
-		if !current {
-			request.Need, patience = request.After, 4*busyPatience // answered at once
-		}
-		ctx, cancel := context.WithCancel(e.ctx)
-		sent, done := time.Now(), make(chan func() (int, error), 1)
-		peers.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
-			done <- func() (int, error) { return e.receive(sent, reply, err) }
-		})
 		var err error
-		select {
-		case receive := <-done:
-			got, err = receive()
-		case <-e.follower.overtaken:
-			got = 0
-		case <-e.ctx.Done():
-			err = e.ctx.Err()
+		e.awaitRoom()
+		sent := time.Now()
+		switch {
+		case runner == nil:
+			got, err = e.takeEntries(current, streak >= busyReplies)
+		case got > 0 || !current || e.due() < e.watermark(): // the last, since such a runner will not keep this host current
+			got, err = e.takeResults(runner, busyPoll)
+		default:
+			got, err = e.takeResults(runner, idlePoll)
 		}
-		cancel()
 		if err != nil {
 			return err
+		}
+		if got > 0 && e.isLate() {
+			e.late.raise()
 		}
 		if streak++; got == 0 || time.Since(sent) > busyPatience/2 {
 			streak = 0
 		}
-		resting := e.current() && e.standingBy() && entry.Position(e.follower.last.Load()) <= e.watermark()
+		resting := e.current() && e.standingBy() && e.due() <= e.watermark()
 		e.follower.resting.Store(resting)
 		if resting && got > 0 {
 			streak, rest = 0, e.pace().next(rest, got)
-			select {
-			case <-time.After(rest):
-			case <-e.follower.called:
+			if runner == nil {
+				e.rest(rest)
+			} else { // it soon comes to wait at a runner that is no quicker, and then needs no timer
+				e.rest(rest*3/4 - time.Since(sent))
 			}
 		}
 	}
+}
+
+// rest ends early if somebody comes to wait for an entry.
+func (e *engine) rest(length time.Duration) {
+	if length <= 0 {
+		return
+	}
+	select {
+	case <-time.After(length):
+	case <-e.follower.called:
+	}
+}
+
+// An entryRequest is one that is open at the relays.
+type entryRequest struct {
+	sent   time.Time
+	cancel context.CancelFunc
+	done   chan struct{}
+	reply  *protocol.FollowReply
+	err    error
+}
+
+func (e *engine) requestEntries(request *protocol.FollowRequest, patience time.Duration) *entryRequest {
+	ctx, cancel := context.WithCancel(e.ctx)
+	r := &entryRequest{sent: time.Now(), cancel: cancel, done: make(chan struct{})}
+	peers.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
+		r.reply, r.err = reply, err
+		close(r.done)
+	})
+	return r
+}
+
+// takeEntries waits for a relay's next reply, and returns how many entries were new.
+// While pages are full, it takes up to pagesAtOnce, and each is fetched and decoded while the graph takes the page before.
+func (e *engine) takeEntries(current, busy bool) (got int, _ error) {
+	request, patience := e.followRequest(), idlePatience
+	if busy {
+		patience = busyPatience
+	}
+	if !current {
+		request.Need, patience = request.After, 4*busyPatience // answered at once
+	}
+	for next, pages := e.requestEntries(request, patience), 1; next != nil; pages++ {
+		r := next
+		defer r.cancel()
+		select {
+		case <-r.done:
+		case <-e.follower.overtaken:
+			return got, nil
+		case <-e.ctx.Done():
+			return got, e.ctx.Err()
+		}
+		if r.err != nil {
+			return got, r.err
+		}
+		hasMore := len(r.reply.Entries) > 0 && r.reply.Watermark < r.reply.Last
+		if next = nil; hasMore && current && pages < pagesAtOnce && e.hasRoom() {
+			request = e.followRequest()
+			request.After = max(request.After, r.reply.Watermark)
+			next = e.requestEntries(request, patience)
+		}
+		got += e.receive(r.sent, r.reply, nil, 0)
+	}
+	return got, nil
 }
 
 // standingBy reports whether nobody is waiting for this host's entries. It then takes them in batches, with their
@@ -147,9 +251,14 @@ func (e *engine) pace() pace {
 	return sparePace
 }
 
-// givesWitnesses reports whether this host is asked first, or has lately been asked in place of that one.
+// givesWitnesses reports whether witnesses come from this host, or from a replica that takes its results.
 func (e *engine) givesWitnesses() bool {
-	return e.first() || time.Since(started)-time.Duration(e.follower.askedAt.Load()) < sparePace.longest
+	return e.isAskedForWitnesses() || time.Since(started)-time.Duration(e.follower.promptedAt.Load()) < idlePoll.timeout
+}
+
+// isAskedForWitnesses reports whether this host is asked first, or has lately been asked in place of that one.
+func (e *engine) isAskedForWitnesses() bool {
+	return e.first() || time.Since(started)-time.Duration(e.follower.askedAt.Load()) < 2*longestRest
 }
 
 // first reports whether everyone in this host's zone asks it before the group's others.
@@ -171,36 +280,61 @@ func (e *engine) watermark() entry.Position {
 	return e.graph.Watermark()
 }
 
-func (e *engine) followRequest() *protocol.FollowRequest {
+func (e *engine) awaitsInput() bool {
 	e.mu.Lock()
-	for (e.graph.Backlog() > maxBacklog || e.graph.BacklogBytes() > maxBacklogBytes || e.graph.Creations() > maxCreations) && e.ctx.Err() == nil {
-		e.mu.Unlock()
+	defer e.mu.Unlock()
+	return e.graph.AwaitsInput()
+}
+
+func isFull(g *schedule.Graph) bool {
+	return g.Backlog() > maxBacklog || g.BacklogBytes() > maxBacklogBytes || g.Creations() > maxCreations
+}
+
+func (e *engine) hasRoom() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return !isFull(e.graph)
+}
+
+// awaitRoom waits until the graph may take more entries.
+func (e *engine) awaitRoom() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for isFull(e.graph) && e.ctx.Err() == nil {
+		e.graph.RunThrough(e.graph.Watermark()) // no results are taken meanwhile
+		e.unlockAndStart()
 		time.Sleep(storeEvery / 4)
 		e.mu.Lock()
 	}
+}
+
+func (e *engine) followRequest() *protocol.FollowRequest {
+	e.mu.Lock()
 	request := &protocol.FollowRequest{
 		Group: e.env.Self.Group, After: e.graph.Watermark(), Durable: e.store.Durable(),
 		Placements: len(e.env.Network.Placement().Placements()), Unsettled: e.graph.Unsettled(maxUnsettled),
 	}
 	e.mu.Unlock()
-	request.FromGenesis = request.Durable == 0
+	request.FromGenesis, request.WantKnown = request.Durable == 0, e.givesWitnesses() || !e.standingBy()
 	request.Uncompared = e.uncompared(request.Unsettled)
 	return request
 }
 
-// receive adds a reply's entries, and returns how many were new.
-func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error) (got int, _ error) {
-	if err != nil {
-		return 0, err
-	}
+// receive adds a reply's entries, and returns how many were new. With them it adds what the runner has told of the entries up to toldThrough.
+func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, told []schedule.Told, toldThrough entry.Position) (got int) {
+	e.follower.receiving.Lock()
+	defer e.follower.receiving.Unlock()
+	began := time.Now()
+	defer func() { e.busy.receiving.Add(int64(time.Since(began))) }()
 	workers.Review()
 	e.reach(e.store, reply.Reached)
 	e.follower.deaf.Store(false)
 	e.sealed.Store(uint64(reply.Sealed))
 	if n := len(reply.Entries); n > 0 {
-		e.env.FollowRules(reply.Entries[n-1].Rules)
+		e.followRules(reply.Entries[n-1].Rules)
 	}
 	e.env.Network.LearnPlacements(reply.Placements)
+	e.env.Network.NoteLeader(reply.Leader)
 	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })
 	settled := reply.Settled
 	settleUpTo := func(p entry.Position) {
@@ -210,6 +344,15 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 			}
 		}
 	}
+	tellUpTo := func(p entry.Position) {
+		for ; len(told) > 0 && told[0].Position <= p; told = told[1:] {
+			e.graph.Tell(&told[0])
+		}
+	}
+	fresh := reply.Entries
+	for watermark := e.watermark(); len(fresh) > 0 && fresh[0].Position <= watermark; {
+		fresh = fresh[1:]
+	}
 	if len(reply.Known) > 0 && (e.givesWitnesses() || !e.standingBy()) {
 		e.change(func() {
 			for _, part := range reply.Known {
@@ -217,41 +360,41 @@ func (e *engine) receive(sent time.Time, reply *protocol.FollowReply, err error)
 			}
 		})
 	}
-	// A few at a time, so that the first runs while the rest are decoded.
-	for entries := range slices.Chunk(reply.Entries, 16) {
-		var messages [16]*evm.Message
+	var messages [largestChunk]*evm.Message
+	for left, size := fresh, firstChunk; len(left) > 0; size = min(2*size, largestChunk) {
+		entries := left[:min(size, len(left))]
+		left = left[len(entries):]
 		for i, en := range entries {
 			messages[i] = message(en)
 		}
 		e.expectSettlements(entries)
 		e.change(func() {
 			for i, en := range entries {
+				tellUpTo(en.Position - 1)
 				t := e.graph.Hold(en, messages[i])
+				tellUpTo(en.Position)
 				settleUpTo(en.Position)
-				if t != nil {
-					got++
-					e.watchers.Start(e.graph, t)
-				}
+				e.watchers.Start(e.graph, t)
 			}
 		})
 	}
 	e.mu.Lock()
+	tellUpTo(entry.Forever)
 	settleUpTo(entry.Forever)
 	e.graph.Advance(reply.Watermark)
+	e.graph.ToldThrough(toldThrough)
 	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Watermark()
 	e.announce()
 	if e.graph.Backlog() > 8*fewEntries {
 		e.storeNow.raise()
 	}
 	e.unlockAndStart()
-	e.unstored.raise()
-	e.compareSettlements(reply.Settled, nil)
-	e.metrics.watermark.Set(float64(reply.Watermark))
-	e.follower.last.Store(uint64(reply.Last))
-	if reply.Watermark >= reply.Last {
-		e.follower.current.Store(int64(sent.Sub(started)))
-	}
-	return got, nil
+	e.compareSettlements(reply.Settled)
+	watermark := e.watermark()
+	e.metrics.watermark.Set(float64(watermark))
+	e.follower.noteEnd(logEnd{reply.Last, sent.Sub(started)}, watermark)
+	e.checkSpeed()
+	return len(fresh)
 }
 
 // hurry has the watermark brought up to a saved position. A quiet group hears of the
@@ -290,6 +433,7 @@ func (e *engine) fetchWatermarks() error {
 		case <-e.ctx.Done():
 			return e.ctx.Err()
 		}
+		e.awaitRoom()
 		request := e.followRequest()
 		e.mu.Lock()
 		request.Need, e.follower.wanted = e.follower.wanted, 0
@@ -303,11 +447,10 @@ func (e *engine) fetchWatermarks() error {
 		reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, peers.Patience/2)
 		deafness.Stop()
 		cancel()
-		got, err := e.receive(sent, reply, err)
 		if rpc.CodeOf(err) == rpc.Pruned {
 			return err
 		}
-		if got > 0 && time.Since(sent) > peers.Patience/2 {
+		if err == nil && e.receive(sent, reply, nil, 0) > 0 && time.Since(sent) > peers.Patience/2 {
 			e.follower.overtaken.raise()
 		}
 	}

@@ -1,5 +1,6 @@
 // Package host is one replica of one group. It follows the log, runs the group's
 // entries, stores its own contracts' state, and tells others what it found.
+// One replica at a time runs all entries. The others run only those whose results no settlement has confirmed.
 //
 // Its state is a function of the log, so replicas need no agreement among
 // themselves, and nothing is synced for a transaction's sake.
@@ -12,9 +13,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
+	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
@@ -30,6 +35,11 @@ type host struct {
 	engine     atomic.Pointer[engine]  // nil while there is nothing to answer from
 	sealed     atomic.Uint64           // the position up to which history has the log
 	objections objections
+	rota       rota
+	thrift     *thrift
+	late       signal // an engine that isLate has got entries
+	code       *codecache.Cache
+	busy       struct{ receiving, storing atomic.Int64 } // for how long each serial loop has worked
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
 	// damage is what broke a store that is to be opened again.
@@ -38,12 +48,23 @@ type host struct {
 	retrying bool
 	// uncompactable says that a compaction has met the damage of the store in use.
 	uncompactable bool
+	// lacksGenesis says that the last try to read the group's part of the import has failed.
+	lacksGenesis bool
+}
+
+func newHost(env *node.Env) *host {
+	h := &host{env: env, metrics: newMetrics(env.Metrics), rota: rota{Rota: runner.NewRota(env.Self.Name)}}
+	h.late, h.code = make(signal, 1), codecache.New(codeCacheBytes)
+	h.thrift = newThrift(len(env.Cluster.WithRole(cluster.Host)))
+	h.life = newLifeMetrics(h)
+	return h
 }
 
 // Run is the host's role.
 func Run(ctx context.Context, env *node.Env) error {
-	h := &host{env: env, metrics: newMetrics(env.Metrics)}
-	h.life = newLifeMetrics(h)
+	h := newHost(env)
+	env.MeasureLoop("receiving", func() time.Duration { return time.Duration(h.busy.receiving.Load()) })
+	env.MeasureLoop("storing", func() time.Duration { return time.Duration(h.busy.storing.Load()) })
 	h.serve()
 	env.OnHealth(h.describe)
 	env.ReadyUnless(h.notWhole)
@@ -57,7 +78,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	var snapshots sync.WaitGroup
 	defer snapshots.Wait()
 	defer cancel()
-	snapshots.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
+	snapshots.Go(func() { snapshot.Serve(ctx, env, func(dir string) error { return h.checkpoint(ctx, dir) }) })
 
 	for err := error(nil); ; {
 		switch err = h.useStore(ctx, errors.Is(err, errCopied) || errors.Is(err, errMended)); {
@@ -78,7 +99,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		case errors.Is(err, syscall.ENOSPC):
 			env.SetNotReady("the disk is full: " + err.Error())
 			wait.For(ctx, watchEvery)
-		case !errors.Is(err, errCopied):
+		case !errors.Is(err, errCopied) && !errors.Is(err, errNoGenesis):
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// suspectAfter is how long an input may take before its group's health is checked.
 	suspectAfter = 25 * time.Millisecond
-	// askAgainAfter is when a group that is passed over is asked anew, by the present list of its hosts.
+	// askAgainAfter is when history is asked anew after a failure.
 	askAgainAfter = 10 * time.Second
 )
 
@@ -61,9 +61,13 @@ func (e *engine) ask(g entry.Group, needs []schedule.Need) {
 }
 
 // awaitGroup asks a group for an outcome. It calls then once:
-// with nil if they do not have it, as soon as the group is suspected or stalled, or once the answer is overdue.
+// with nil if they do not have it or may not be asked, as soon as the group is down, or once the answer is overdue.
 func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then func(*entry.Outcome)) {
-	if e.doesWithout(g) {
+	if e.env.Network.IsDown(g) {
+		then(nil)
+		return
+	}
+	if !e.thrift.beginAsk(g) {
 		then(nil)
 		return
 	}
@@ -73,20 +77,18 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 	end := func(outcome *entry.Outcome) {
 		if !over.Swap(true) {
 			cancel()
+			e.thrift.endAsk()
 			then(outcome)
 		}
 	}
 	overdue := time.AfterFunc(suspectAfter, func() {
-		for began := time.Now(); !e.env.Network.GroupSuspected(g) && !e.doesWithout(g) && !e.env.Network.GroupStalled(g); {
-			if time.Since(began) >= peers.OutcomeOverdue && ctx.Err() == nil {
-				e.passOver(g, request)
-				break
-			}
-			select {
-			case <-ctx.Done():
+		inTime, stop := context.WithTimeout(ctx, peers.OutcomeOverdue)
+		defer stop()
+		if !e.thrift.awaitDown(inTime, e.env.Network, g) {
+			if ctx.Err() != nil {
 				return
-			case <-time.After(suspectAfter):
 			}
+			e.passOver(g, request)
 		}
 		end(nil)
 	})
@@ -96,27 +98,12 @@ func (e *engine) awaitGroup(g entry.Group, request *protocol.AwaitRequest, then 
 	})
 }
 
-// doesWithout reports whether a group is not worth asking now.
-func (e *engine) doesWithout(g entry.Group) bool {
-	_, overdue := e.overdue.Load(g)
-	return overdue || e.env.Network.KnownSuspected(g) || e.env.Network.KnownStalled(g)
-}
-
-// passOver has the engine do without a group until it has answered a request that is overdue. So a group
-// is judged by its work, not by its pings, and a chain of its entries waits for it once, not at every link.
+// passOver has a group count as down until it has answered a request that is overdue. "Pruned" is an answer too.
 func (e *engine) passOver(g entry.Group, request *protocol.AwaitRequest) {
-	if _, known := e.overdue.LoadOrStore(g, true); known {
-		return
+	if n := e.env.Network; !n.IsDown(g) { // one open request is enough
+		answered := n.Overdue(g)
+		peers.Go(e.ctx, n.Hosts(g), protocol.Await, request, maxWait, func(*entry.Outcome, error) { answered() })
 	}
-	go func() {
-		defer e.overdue.Delete(g)
-		for answered := false; !answered && e.ctx.Err() == nil; {
-			ctx, cancel := context.WithTimeout(e.ctx, askAgainAfter)
-			_, _ = peers.Ask(ctx, e.env.Network.Hosts(g), protocol.Await, request, maxWait) // "pruned" is an answer too
-			answered = ctx.Err() == nil
-			cancel()
-		}
-	}()
 }
 
 func (e *engine) lacking(need schedule.Need) bool {
@@ -129,9 +116,9 @@ func (e *engine) lacking(need schedule.Need) bool {
 // or if the other participants do not answer either.
 func (e *engine) rescue(need schedule.Need, en *fetched) {
 	others := slices.DeleteFunc(slices.Clone(en.Groups), func(g entry.Group) bool {
-		return g == need.Group || g == e.env.Self.Group || e.doesWithout(g)
+		return !en.isUnsettled() || g == need.Group || g == e.env.Self.Group || e.env.Network.IsDown(g) || !e.thrift.mayReach(g)
 	})
-	if len(others) > 0 && en.note == nil && !en.Exact() {
+	if len(others) > 0 {
 		ctx, cancel := context.WithTimeout(e.ctx, 2*suspectAfter)
 		defer cancel()
 		request := &protocol.AwaitRequest{Position: need.Position, Part: protocol.StatePart}
@@ -146,6 +133,9 @@ func (e *engine) rescue(need schedule.Need, en *fetched) {
 		e.recompute(en)
 	}
 }
+
+// isUnsettled reports whether an entry's inputs are still for its finisher to find.
+func (en *fetched) isUnsettled() bool { return en.note == nil && !en.Exact() }
 
 // mayEndLongChain reports whether an entry takes inputs from others that the log does not state, and is so old that the relays have only spared it.
 // To follow such a chain to its start takes two round trips for each link. Age alone is not enough: of a block that is not pruned, history may have a fork's wrong side.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,13 +21,16 @@ var contractBytes = prometheus.NewDesc("weft_host_contract_bytes", "About what t
 type largest struct {
 	mu         sync.Mutex
 	sizes      []protocol.ContractSize
+	bytes      atomic.Pointer[uint64] // of the whole state
 	measuredAt time.Time
 }
 
 // reportLargest adds the largest contracts to the host's health and metrics.
 func (h *host) reportLargest() {
 	l := new(largest)
-	h.env.OnHealth(func(health *protocol.HealthReply) { health.Largest = l.get(h.replica.Load()) })
+	h.env.OnHealth(func(health *protocol.HealthReply) {
+		health.Largest, health.StateBytes = l.get(h.replica.Load()), l.bytes.Load()
+	})
 	h.env.OnScrape(func(metrics chan<- prometheus.Metric) {
 		for _, size := range l.get(h.replica.Load()) {
 			metrics <- prometheus.MustNewConstMetric(contractBytes, prometheus.GaugeValue, float64(size.Bytes), size.Address.Hex())
@@ -42,9 +46,13 @@ func (l *largest) get(r *replica) []protocol.ContractSize {
 		l.measuredAt = time.Now()
 		go func() {
 			sizes, _ := r.store.Largest() // the store reports its own damage
+			bytes, err := r.store.Bytes()
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			l.sizes = sizes[:min(len(sizes), largestKept)]
+			if err == nil {
+				l.bytes.Store(&bytes)
+			}
 		}()
 	}
 	return l.sizes

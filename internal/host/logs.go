@@ -35,7 +35,7 @@ func (e *engine) logs(ctx context.Context, request *protocol.LogsRequest) (*prot
 }
 
 // search makes a page of the events that are stored up to a position, and then of those that are not stored yet.
-func (e *engine) search(request *protocol.LogsRequest, storedThrough entry.Position, unstored []protocol.Result) (*protocol.LogsReply, error) {
+func (e *engine) search(request *protocol.LogsRequest, storedThrough entry.Position, unstored []*protocol.Result) (*protocol.LogsReply, error) {
 	page := new(protocol.LogsReply)
 	if request.First <= storedThrough {
 		workers.Spare()
@@ -59,32 +59,24 @@ func (e *engine) search(request *protocol.LogsRequest, storedThrough entry.Posit
 			page.Next = position
 			break
 		}
-		page.Events = e.store.AppendEvents(page.Events, &unstored[i], &request.Filter)
+		page.Events = e.store.AppendEvents(page.Events, unstored[i], &request.Filter)
 	}
 	return page, nil
 }
 
 // unstoredResults returns the results with events, from first to last, that the store may lack.
 // If some entry up to last has yet to run, executed is false.
-func (e *engine) unstoredResults(first, last entry.Position) (results []protocol.Result, executed bool) {
-	type finished struct {
-		entry   *entry.Entry
-		outcome *entry.Outcome
-	}
-	var found []finished
+func (e *engine) unstoredResults(first, last entry.Position) (results []*protocol.Result, executed bool) {
 	e.mu.Lock()
+	defer e.mu.Unlock()
 	tasks, through := e.graph.Prefix()
-	for _, t := range tasks {
-		if p := t.Entry.Position; first <= p && p <= last && len(t.Outcome.Logs) > 0 {
-			found = append(found, finished{t.Entry, t.Outcome})
-		}
-	}
-	e.mu.Unlock()
 	if through < last {
 		return nil, false
 	}
-	for _, f := range found {
-		results = append(results, protocol.ResultOf(f.entry, f.outcome, e.env.Self.Group))
+	for _, t := range tasks {
+		if first <= t.Position && t.Position <= last && len(t.Outcome.Logs) > 0 {
+			results = append(results, t.Result)
+		}
 	}
 	return results, true
 }

@@ -5,13 +5,13 @@ import (
 	"testing/synctest"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/codecache"
 )
 
 func TestOnlyLongRunsWaitForEachOther(t *testing.T) {
@@ -21,7 +21,7 @@ func TestOnlyLongRunsWaitForEachOther(t *testing.T) {
 		claims := entry.Claims{{Key: entry.Key{Address: contract, Kind: entry.Code}}}
 		work := entry.Work{Entry: &entry.Entry{Attempt: entry.Attempt{Claims: claims}}, Inputs: []common.Hash{crypto.Keccak256Hash(code)}}
 		message := &evm.Message{From: common.Address{0xa0}, To: &contract, Nonce: 1, Gas: evm.MaxTxGas}
-		e := &engine{code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
+		e := &engine{host: &host{code: codecache.New(codeCacheBytes)}}
 		e.code.Add(work.Inputs[0], code)
 		return &schedule.Task{Work: work, Data: message}, &codeReader{engine: e}
 	}

@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	executed       [entry.Void + 1]prometheus.Counter
+	accepted       prometheus.Counter
 	asked          prometheus.Counter
 	settled        prometheus.Counter
 	fromLead       prometheus.Counter
@@ -34,6 +35,7 @@ func newMetrics(f promauto.Factory) *metrics {
 			entry.Reverted:  executed.WithLabelValues("reverted"),
 			entry.Void:      executed.WithLabelValues("void"),
 		},
+		accepted:    counter("accepted_total", "The group's entries that were not run here, since its runner gave their confirmed results."),
 		asked:       counter("asked_total", "Call results asked of other hosts."),
 		settled:     counter("settled_total", "Entries whose inputs came through the log."),
 		fromLead:    counter("from_lead_total", "Entries whose inputs were fetched from their lead, because somebody waited."),

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/snapshot"
 )
 
 const surveyTimeout = 500 * time.Millisecond
@@ -29,8 +30,9 @@ func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *prot
 		return nil, h.notReady()
 	}
 	reply := &protocol.StockReply{
-		Oldest: r.store.Oldest(), Stored: r.position(), Results: r.store.Count(),
+		Checked: r.checked(), Oldest: r.store.Oldest(), Stored: r.position(), Results: r.store.Count(),
 		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(), Stranded: r.stranded.Load(), Damaged: r.scrubber.Damage() != nil,
+		Following: h.engine.Load() != nil,
 	}
 	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
 	reply.Tally, err = r.store.Tally(reply.At)
@@ -47,27 +49,51 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 			return nil, err
 		}
 	}
-	stored := r.position()
-	results, through, err := r.store.Results(request.After, cmp.Or(request.Last, request.Limit), limits.PageBytes)
-	if request.Last == 0 && len(results) > 0 && through < stored {
+	end := r.position()
+	if request.OnlyChecked {
+		end = r.checked()
+	}
+	reply := &protocol.OutcomesReply{Through: request.After, Stored: end, Reached: r.store.Reached()}
+	var err error
+	switch last := min(end, cmp.Or(request.Last, end)); {
+	case last <= request.After:
+	case request.Packed:
+		reply.Packed, reply.Through, err = r.store.Packed(request.After, last, packedPageBytes)
+	default:
+		reply.Results, reply.Through, err = r.store.Results(request.After, last, limits.PageBytes)
+	}
+	if request.Last == 0 && len(reply.Results)+len(reply.Packed) > 0 && reply.Through < end {
 		r.lent.Store(true)
 	}
-	return &protocol.OutcomesReply{Results: results, Through: through, Stored: r.position(), Reached: r.store.Reached()}, err
+	return reply, err
 }
 
-func (h *host) checkpoint(dir string) error {
+// checkpoint makes a snapshot. Its copy will have a vote, so the replicas that are up first vote on any unchecked results in it.
+func (h *host) checkpoint(ctx context.Context, dir string) error {
 	r := h.replica.Load()
 	if r == nil || r.disputed.Load() || r.scrubber.Damage() != nil {
 		return h.notReady()
 	}
-	return r.store.Checkpoint(dir)
+	if err := r.store.Checkpoint(dir); err != nil {
+		return err
+	}
+	if err := snapshot.MarkOrigin(h.env.FS, dir, r.origin); err != nil {
+		return err
+	}
+	if end := r.position(); r.checked() < end {
+		r.seekVote(ctx, firstSurveys)
+	}
+	if r.disputed.Load() || r.store.Err() != nil {
+		return h.notReady()
+	}
+	return nil
 }
 
 // A peer is another replica of the group, as it has just described itself.
 type peer struct {
 	*peers.Member
 	*protocol.StockReply
-	differs bool // from this one, at At
+	agrees, differs bool // with this one, at At; neither if this one lacks that position
 }
 
 func (p peer) usable() bool { return !p.Disputed && !p.differs }
@@ -84,7 +110,7 @@ func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []pee
 		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
 	}) {
 		own, err := r.store.Tally(stock.At)
-		replicas = append(replicas, peer{m, stock, err == nil && own != stock.Tally})
+		replicas = append(replicas, peer{m, stock, err == nil && own == stock.Tally, err == nil && own != stock.Tally})
 	}
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	return replicas

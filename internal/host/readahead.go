@@ -100,7 +100,7 @@ func (e *engine) readAhead(ctx context.Context, claims entry.Claims, kept *sync.
 	seen := map[common.Hash]bool{}
 	for i := 0; i < len(claims) && len(seen) < limits.Codes; i++ {
 		hash := claims[i].Value
-		if claims[i].Kind != entry.Code || hash == (common.Hash{}) || seen[hash] {
+		if claims[i].Kind != entry.Code || !entry.IsCodeHash(hash) || seen[hash] {
 			continue
 		}
 		seen[hash] = true

@@ -2,11 +2,13 @@ package host
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // stillAfter is how long a store may stay at one position, with entries waiting, before the host says so.
@@ -17,6 +19,8 @@ const stillAfter = 10 * time.Second
 type readiness struct {
 	changed signal
 	lag     node.Lag
+	// caughtUp says that the engine has run all that was in the log when it came to hear the end. Only then may replicas follow it.
+	caughtUp atomic.Bool
 
 	// The engine's lock guards these.
 	stuck entry.Position // an entry for which an input was nowhere to be had
@@ -30,6 +34,9 @@ func (h *host) lagging() string {
 	}
 	return ""
 }
+
+// isLate reports whether the engine may be seconds behind the log. Its relay may be too.
+func (e *engine) isLate() bool { return !e.current() || e.readiness.lag.NotReady() == protocol.Behind }
 
 func (e *engine) watchLag() error {
 	lag := &e.readiness.lag
@@ -79,6 +86,7 @@ func (e *engine) showReadiness() error {
 			fed = 0
 		}
 		e.mu.Unlock()
+		e.readiness.caughtUp.Store(current && goal <= executed)
 
 		cause := "its disk may hang"
 		if fed < stillAfter {
@@ -96,7 +104,7 @@ func (e *engine) showReadiness() error {
 			show(reason)
 			shown = reason
 		}
-		rest := watchEvery
+		rest := wait.UntilBeat(watchEvery)
 		if reason != "" {
 			rest = storeEvery / 5
 		}

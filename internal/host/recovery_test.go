@@ -243,6 +243,16 @@ func TestAnOutvotedHostRebuilds(t *testing.T) {
 
 // On a busy machine, a host's first question to its replicas may take longer than it waits.
 func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
+	expectVoteBeforeAnswers(t, func(stock *protocol.StockReply) { time.Sleep(700 * time.Millisecond) })
+}
+
+// There its replicas' stores may also be behind its own, so that their first answers show no difference.
+func TestAHostWaitsForReplicasThatAreBehindBeforeItAnswers(t *testing.T) {
+	expectVoteBeforeAnswers(t, func(stock *protocol.StockReply) { stock.Stored, stock.At = 0, entry.Forever })
+}
+
+// expectVoteBeforeAnswers starts a host on a wrong store, and has each replica's first answer to it spoiled.
+func expectVoteBeforeAnswers(t *testing.T, spoil func(*protocol.StockReply)) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
@@ -256,12 +266,13 @@ func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
 			stock, err = protocol.Stock.Call(t.Context(), r.Operator.Member(name).Peer, &protocol.StockRequest{At: planted})
 			return err == nil && stock.At == planted
 		})
-		var slow sync.Once
+		var once sync.Once
 		protocol.Stock.Handle(r.Env(name).Server, func(_ context.Context, request *protocol.StockRequest) (*protocol.StockReply, error) {
+			answer := *stock
 			if request.At == planted {
-				slow.Do(func() { time.Sleep(700 * time.Millisecond) })
+				once.Do(func() { spoil(&answer) })
 			}
-			return stock, nil
+			return &answer, nil
 		})
 	}
 	r.StartHost(first)

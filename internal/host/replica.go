@@ -23,6 +23,12 @@ import (
 // watchEvery is how often a host looks at its lag, and so about how much it puts up with.
 const watchEvery = time.Second
 
+// A host that is late runs its entries itself, unless a peer has worthCopying more results.
+const worthCopying = 200
+
+// An engine is starved if its next entry has lacked an input at so many looks in a row.
+const starvedLooks = 3
+
 var (
 	errCopied    = errors.New("a peer's store has been copied")
 	errBehind    = errors.New("a peer is seconds ahead")
@@ -35,12 +41,15 @@ var (
 type replica struct {
 	*host
 	store    *store.Store
+	origin   uint64 // tells this opening of the store from all others: see snapshot.MarkOrigin
 	scrubber *database.Scrubber
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
 	stranded atomic.Bool // when last asked, the log did not reach back to the store
 	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
+	agreed   atomic.Uint64 // a position up to which a second computation has had the store's results
+	starved  bool          // the last engine could not get an input of its next entry
 
 	historyLacks   error  // why the last replay of history failed
 	historyDropped bool   // every history node said then that it no longer has that part
@@ -82,7 +91,7 @@ func (r *replica) advance(ctx context.Context) error {
 		if err := errors.Join(r.store.Err(), r.catchUp(ctx, peers)); err != nil {
 			return err
 		}
-		r.copied = false
+		r.copied, r.starved = false, false
 		if r.stranded.Load() {
 			if err := r.findLog(ctx, r.position(), false); err != nil {
 				if err := r.bridge(ctx, rpc.CodeOf(err) == rpc.Pruned); err != nil {
@@ -101,7 +110,7 @@ func (r *replica) advance(ctx context.Context) error {
 		err := r.followUntilBehind(ctx)
 		if rpc.CodeOf(err) == rpc.Pruned {
 			r.stranded.Store(true)
-		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {
+		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) && !errors.Is(err, errRunnerDiffers) {
 			return err
 		}
 		r.env.SetNotReady("not following the log, because " + err.Error())
@@ -146,13 +155,36 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.follow(ctx, r.store) })
 	tasks.Go(func() error { return r.watch(ctx) })
+	tasks.Go(func() error { return r.watchReturns(ctx) })
 	return tasks.Wait()
+}
+
+// watchReturns has a host that was cut off or paused turn to its peers as soon as it hears the log again.
+// To run what it has missed would take ten times as long as to store their results, and would burden the relays.
+func (r *replica) watchReturns(ctx context.Context) error {
+	for pause := watchEvery; wait.For(ctx, pause); pause = watchEvery / 4 {
+		select {
+		case <-r.late:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if e := r.engine.Load(); e == nil || !e.isLate() {
+			continue
+		}
+		for _, peer := range r.survey(ctx, r.position()) {
+			if peer.usable() && peer.Checked > r.position() && peer.Results > r.store.Count()+worthCopying {
+				return errBehind
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 func (r *replica) watch(ctx context.Context) error {
 	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
-	var due entry.Position // the log's end at the previous look
-	for wait.For(ctx, watchEvery) {
+	var due, stored entry.Position // as of the previous look
+	lacking := 0
+	for range wait.Every(ctx, watchEvery) {
 		if r.disputed.Load() {
 			return errDisputed
 		}
@@ -165,15 +197,19 @@ func (r *replica) watch(ctx context.Context) error {
 				return err
 			}
 		}
+		if lacking++; r.position() != stored || !e.awaitsInput() {
+			stored, lacking = r.position(), 0
+		}
+		r.starved = lacking >= starvedLooks
 		// A peer that is no further is slow for the same reason, and of no help.
-		if p := r.position(); p < due {
-			for _, peer := range r.survey(ctx, p) {
-				if peer.Stored >= due && peer.usable() && r.position() < due {
+		if stored < due {
+			for _, peer := range r.survey(ctx, stored) {
+				if r.reachOf(peer) >= due && peer.usable() && r.position() < due {
 					return errBehind
 				}
 			}
 		}
-		due = entry.Position(e.follower.last.Load())
+		due = e.due()
 	}
 	return ctx.Err()
 }

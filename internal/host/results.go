@@ -2,98 +2,45 @@ package host
 
 import (
 	"context"
-	"iter"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
-	// Reading, sending and decoding results takes several times as long as applying
-	// them. So several spans of the log are under way, each on a connection of its own.
-	spansAtOnce = 4
-	spanResults = 1000
-	pageTimeout = 5 * time.Second
+	// A page of packedPageBytes keeps a peer busy for a few milliseconds.
+	packedPageBytes = 1 << 20
+	pageTimeout     = 5 * time.Second
 )
 
-// fetchResults yields, in order, the pages of a peer's results that follow a store's, until one has
-// reached the peer's end. A failure goes to tasks, whose context ctx must be, and leaves no gap.
-func fetchResults(ctx context.Context, tasks *errgroup.Group, p peer, after entry.Position, results uint64) iter.Seq[*protocol.OutcomesReply] {
-	missing := max(p.Results-min(p.Results, results), 1)
-	span := max((p.Stored-min(p.Stored, after))/entry.Position(missing), 1) * spanResults
-	var end atomic.Uint64 // the peer's, as last heard
-	end.Store(uint64(p.Stored))
-
-	type work struct {
-		protocol.OutcomesRequest
-		pages chan *protocol.OutcomesReply // closed only once the span is whole
-	}
-	todo, inOrder := make(chan work), make(chan work, spansAtOnce)
-	tasks.Go(func() error {
-		defer close(todo)
-		defer close(inOrder)
-		for last := false; !last; after += span {
-			w := work{protocol.OutcomesRequest{After: after, Limit: after + span}, make(chan *protocol.OutcomesReply)}
-			if last = uint64(w.Limit) >= end.Load(); last {
-				w.Limit = 0
-			}
-			if !send(ctx, inOrder, w) || !send(ctx, todo, w) {
-				return ctx.Err()
-			}
-		}
-		return nil
-	})
-	for range spansAtOnce {
-		tasks.Go(func() error {
-			link := p.Peer.Apart()
-			defer link.Close()
-			for w := range todo {
-				if err := fetchSpan(ctx, link, w.OutcomesRequest, w.pages); err != nil {
-					return err
-				}
-				close(w.pages)
-			}
-			return nil
-		})
-	}
-	return func(yield func(*protocol.OutcomesReply) bool) {
-		for w := range inOrder {
-			for whole := false; !whole; {
-				select {
-				case page, open := <-w.pages:
-					if whole = !open; open {
-						if end.Store(uint64(page.Stored)); !yield(page) {
-							return
-						}
-					}
-				case <-ctx.Done():
-					return
-				}
-			}
-		}
-	}
-}
-
-func fetchSpan(ctx context.Context, link *rpc.Peer, request protocol.OutcomesRequest, pages chan<- *protocol.OutcomesReply) error {
-	for {
+// fetchResults sends on, in order, the pages of a peer's results that follow a position, until one has reached the peer's end.
+//
+// One page is under way at a time, and the peer does not decode it. So a host that catches up takes little from a replica that has stayed.
+func fetchResults(ctx context.Context, peer *rpc.Peer, after entry.Position, onlyChecked bool, pages chan<- *protocol.OutcomesReply) error {
+	link := peer.Apart()
+	defer link.Close()
+	for codeThrough := entry.Position(0); ; { // up to there results may have code, which only a plain page brings
+		request := &protocol.OutcomesRequest{After: after, OnlyChecked: onlyChecked, Packed: after >= codeThrough}
 		call, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, err := protocol.Outcomes.Call(call, link, &request)
-		cancel()
+		page, err := protocol.Outcomes.Call(call, link, request)
+		if cancel(); err == nil && len(page.Packed) > 0 {
+			page.Results, err = store.Unpack(page.Packed)
+		}
 		if err != nil {
 			return err
 		}
-		if page.Stored < request.Limit {
-			return rpc.Errorf(rpc.NotReady, "%s has gone back to position %d", link.Name, page.Stored)
+		if len(page.Packed) > 0 && slices.ContainsFunc(page.Results, func(r protocol.Result) bool { return len(r.Outcome.Code) > 0 }) {
+			codeThrough = page.Through
+			continue
 		}
 		if !send(ctx, pages, page) {
 			return ctx.Err()
 		}
-		if request.After = page.Through; page.Through == request.Limit || request.Limit == 0 && page.Through >= page.Stored {
+		if after = page.Through; after >= page.Stored {
 			return nil
 		}
 	}

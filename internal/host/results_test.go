@@ -1,14 +1,14 @@
 package host
 
 import (
+	"bytes"
 	"context"
-	"math/rand/v2"
-	"sync/atomic"
+	"slices"
 	"testing"
-	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -18,40 +18,55 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
-	const atFirst, atLast, every = 30_000, 40_000, 3
-	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a span fails": 17_001} {
+func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
+	const atFirst, atLast, every, codeEvery = 30_000, 39_000, 3, 15_000
+	codeAt := func(p entry.Position) (code [][]byte) {
+		if p%codeEvery == 0 {
+			code = append(code, bytes.Repeat([]byte{byte(p / codeEvery)}, 100))
+		}
+		return code
+	}
+	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a page fails": 17_001} {
 		t.Run(name, func(t *testing.T) {
+			s, err := store.Open(vfs.NewMem(), "state", store.Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer s.Close()
+			grow := func(through entry.Position) error {
+				var results []protocol.Result
+				for p, _ := s.Position(); p < through; p += every {
+					o := &entry.Outcome{Position: p + every, Output: make([]byte, 1000), Code: codeAt(p + every)}
+					results = append(results, protocol.Result{Record: protocol.Record{Position: o.Position}, Outcome: o})
+				}
+				return s.Apply(results, through)
+			}
 			c := nodetest.New(t, cluster.Shape{})
-			env := c.Start("host-0-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
-			var calls atomic.Uint64
-			protocol.Outcomes.Handle(env.Server, func(_ context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
-				time.Sleep(rand.N(5 * time.Millisecond))
-				reply := &protocol.OutcomesReply{Stored: min(atFirst+entry.Position(calls.Add(500)), atLast)}
-				if reply.Through = min(request.After+700, reply.Stored); request.Limit != 0 {
-					reply.Through = min(reply.Through, request.Limit)
+			h := &host{env: c.Start("host-0-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })}
+			h.replica.Store(&replica{host: h, store: s})
+			protocol.Outcomes.Handle(h.env.Server, func(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
+				if err := grow(min(atFirst+request.After, atLast)); err != nil {
+					return nil, err
 				}
-				for p := request.After + 1; p <= reply.Through; p++ {
-					if p == hole {
-						return nil, rpc.Errorf(rpc.Pruned, "gone")
-					} else if p%every == 0 {
-						reply.Results = append(reply.Results, protocol.Result{Record: protocol.Record{Position: p}})
-					}
+				page, err := h.outcomes(ctx, request)
+				if err == nil && page.Through >= hole {
+					return nil, rpc.Errorf(rpc.Pruned, "gone")
 				}
-				return reply, nil
+				return page, err
 			})
-			source := peer{Member: c.Dial(certs.Operator).Member("host-0-0"), StockReply: &protocol.StockReply{Stored: atFirst, Results: atFirst / every}}
-			tasks, ctx := errgroup.WithContext(t.Context())
+			pages := make(chan *protocol.OutcomesReply, 100)
+			err = fetchResults(t.Context(), c.Dial(certs.Operator).Member("host-0-0").Peer, 0, false, pages)
+			close(pages)
 			var last, through entry.Position
-			for page := range fetchResults(ctx, tasks, source, 0, 0) {
+			for page := range pages {
 				for _, r := range page.Results {
-					if last += every; r.Record.Position != last {
-						t.Fatalf("got position %d, want %d", r.Record.Position, last)
+					if last += every; r.Record.Position != last || !slices.EqualFunc(r.Outcome.Code, codeAt(last), bytes.Equal) {
+						t.Fatalf("got position %d with code %x, want %d", r.Record.Position, r.Outcome.Code, last)
 					}
 				}
 				through = page.Through
 			}
-			if err := tasks.Wait(); hole == entry.Forever && (err != nil || through != atLast) || hole != entry.Forever && (err == nil || through >= hole) {
+			if hole == entry.Forever && (err != nil || last != atLast || through != atLast) || hole != entry.Forever && (err == nil || through >= hole) {
 				t.Errorf("it reached %d: %v", through, err)
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/workers"
 )
@@ -17,11 +18,13 @@ import (
 func (h *host) serve() {
 	handle(h, protocol.Witness, (*engine).witness)
 	handle(h, protocol.Read, (*engine).read)
+	handle(h, protocol.Reads, (*engine).reads)
 	handle(h, protocol.Code, (*engine).ownCode)
 	handle(h, protocol.Logs, (*engine).logs)
 	handle(h, protocol.Scan, (*engine).scan)
 	handle(h, protocol.Slots, (*engine).slots)
 	handle(h, protocol.Digest, (*engine).digest)
+	handle(h, protocol.Confirmed, (*engine).confirmed)
 	// Inline, since a goroutine would queue behind the very runs that it is to tell of.
 	protocol.Progress.HandleInline(h.env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.ProgressReply, error)) {
 		if e := h.engine.Load(); e != nil {
@@ -30,12 +33,11 @@ func (h *host) serve() {
 			reply(nil, h.notReady())
 		}
 	})
-	protocol.Stall.HandleInline(h.env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.StallReply, error)) {
+	h.env.Server.SetReporter(func() detector.Report {
 		if e := h.engine.Load(); e != nil {
-			reply(&protocol.StallReply{WaitedMs: e.stalls.length().Milliseconds()}, nil)
-		} else {
-			reply(nil, h.notReady())
+			return detector.Report{Position: entry.Position(e.executed.Load()), Waited: e.stalls.length()}
 		}
+		return detector.Report{}
 	})
 	protocol.Await.HandleInline(h.env.Server, func(_ context.Context, request *protocol.AwaitRequest, reply func(*entry.Outcome, error)) {
 		if e := h.engine.Load(); e != nil {
@@ -88,12 +90,14 @@ func (e *engine) witness(ctx context.Context, request *protocol.WitnessRequest) 
 		return nil, err
 	}
 	reply := &protocol.WitnessReply{Witnesses: make([]entry.Witness, len(versions)), Watermark: e.graph.Watermark()}
-	e.mu.Unlock()
-	for i, v := range versions {
-		reply.Witnesses[i].AsOf = v.AsOf
-		if reply.Witnesses[i].Value, err = e.valueOf(placed, request.Wants[i].Key, v); err != nil {
-			return nil, err
-		}
+	e.unlockAfterUrging(urged)
+	err = readEach(len(versions), func(i int) (err error) {
+		reply.Witnesses[i].AsOf = versions[i].AsOf
+		reply.Witnesses[i].Value, err = e.valueOf(placed, request.Wants[i].Key, versions[i])
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return reply, nil
 }
@@ -124,7 +128,7 @@ func (e *engine) read(ctx context.Context, request *protocol.ReadRequest) (*prot
 	if err != nil {
 		return nil, err
 	}
-	e.mu.Unlock()
+	e.unlockAfterUrging(urged)
 	reply := &protocol.ReadReply{Values: make([]common.Hash, len(versions))}
 	for i, v := range versions {
 		if reply.Values[i], err = e.valueOf(placed, request.Keys[i], v); err != nil {
@@ -141,7 +145,16 @@ func (e *engine) urgeWriter(k entry.Key, p entry.Position) {
 		return
 	}
 	if _, unfinished := e.graph.At(k, p); unfinished != 0 {
-		e.graph.Urge(e.graph.Task(unfinished))
+		e.graph.Urge(e.graph.Find(unfinished))
+	}
+}
+
+// unlockAfterUrging takes how many writers a request has urged, since that may have uncovered work.
+func (e *engine) unlockAfterUrging(urged int) {
+	if urged > 0 {
+		e.unlockAndStart()
+	} else {
+		e.mu.Unlock()
 	}
 }
 
@@ -195,7 +208,7 @@ func (e *engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 
 	e.mu.Lock()
 	defer e.unlockAndStart()
-	switch t := e.graph.Task(p); {
+	switch t := e.graph.Find(p); {
 	case e.ctx.Err() != nil:
 		tell(nil)
 	case t != nil && t.Outcome != nil:

@@ -11,8 +11,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/host/compare"
+	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -29,12 +31,21 @@ const (
 	maxLogged = 100
 )
 
-// settlements is an engine's comparer. It has a lock of its own, which no run of an entry waits for.
+// settlements is an engine's comparer and outbox. They have a lock of their own, which no run of an entry waits for.
 type settlements struct {
 	mu sync.Mutex
 	*compare.Comparer
 	lookedUp entry.Position // settlements up to here are fetched by lookUpOverdue, and not with the entries
 	logged   int
+	outbox   *runner.Outbox
+	rules    compat.Version // no result in the outbox is of later rules
+	grown    chan struct{}  // closed when the outbox may have more to give; nil if nobody waits
+}
+
+func (s *settlements) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.outbox.Forget(time.Since(started))
 }
 
 // expectSettlements is called with entries before the graph has them.
@@ -58,9 +69,9 @@ func (e *engine) uncompared(unsettled []entry.Position) []entry.Position {
 	})
 }
 
-// compareSettlements takes settlements and results, and acts on whatever differences they show.
-func (e *engine) compareSettlements(notes []entry.Settlement, results []compare.Result) {
-	if len(notes)+len(results) == 0 {
+// compareSettlements takes settlements, and acts on whatever they show.
+func (e *engine) compareSettlements(notes []entry.Settlement) {
+	if len(notes) == 0 {
 		return
 	}
 	s := &e.settlements
@@ -69,9 +80,43 @@ func (e *engine) compareSettlements(notes []entry.Settlement, results []compare.
 	for i := range notes {
 		s.Settled(&notes[i])
 	}
-	for _, r := range results {
-		s.Ran(r)
+	if e.compare() > 0 {
+		s.announce()
 	}
+}
+
+// compareResults is the same for the tasks that have just been stored.
+func (e *engine) compareResults(tasks []*schedule.Task, results []compare.Result, through entry.Position) {
+	s, now, accepted := &e.settlements, time.Since(started), 0
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, t := range tasks {
+		if t.IsAccepted() {
+			accepted++
+			s.Accepted(t.Position)
+			s.outbox.Pass(t.Outcome)
+		} else {
+			e.metrics.executed[t.Sums.Verdict].Inc()
+			s.outbox.Add(now, t.Result, s.Ran(results[i]))
+		}
+	}
+	s.outbox.Advance(through)
+	e.metrics.accepted.Add(float64(accepted))
+	e.compare()
+	s.announce()
+}
+
+// announce is called with the lock held.
+func (s *settlements) announce() {
+	if s.grown != nil {
+		close(s.grown)
+		s.grown = nil
+	}
+}
+
+// compare is called with the settlements' lock held.
+func (e *engine) compare() (compared int) {
+	s := &e.settlements
 	compared, differences := s.Compare()
 	e.life.settlementsCompared.Add(float64(compared))
 	e.life.settlementsDiffering.Add(float64(len(differences)))
@@ -83,6 +128,7 @@ func (e *engine) compareSettlements(notes []entry.Settlement, results []compare.
 			e.env.Log.Error("a settlement differs from this host's result, but the difference began elsewhere", "position", d.Position)
 		}
 	}
+	return compared
 }
 
 // nameOf returns nothing unless the node is on the roster.
@@ -104,7 +150,7 @@ func (e *engine) resultsToCompare(tasks []*schedule.Task) ([]compare.Result, err
 	results := make([]compare.Result, len(tasks))
 	stored, _ := e.store.Position()
 	for i, t := range tasks {
-		results[i].Outcome = t.Outcome
+		results[i].Outcome, results[i].Sums = t.Outcome, &t.Sums
 		for _, input := range t.Borrowed {
 			claim := &t.Entry.Claims[input.Claim]
 			if _, since := e.env.Network.Placement().At(claim.Address, t.Entry.Position); since > min(stored, claim.Writer) {
@@ -129,8 +175,8 @@ func (e *engine) resultsToCompare(tasks []*schedule.Task) ([]compare.Result, err
 
 // ownValue returns what the writer of one of the group's keys left there. It is one of the tasks, or else it is stored.
 func (e *engine) ownValue(claim *entry.Claim, tasks []*schedule.Task, stored entry.Position) (common.Hash, error) {
-	i := sort.Search(len(tasks), func(i int) bool { return tasks[i].Entry.Position >= claim.Writer })
-	if i < len(tasks) && tasks[i].Entry.Position == claim.Writer {
+	i := sort.Search(len(tasks), func(i int) bool { return tasks[i].Position >= claim.Writer })
+	if i < len(tasks) && tasks[i].Position == claim.Writer {
 		return tasks[i].Outcome.Find(&claim.Key).After, nil
 	}
 	return e.store.Get(claim.Key, stored)
@@ -155,7 +201,7 @@ func (e *engine) lookUpOverdue(through entry.Position) {
 		if err != nil {
 			break
 		}
-		e.compareSettlements(reply.Settled, nil)
+		e.compareSettlements(reply.Settled)
 		after = overdue[len(overdue)-1]
 	}
 }

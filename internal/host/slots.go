@@ -80,7 +80,7 @@ func (e *engine) readSlots(request *protocol.SlotsRequest) (*protocol.SlotsReply
 			return nil, err
 		}
 	}
-	if reply.CodeHash = codeHash; codeHash != (common.Hash{}) {
+	if reply.CodeHash = codeHash; entry.IsCodeHash(codeHash) {
 		if code, err := e.ownCode(e.ctx, &protocol.CodeRequest{Hash: codeHash}); err == nil {
 			reply.Code = code.Code
 		}

@@ -156,7 +156,7 @@ func (l *sparingLog) apply(request *protocol.SubmitRequest) *entry.Batch {
 	request.Gateway = "gateway-0"
 	l.wallMs += entry.BlockInterval.Milliseconds()
 	batch, _ := l.machine.Apply(&protocol.Proposal{WallMs: l.wallMs, Requests: []*protocol.SubmitRequest{request}})
-	l.relay.Append(batch)
+	l.relay.Append(batch.Pack())
 	return batch
 }
 

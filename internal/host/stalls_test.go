@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -41,6 +42,13 @@ func TestAStallIsOneLongWaitWithNothingRunning(t *testing.T) {
 	})
 }
 
+// isDownByItsOwnWord tells a group that has stalled from one whose ping came late.
+func isDownByItsOwnWord(n *peers.Network, g entry.Group) bool {
+	down, _ := n.Watch(g)
+	report, _ := n.Hosts(g)[0].Report()
+	return down && report.Waited > 0
+}
+
 func TestAHostWhoseRunLacksCodeSaysThatItIsStalled(t *testing.T) {
 	c, code, given := nodetest.New(t, cluster.Shape{Sequencers: 1}), []byte{0}, make(chan struct{})
 	c.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
@@ -62,7 +70,7 @@ func TestAHostWhoseRunLacksCodeSaysThatItIsStalled(t *testing.T) {
 	e.change(func() { e.graph.Hold(en, &evm.Message{To: &to, Nonce: 1, Gas: evm.MaxTxGas}) })
 
 	until := func(stalled bool) {
-		for began := time.Now(); e.env.Network.GroupStalled(0) != stalled; time.Sleep(10 * time.Millisecond) {
+		for began := time.Now(); isDownByItsOwnWord(e.env.Network, 0) != stalled; time.Sleep(10 * time.Millisecond) {
 			if time.Since(began) > 30*time.Second {
 				t.Fatalf("stalled is not %v", stalled)
 			}
@@ -80,21 +88,17 @@ func TestNoInputWaitsUntilAStalledGroupIsOverdue(t *testing.T) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		})
-		protocol.Stall.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.StallReply, error) {
-			return &protocol.StallReply{WaitedMs: 60_000}, nil
-		})
+		env.Server.SetReporter(func() detector.Report { return detector.Report{Waited: time.Minute} })
 		<-ctx.Done()
 		return nil
 	})
 	e := idleEngine(t.Context(), t, c)
 	for range 20 { // one is enough, and a busy machine may delay many
-		e.overdue.Clear()
 		began, gaveUp := time.Now(), make(chan struct{})
 		e.awaitGroup(1, &protocol.AwaitRequest{Position: 1}, func(*entry.Outcome) { close(gaveUp) })
-		if <-gaveUp; time.Since(began) < peers.OutcomeOverdue && e.env.Network.KnownStalled(1) {
+		if <-gaveUp; time.Since(began) < peers.OutcomeOverdue && isDownByItsOwnWord(e.env.Network, 1) {
 			return
 		}
-		time.Sleep(250 * time.Millisecond) // a suspicion lapses
 	}
 	t.Error("each input waited until the group was overdue")
 }

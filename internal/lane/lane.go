@@ -1,7 +1,7 @@
 // Package lane is the role that predicts the transactions of hot keys. It has no clients, and stores nothing.
 //
-// What a lane does is in package serial, whose loop gets a core to itself. This package gives the rest to other cores: decoding
-// offers, the signatures that contracts check, and a finish.Finisher, with its runs after ordering.
+// What a lane does is in package serial, whose loops get a core each. This package gives the rest to other cores: decoding
+// offers, the workers' runs, the signatures that contracts check, and a finish.Finisher, with its runs after ordering.
 //
 // Every gateway has a lane too, which the sequencers name while no lane node is alive.
 package lane
@@ -9,33 +9,43 @@ package lane
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/remote"
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/codecache"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/platform/workers"
 )
 
-const codeCacheBytes = 256 << 20
+const (
+	codeCacheBytes = 256 << 20
+	// So many cores can record and run about as many swaps as one can replay.
+	mostRecorders = 8
+)
+
+// pagesAhead is how many pages of updates the cache may have had before the lane.
+const pagesAhead = 16
+
+// Loops returns how many serial loops a lane node has.
+func Loops() int { return min(1+workers.Cores()/4, serial.MostLoops) }
 
 // Run is the node.Role of a lane.
 func Run(ctx context.Context, env *node.Env) error {
-	c := cache.New(rand.Uint64(), lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes))
+	c := cache.New(env.TagSeed, codecache.New(codeCacheBytes))
 	l := Start(ctx, env, c, nil)
-	go env.Network.KeepWarm(ctx)
+	env.KeepWarm(ctx)
 	go func() {
 		env.SetNotReady("waiting for a leading sequencer")
 		for l.status().Lane.Term == 0 && wait.For(ctx, 20*time.Millisecond) {
@@ -43,7 +53,24 @@ func Run(ctx context.Context, env *node.Env) error {
 		env.SetReady()
 		env.ReadyWhileLed(ctx)
 	}()
-	remote.FollowUpdates(ctx, env.Network, c, l.Hear)
+	// Sifting takes half as long as the cache does, and one core could not do both for a busy log.
+	pages := make([]chan []byte, len(l.loops))
+	for i, p := range l.loops {
+		pages[i] = make(chan []byte, pagesAhead)
+		defer close(pages[i])
+		go func() {
+			for page := range pages[i] {
+				p.hear(page)
+			}
+		}()
+	}
+	remote.FollowUpdates(ctx, env.Network, c, func(page []byte) {
+		for i, p := range l.loops {
+			if p.serial.HasKeys() {
+				pages[i] <- page
+			}
+		}
+	})
 	return nil
 }
 
@@ -53,29 +80,44 @@ type Lane struct {
 	cache      *cache.Cache
 	ownGateway func(*protocol.ReportRequest)
 
-	predicting *remote.World
-	serial     *serial.Lane
-	finishing  *remote.World
-	finisher   *finish.Finisher
+	loops     []*predictor
+	division  *serial.Division
+	finishing *remote.World
+	finisher  *finish.Finisher
+	position  atomic.Uint64 // the end of the log, as the finisher has last heard
 
-	verifiers  sync.Pool // of *predict.Runner
-	spareCores spareCores
 }
 
 // Start runs a lane until the context ends. Its caller follows the updates. Reports for the node's own gateway, if it has one, go to that function.
 func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*protocol.ReportRequest)) *Lane {
-	l := &Lane{env: env, cache: c, ownGateway: ownGateway, predicting: remote.New(ctx, env, c.Codes), finishing: remote.New(ctx, env, c.Codes)}
-	l.spareCores = newSpareCores()
-	name, chainID := env.Self.Name, env.Cluster.ChainID
-	l.serial = serial.New(serial.Config{ChainID: chainID, Cache: c, Cores: newCores()}, &l.predicting.Clock, &world{World: l.predicting, lane: l})
+	l := &Lane{env: env, cache: c, ownGateway: ownGateway, finishing: remote.New(ctx, env, c.Codes)}
+	name, chainID, loops := env.Self.Name, env.Cluster.ChainID, 1
+	if env.Self.Role == cluster.Lane {
+		loops = Loops()
+	}
+	var lanes []*serial.Lane
+	for i := range loops {
+		p := &predictor{World: remote.New(ctx, env, c.Codes), lane: l}
+		p.workers = StartWorkers(ctx, p.Loop, i)
+		p.serial = serial.New(serial.Config{ChainID: chainID, Cache: c, Workers: p.workers}, &p.Clock, p)
+		l.loops, lanes = append(l.loops, p), append(lanes, p.serial)
+	}
+	l.division = serial.Divide(lanes)
 	config := finish.Config{Name: name, LaneOnly: env.Self.Role == cluster.Lane, ChainID: chainID, Seed: rand.Uint64(), Codes: c.Codes}
+	config.SpareCores = min(workers.Cores()/2, mostRecorders)
 	l.finisher = finish.New(config, &l.finishing.Clock, l.finishing)
 
-	go l.predicting.Run(ctx, l.serial.Flush)
+	for _, p := range l.loops {
+		go p.Run(ctx, p.serial.Flush)
+	}
 	go l.finishing.Run(ctx, l.flushFinisher)
+	go node.WatchCrowding(ctx, func(c node.Crowding) { l.finisher.SetCrowded(c.IsCrowded) })
 	protocol.Offer.HandleInline(env.Server, func(ctx context.Context, request *protocol.OfferRequest, reply func(*protocol.None, error)) {
 		request.Gateway = rpc.CallerName(ctx) // the leader checks that this one is still on the list
 		reply(new(protocol.None), l.Offer(request))
+	})
+	env.MeasureSpeed(ctx, func() entry.Position { return entry.Position(l.position.Load()) }, func() detector.Sample {
+		return detector.Sample{HasWork: l.finishing.HasWork() || slices.ContainsFunc(l.loops, (*predictor).hasWork)}
 	})
 	l.export()
 	return l
@@ -83,72 +125,87 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 
 func (l *Lane) flushFinisher() time.Duration {
 	if events := l.finisher.Events(); len(events) > 0 {
-		l.predicting.Post(func() { l.serial.Handle(events) })
+		for i, own := range l.division.Split(events) {
+			if p := l.loops[i]; len(own) > 0 {
+				p.Post(func() { p.serial.Handle(own) })
+			}
+		}
+		l.position.Store(uint64(l.finisher.Log().Head.Position))
 	}
 	return l.finisher.Flush()
 }
 
 // Hear takes a page of updates that the cache has had.
 func (l *Lane) Hear(page []byte) {
-	if updates := l.serial.Sift(page); len(updates) > 0 {
-		l.predicting.Post(func() { l.serial.Hear(updates) })
+	for _, p := range l.loops {
+		p.hear(page)
 	}
 }
 
 // Offer takes a gateway's transactions. It does not block.
 func (l *Lane) Offer(request *protocol.OfferRequest) error {
-	offers := make([]*serial.Offer, 0, len(request.Offers))
+	var offers [serial.MostLoops][]*serial.Offer
 	for i := range request.Offers {
-		offer, err := l.serial.Decode(&request.Offers[i])
-		switch {
-		case err != nil:
+		offer, loop, err := l.division.Decode(&request.Offers[i])
+		if err != nil {
 			return err
-		case offer.Verifies && request.Gateway != l.env.Self.Name:
-			l.verify(offer, evm.Env{Block: request.Block, Time: request.Time}, func() { l.take(request.Gateway, []*serial.Offer{offer}) })
-		default:
-			offers = append(offers, offer)
 		}
+		offers[loop] = append(offers[loop], offer)
 	}
-	if len(offers) > 0 {
-		l.take(request.Gateway, offers)
+	for i, p := range l.loops {
+		if len(offers[i]) > 0 {
+			p.take(request.Gateway, offers[i])
+		}
 	}
 	return nil
 }
 
-func (l *Lane) take(gateway string, offers []*serial.Offer) {
-	l.predicting.Post(func() { l.serial.Take(gateway, offers) })
-}
-
-// world is the serial.World of a lane.
-type world struct {
+// A predictor is one of a lane's serial loops, and its serial.World.
+type predictor struct {
 	*remote.World
-	lane  *Lane
-	lapAt time.Duration
+	lane    *Lane
+	serial  *serial.Lane
+	workers Workers
+	lapAt   time.Duration
 }
 
-func (w *world) Submit(attempts []*finish.Attempt) {
-	w.lane.finishing.Post(func() {
+func (p *predictor) take(gateway string, offers []*serial.Offer) {
+	p.Post(func() { p.serial.Take(gateway, offers) })
+}
+
+func (p *predictor) hear(page []byte) {
+	if updates := p.serial.Sift(page); len(updates) > 0 {
+		p.Post(func() { p.serial.Hear(updates) })
+	}
+}
+
+func (p *predictor) hasWork() bool {
+	return p.HasWork() || slices.ContainsFunc(p.workers, (*worker).hasWork)
+}
+
+func (p *predictor) Submit(attempts []*finish.Attempt) {
+	p.lane.finishing.Post(func() {
 		for _, a := range attempts {
-			w.lane.finisher.Submit(a)
+			p.lane.finisher.Submit(a)
 		}
 	})
 }
 
-func (w *world) Reserve(keys []entry.Key) {
-	w.lane.finishing.Post(func() { w.lane.finisher.Reserve(keys) })
+func (p *predictor) Reserve(keys []entry.Key) {
+	p.lane.finishing.Post(func() { p.lane.finisher.Reserve(keys) })
 }
 
-func (w *world) Report(gateway string, report *protocol.ReportRequest) {
-	env := w.lane.env
+func (p *predictor) Report(gateway string, report *protocol.ReportRequest) {
+	env := p.lane.env
 	if gateway == env.Self.Name {
-		w.lane.ownGateway(report)
+		p.lane.ownGateway(report)
 	} else if m := env.Network.Member(gateway); m != nil {
-		w.lane.finishing.Post(func() { protocol.ReportOffers.Go(m.Peer, report, func(*protocol.None, error) {}) })
+		p.lane.finishing.Post(func() { protocol.ReportOffers.Notify(m.Peer, report) })
 	}
 }
 
-func (w *world) Lap(uint64) time.Duration {
-	before := w.lapAt
-	w.lapAt = loop.Now()
-	return w.lapAt - before
+func (p *predictor) Lap(uint64) time.Duration {
+	before := p.lapAt
+	p.lapAt = loop.Now()
+	return p.lapAt - before
 }

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -13,18 +14,22 @@ import (
 )
 
 func (l *Lane) status() (status serial.Status) {
-	l.predicting.Await(func() { status = l.serial.Status() })
+	for _, p := range l.loops {
+		p.Await(func() { status.Add(p.serial.Status()) })
+	}
 	return status
 }
 
-// counts are the totals of both of a lane's loops.
+// counts are the totals of all a lane's loops.
 type counts struct {
 	serial.Counts
 	finisher finish.Counts
 }
 
 func (l *Lane) counts() (c counts) {
-	l.predicting.Await(func() { c.Counts = l.serial.Counts })
+	for _, p := range l.loops {
+		p.Await(func() { c.Add(p.serial.Counts) })
+	}
 	l.finishing.Await(func() { c.finisher = l.finisher.Counts })
 	return c
 }
@@ -47,19 +52,34 @@ func (g *busyGauge) read(l *loop.Loop) int {
 
 // export tells operators what the lane is doing.
 func (l *Lane) export() {
-	var busy busyGauge
+	var busy [serial.MostLoops]busyGauge
 	l.env.OnHealth(func(health *protocol.HealthReply) {
-		s := l.status()
+		s, busiest := l.status(), 0
+		for i, p := range l.loops {
+			busiest = max(busiest, busy[i].read(p.Loop))
+		}
 		health.Lane = &protocol.LaneHealth{
-			Named: s.Lane.Node == l.env.Self.Name, Term: s.Lane.Term, BusyPermille: busy.read(l.predicting.Loop),
+			Named: s.Lane.Node == l.env.Self.Name, Term: s.Lane.Term, BusyPermille: busiest,
 			Queued: s.Queued, SetAside: s.SetAside, Unfinished: s.Unfinished, QueuedMs: s.QueuedFor.Milliseconds(),
 		}
 	})
 
+	l.env.MeasureLoop("lane-finisher", l.finishing.Busy)
+	for n, p := range l.loops {
+		name := "lane"
+		if n > 0 {
+			name = fmt.Sprint("lane-", n)
+		}
+		l.env.MeasureLoop(name, p.Busy)
+		for i := range p.workers {
+			l.env.MeasureLoop(fmt.Sprint(name, "-worker-", i), func() time.Duration { return p.workers.Busy(i) })
+		}
+	}
+
 	total := func(name, help string, value func() float64) {
 		l.env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_lane_" + name + "_total", Help: help}, value)
 	}
-	total("busy_seconds", "Time for which the lane's serial loop has worked.", func() float64 { return l.predicting.Busy().Seconds() })
+	total("busy_seconds", "Time for which the lane's first serial loop has worked.", func() float64 { return l.loops[0].Busy().Seconds() })
 	total("finisher_busy_seconds", "Time for which the loop that submits and finishes its attempts has worked.", func() float64 { return l.finishing.Busy().Seconds() })
 	counter := func(name, help string, count func(counts) uint64) {
 		total(name, help, func() float64 { return float64(count(l.counts())) })
@@ -67,10 +87,14 @@ func (l *Lane) export() {
 	counter("offers", "Transactions that gateways have sent.", func(c counts) uint64 { return c.Offers })
 	counter("returned", "Transactions sent back to their gateways.", func(c counts) uint64 { return c.Returned })
 	counter("evm_runs", "Runs of the EVM, before and after ordering.", func(c counts) uint64 { return c.Runs + c.RunsAhead + c.finisher.Runs })
-	counter("runs_ahead", "Predictions that were made in batches, on several cores.", func(c counts) uint64 { return c.RunsAhead })
+	counter("runs_ahead", "Predictions that were made on workers.", func(c counts) uint64 { return c.RunsAhead })
 	counter("runs_ahead_used", "Those of them that did not have to be repeated.", func(c counts) uint64 { return c.Stood })
+	counter("replays", "Ordered entries whose outputs were foreseen by replaying a recording.", func(c counts) uint64 { return c.finisher.Replays })
+	counter("replays_wrong", "Entries whose outputs were not as foreseen. That is a bug: it changes no receipt, but ends replays until a restart.", func(c counts) uint64 { return c.finisher.Misforeseen })
+	counter("short", "Attempts that took the short path, with their gateways' claims and no prediction.", func(c counts) uint64 { return c.Short })
+	counter("short_voids", "Those of them that turned out void.", func(c counts) uint64 { return c.ShortVoids })
 	counter("guesses", "Predictions that others built on before their witnesses had come.", func(c counts) uint64 { return c.Guesses })
-	counter("walks", "Walks along the chain, after the map turned out wrong.", func(c counts) uint64 { return c.Walks })
+	counter("walks", "Walks over spoiled attempts, after the map turned out wrong.", func(c counts) uint64 { return c.Walks })
 	counter("reruns", "Predictions that were made again in those walks.", func(c counts) uint64 { return c.Reruns })
 	counter("steps_aside", "Waits outside the chain, for witnesses or code.", func(c counts) uint64 { return c.StepsAside })
 	counter("holds", "Times that the lane served one transaction alone.", func(c counts) uint64 { return c.Holds })
@@ -79,9 +103,9 @@ func (l *Lane) export() {
 	counter("turned_down", "Attempts that got no position.", func(c counts) uint64 { return c.TurnedDown })
 	counter("late", "Predictions that missed their block.", func(c counts) uint64 { return c.Late })
 	counter("voids", "Attempts that turned out void.", func(c counts) uint64 { return c.Voids })
-	counter("repairs", "Ordered entries that were run again because an input was not as predicted.", func(c counts) uint64 { return c.finisher.Repairs })
-	counter("settled_inputs", "Ordered entries that took an input from another node's settlement.", func(c counts) uint64 { return c.finisher.Looked })
-	counter("host_outcomes", "Ordered entries whose outcome a host was asked for.", func(c counts) uint64 { return c.finisher.FromHosts })
+	for _, m := range finish.Metrics {
+		counter(m.Name, m.Help, func(c counts) uint64 { return m.Of(&c.finisher) })
+	}
 	counter("time_outs", "Waits for a settlement that were given up.", func(c counts) uint64 { return c.finisher.TimeOuts })
 
 	gauge := func(name, help string, value func(serial.Status) int) {

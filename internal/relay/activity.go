@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
@@ -22,18 +23,18 @@ func (r *Relay) activity(_ context.Context, request *protocol.ActivityRequest) (
 	reply := &protocol.ActivityReply{NextBlocks: r.recent.nextBlocks(request.Hosts)}
 	batches, blocks := r.recent.lastSecond()
 	each := float64(entry.BlocksPerSecond) / float64(max(blocks, 1))
-	var entries []*entry.Entry
+	var entries []entry.PackedEntry
 	for _, b := range batches {
 		entries = append(entries, b.Entries...)
 		for _, s := range b.Settled {
-			if s.Verdict == entry.Void {
+			if s.Verdict() == entry.Void {
 				reply.VoidRate += each
 			}
 		}
 	}
 	reply.Rate = each * float64(len(entries))
 	for _, e := range entries {
-		for _, g := range e.Groups {
+		for g := range e.Groups() {
 			for int(g) >= len(reply.GroupRates) {
 				reply.GroupRates = append(reply.GroupRates, 0)
 			}
@@ -42,18 +43,21 @@ func (r *Relay) activity(_ context.Context, request *protocol.ActivityRequest) (
 	}
 	reply.Contracts, reply.Keys = hottest(entries, each)
 	for _, e := range slices.Backward(entries[max(0, len(entries)-listLength):]) {
-		reply.Latest = append(reply.Latest, protocol.Sighting{Position: e.Position, Hash: e.Hash, Groups: e.Groups})
+		reply.Latest = append(reply.Latest, protocol.Sighting{Position: e.Position(), Hash: e.Hash(), Groups: slices.Collect(e.Groups())})
 	}
 	return reply, nil
 }
 
 // hottest returns the contracts whose code is claimed most, and the keys that are written most.
-func hottest(entries []*entry.Entry, each float64) (contracts, keys []protocol.Heat) {
+func hottest(entries []entry.PackedEntry, each float64) (contracts, keys []protocol.Heat) {
 	code, writes := heats{}, heats{}
+	var e entry.Entry
 	stride := len(entries)/sampleEntries + 1
 	for i := 0; i < len(entries); i += stride {
-		claims := entries[i].Claims
-		for _, c := range claims[:min(len(claims), sampleClaims)] {
+		if entries[i].UnpackInto(&e, &entry.BlockInfo{}) != nil {
+			continue
+		}
+		for _, c := range e.Claims[:min(len(e.Claims), sampleClaims)] {
 			if c.Kind == entry.Code && c.Value != [32]byte{} {
 				code.add(&c, each*float64(stride))
 			} else if c.Write && c.Kind != entry.Logs {
@@ -78,16 +82,16 @@ func (h heats) top() []protocol.Heat {
 }
 
 // lastSecond returns the batches of the last sealed blocks that are whole in memory, and how many blocks those are.
-func (m *recent) lastSecond() (batches []*entry.Batch, blocks uint64) {
+func (m *recent) lastSecond() (batches []*logstore.Batch, blocks uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	list := m.batches.list
-	if len(list) == 0 || list[0].Block == m.head.Block {
+	if len(list) == 0 || list[0].Header.Block == m.head.Block {
 		return nil, 0
 	}
-	blocks = min(entry.BlocksPerSecond, m.head.Block-list[0].Block-1)
+	blocks = min(entry.BlocksPerSecond, m.head.Block-list[0].Header.Block-1)
 	start := func(block uint64) int {
-		return sort.Search(len(list), func(i int) bool { return list[i].Block >= block })
+		return sort.Search(len(list), func(i int) bool { return list[i].Header.Block >= block })
 	}
 	return slices.Clone(list[start(m.head.Block-blocks):start(m.head.Block)]), blocks
 }
@@ -97,9 +101,8 @@ func (m *recent) nextBlocks(hosts []protocol.HostProgress) []uint64 {
 	defer m.mu.Unlock()
 	blocks := make([]uint64, len(hosts))
 	for i, host := range hosts {
-		list := m.groups[host.Group]
-		if next := sort.Search(len(list), func(j int) bool { return list[j].Position > host.Position }); next < len(list) {
-			blocks[i] = list[next].Block
+		if next := m.share(host.Group).after(host.Position); len(next) > 0 {
+			blocks[i] = next[0].batch.Header.Block
 		}
 	}
 	return blocks

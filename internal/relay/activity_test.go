@@ -21,7 +21,7 @@ func TestActivityCoversTheLastTenSealedBlocks(t *testing.T) {
 			e.Groups = []entry.Group{0, 2}
 			e.Claims = entry.Claims{{Key: pool, Write: true, Group: 2}, {Key: code, Witness: entry.Witness{Value: common.Hash{1}}, Group: 2}}
 		}
-		r.Append(&entry.Batch{Seq: block, Block: block, Last: e.Position, Entries: []*entry.Entry{e}})
+		r.Append((&entry.Batch{Seq: block, Block: block, Last: e.Position, Entries: []*entry.Entry{e}}).Pack())
 	}
 	got, _ := r.activity(t.Context(), &protocol.ActivityRequest{Hosts: []protocol.HostProgress{{Group: 2, Position: 10}, {Group: 1}, {Position: 30}}})
 	want := &protocol.ActivityReply{

@@ -16,7 +16,7 @@ func TestPowerMayFailAtAnyStepOfReplacingAnArchive(t *testing.T) {
 	middle := r.log.Head().Position
 	r.stop(r.sequencers[1:]...)
 	r.stop(name)
-	r.scribble(name, ".blob")
+	r.scribble(name, ".seg")
 	env := r.embedReady(name)
 	r.expectToSay(env, "damaged")
 	r.grow(20, 10) // which no other relay has

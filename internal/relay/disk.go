@@ -24,9 +24,9 @@ import (
 const (
 	// Batches wait this long to be written together, unless a lookup needs them.
 	writeInterval = 100 * time.Millisecond
-	// Under load the archive flushes by itself, well before this.
 	flushInterval = 5 * time.Second
 	flushOverdue  = 6 * flushInterval
+	sealInterval  = time.Second
 	pruneInterval = time.Second
 )
 
@@ -80,13 +80,14 @@ func (r *Relay) open() error {
 
 func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archive, error) {
 	return logstore.Open(logstore.Options{
-		FS:        r.env.FS,
-		Dir:       r.path(suffix),
-		Retention: r.env.Cluster.Retention(),
-		Nonces:    r.env.Cluster.GenesisNonces(),
-		Log:       r.env.Log,
-		Damaged:   damaged,
-		Unknown:   r.env.Stop,
+		FS:           r.env.FS,
+		Dir:          r.path(suffix),
+		Retention:    r.retention(),
+		Genesis:      r.env.Genesis(),
+		GenesisBlock: r.env.Cluster.GenesisBlock,
+		Log:          r.env.Log,
+		Damaged:      damaged,
+		Unknown:      r.env.Stop,
 	})
 }
 
@@ -95,7 +96,9 @@ func (r *Relay) close(save bool) (err error) {
 	r.disk.Lock()
 	defer r.disk.Unlock()
 	if save {
-		err = errors.Join(r.archive.Write(r.recent.unwritten()), r.flush(context.Background()))
+		err = r.archive.Append(r.recent.unwritten())
+		_ = r.archive.SealAll() // or else the next start builds the indexes again
+		err = errors.Join(err, r.flush(context.Background()))
 	}
 	err = errors.Join(err, r.archive.Close())
 	r.archive = nil
@@ -134,11 +137,16 @@ func (r *Relay) write(ctx context.Context) error {
 			return nil
 		}
 		if batches := r.recent.unwritten(); len(batches) > 0 {
-			if err := r.archive.Write(batches); err != nil {
+			began := time.Now()
+			if err := r.archive.Append(batches); database.IsFull(err) { // the rest stay in memory
+				wait.For(ctx, writeInterval)
+			} else if err != nil {
 				return err
 			}
-			r.recent.wrote(batches)
-			if needed := r.needed.Load(); r.Durable() < needed && batches[len(batches)-1].Seq >= needed {
+			seq := r.archive.Head().Seq
+			r.recent.wrote(seq)
+			r.writing.Add(int64(time.Since(began)))
+			if needed := r.needed.Load(); r.Durable() < needed && seq >= needed {
 				offer(r.flushDue, struct{}{}) // the node's readiness waits for it
 			}
 		}
@@ -159,6 +167,18 @@ func (r *Relay) keepFlushed(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// keepSealed frees the memory of the indexes of segments that have ended.
+func (r *Relay) keepSealed(ctx context.Context) error {
+	for pause := sealInterval; wait.For(ctx, pause); {
+		pause = sealInterval
+		if err := r.archive.Seal(); err != nil {
+			r.env.Log.Error("the relay can't write the index of a segment", "error", err)
+			pause = 10 * sealInterval
+		}
+	}
+	return nil
 }
 
 // maintain prunes the archive.

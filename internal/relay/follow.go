@@ -3,13 +3,14 @@ package relay
 import (
 	"context"
 	"slices"
-	"sort"
+	"sync"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	maxGroupPolls = 1024
 	// settledWait is how long settlements wait for an entry of their group to travel with.
 	settledWait = 12 * time.Millisecond
+	// The replies to one batch are divided among goroutines, which each get about this many replies and entries.
+	sendersShare = 64
 )
 
 // A poll is a Follow that has not been answered.
@@ -34,26 +37,49 @@ type poll struct {
 	// old answers it from the archive.
 	old func(*poll)
 
+	// With the lock held, decide sets these. Without it, finish makes the answer's Part and Known of them.
 	answer  *protocol.FollowReply
+	entries []member
+	notes   []entry.PackedSettlement
+	led     []member // the unsettled entries that the group leads, if Known is wanted
 	failure error
 }
 
 // polls are filed so that a batch touches only those that it may concern.
 type polls struct {
-	idle  map[entry.Group][]*poll // waiting for an entry of their group
-	woken []*poll                 // to be looked at when the log has grown; those with a Need or Unsettled stay here
+	idle  [][]*poll // by group: waiting for an entry of that group, or for its settlement
+	woken []*poll   // to be looked at when the log has grown; those that wait for a Need or for settledWait stay here
+}
+
+func (ps *polls) idleOf(g entry.Group) []*poll {
+	if int(g) >= len(ps.idle) {
+		ps.idle = append(ps.idle, make([][]*poll, int(g)+1-len(ps.idle))...)
+	}
+	return ps.idle[g]
 }
 
 func (ps *polls) wake(g entry.Group) {
-	if idle := ps.idle[g]; len(idle) > 0 {
+	if idle := ps.idleOf(g); len(idle) > 0 {
 		ps.woken, ps.idle[g] = append(ps.woken, idle...), idle[:0]
 		clear(idle)
 	}
 }
 
+// wakeFor wakes the polls that a settlement may concern.
+func (ps *polls) wakeFor(note entry.PackedSettlement) {
+	namesGroups := false
+	for g := range note.Groups() {
+		namesGroups = true
+		ps.wake(g)
+	}
+	if !namesGroups { // as under rules 1
+		ps.wakeAll()
+	}
+}
+
 func (ps *polls) wakeAll() {
 	for g := range ps.idle {
-		ps.wake(g)
+		ps.wake(entry.Group(g))
 	}
 }
 
@@ -66,14 +92,15 @@ func (m *recent) follow(p *poll) {
 	decided := m.decide(p, p.since)
 	m.mu.Unlock()
 	if decided {
-		p.finish()
+		m.finish(p)
 	}
 }
 
 // decide either settles how the poll is to be answered, or files it.
 func (m *recent) decide(p *poll, now time.Time) bool {
-	list, last, waited := m.groups[p.Group], m.head.Position, now.Sub(p.since)
-	list = list[sort.Search(len(list), func(i int) bool { return list[i].Position > p.After }):]
+	share, last, waited := m.share(p.Group), m.head.Position, now.Sub(p.since)
+	list, watermark := pageFor(p.FollowRequest, share, last)
+	hasNotes := len(list) == 0 && m.settlesAny(p.Unsettled)
 	switch m.checkShown(p); {
 	case m.closed:
 		p.failure = rpc.Errorf(rpc.NotReady, "the relay has stopped")
@@ -83,21 +110,18 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 	case p.shown.Seq > m.head.Seq:
 		m.polls.woken = append(m.polls.woken, p)
 		return false
-	case p.shown.Seq > 0, p.After < m.before:
+	case p.shown.Seq > 0, p.After < max(m.start, share.dropped):
 	case len(list) > 0:
-		p.answer = &protocol.FollowReply{Entries: firstPage(list, (*entry.Entry).Size), Watermark: last}
-		if n := len(p.answer.Entries); n < len(list) {
-			p.answer.Watermark = list[n].Position - 1
-		}
+		p.answer, p.entries = &protocol.FollowReply{Watermark: watermark}, list
 	case p.Need != 0 && p.Need <= last,
-		waited >= settledWait && m.settlesAny(p.Unsettled):
-		p.answer = &protocol.FollowReply{Watermark: max(p.After, last)}
+		waited >= settledWait && hasNotes:
+		p.answer = &protocol.FollowReply{Watermark: watermark}
 	case waited >= sweepInterval && (now.Sub(m.grewAt) >= stallTime || len(m.ahead.list) > 0),
 		waited >= stallTime && p.After > last:
 		p.failure = rpc.Errorf(rpc.NotReady, "the relay is held up at position %d", last)
-	case waited >= longPoll || len(m.polls.idle[p.Group]) >= maxGroupPolls:
-		p.answer = &protocol.FollowReply{Watermark: max(p.After, last)}
-	case p.Need != 0 || len(p.Unsettled) > 0:
+	case waited >= longPoll || len(m.polls.idleOf(p.Group)) >= maxGroupPolls:
+		p.answer = &protocol.FollowReply{Watermark: watermark}
+	case p.Need != 0 || hasNotes:
 		m.polls.woken = append(m.polls.woken, p)
 		return false
 	default:
@@ -105,64 +129,117 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		return false
 	}
 	if p.answer != nil {
-		m.complete(p.answer, p.FollowRequest)
+		m.describeEnd(p.answer, p.FollowRequest)
+		m.gatherNotes(p)
 	}
 	return true
 }
 
-func (m *recent) settlesAny(positions []entry.Position) bool {
-	return slices.ContainsFunc(positions, func(p entry.Position) bool { return m.settled[p] != nil })
-}
-
-// complete adds what a reply says of the log's end, and the settlements that are in memory. The lock is held.
-func (m *recent) complete(reply *protocol.FollowReply, request *protocol.FollowRequest) {
-	reply.Sealed = m.sealed.live().position
-	reply.Reached = m.head.Proof()
-	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
-	size := 0
-	for _, p := range slices.Concat(request.Unsettled, request.Uncompared) {
-		if note := m.settled[p]; note != nil && size < limits.PageBytes { // the host asks again for the rest
-			reply.Settled, size = append(reply.Settled, forHost(note)), size+note.Msgsize()
+// pageFor returns a page of the entries that a request asks for, and the position that the page covers.
+func pageFor(request *protocol.FollowRequest, s *share, last entry.Position) (page []member, watermark entry.Position) {
+	list, size := s.after(request.After), 0
+	list = list[:len(list)-len(s.after(request.End()))]
+	for i, e := range list {
+		if size >= limits.PageBytes {
+			return page, e.position - 1
 		}
-	}
-	for _, e := range reply.Entries {
-		if note := m.settled[e.Position]; note != nil {
-			reply.Settled = append(reply.Settled, forHost(note))
-		} else if e.Groups[0] == request.Group {
-			reply.Known = m.appendKnown(reply.Known, e)
-		}
-	}
-}
-
-// appendKnown adds what the log tells of an entry's inputs from other groups. Its lead
-// then has to ask only for the very newest, however old its witnesses are.
-func (m *recent) appendKnown(known []*entry.Outcome, e *entry.Entry) []*entry.Outcome {
-	lead := e.Groups[0]
-	if e.Previous != 0 && e.PreviousGroup != lead {
-		if note := m.settled[e.Previous]; note != nil {
-			known = append(known, &entry.Outcome{Position: note.Position, Verdict: note.Verdict})
-		}
-	}
-	for i := range e.Claims {
-		c := &e.Claims[i]
-		if c.Writer == 0 || c.Group == lead || c.Lead == lead {
+		if request.Skips(e.position) {
 			continue
 		}
-		if note, writer := m.settled[c.Writer], m.at(c.Writer); note != nil && writer != nil {
-			if value, ok := writer.Output(note.Outputs, &c.Key); ok {
-				known = append(known, &entry.Outcome{Position: note.Position, Verdict: note.Verdict, Changes: []entry.Change{{Key: c.Key, After: value}}})
+		if page == nil {
+			page = make([]member, 0, min(len(list)-i, limits.PageBytes/int(e.size)+1))
+		}
+		page, size = append(page, e), size+int(e.size)
+	}
+	return page, max(request.After, min(last, request.End()))
+}
+
+func (m *recent) settlesAny(positions []entry.Position) bool {
+	return slices.ContainsFunc(positions, func(p entry.Position) bool { return m.settled.at(p) != nil })
+}
+
+// describeEnd adds what a reply says of the log's end. The lock is held.
+func (m *recent) describeEnd(reply *protocol.FollowReply, request *protocol.FollowRequest) {
+	reply.Sealed = m.sealed.live().position
+	reply.Reached, reply.Leader = m.head.Proof(), m.leader
+	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
+}
+
+// wanted returns a page of the settlements that a request names, and that are in memory. The host asks again for the rest. The lock is held.
+func (m *recent) wanted(request *protocol.FollowRequest) (notes []entry.PackedSettlement) {
+	size := 0
+	for _, positions := range [][]entry.Position{request.Unsettled, request.Uncompared} {
+		for _, p := range positions {
+			if note := m.settled.at(p); note != nil && size < limits.PageBytes {
+				notes, size = append(notes, note), size+len(note)
 			}
 		}
 	}
-	return known
+	return notes
 }
 
-func (p *poll) finish() {
-	if p.answer == nil && p.failure == nil {
-		go p.old(p)
-	} else {
-		p.reply(p.answer, p.failure)
+// gatherNotes finds the settlements for an answer. The lock is held.
+func (m *recent) gatherNotes(p *poll) {
+	p.notes = slices.Grow(m.wanted(p.FollowRequest), len(p.entries))
+	for _, e := range p.entries {
+		if note := m.settled.at(e.position); note != nil {
+			p.notes = append(p.notes, note)
+		} else if p.WantKnown && e.packed().Lead() == p.Group {
+			p.led = append(p.led, e)
+		}
 	}
+}
+
+var parts = sync.Pool{New: func() any { return new(entry.Part) }}
+
+func newPart() *entry.Part {
+	part := parts.Get().(*entry.Part)
+	part.Reset()
+	return part
+}
+
+// finish sends what decide has chosen, or turns to the archive. The lock is not held.
+func (m *recent) finish(p *poll) {
+	switch {
+	case p.failure != nil:
+		p.reply(nil, p.failure)
+	case p.answer != nil:
+		p.answer.Part, p.answer.Known = p.cut(), m.known(p.led)
+		p.reply(p.answer, nil)
+	default:
+		workers.Go(func() { p.old(p) })
+	}
+}
+
+// cut copies the answer's entries and settlements out of their batches. A settlement's Writes covers its outputs, and a host needs no more.
+func (p *poll) cut() entry.CompressedPart {
+	part := newPart()
+	defer parts.Put(part)
+	for _, e := range p.entries {
+		part.AddEntry(e.batch, int(e.index))
+	}
+	for _, note := range p.notes {
+		part.AddSettlement(note, false)
+	}
+	return part.Compress()
+}
+
+// finishAll keeps only a small last share of the polls for this goroutine.
+func (m *recent) finishAll(polls []*poll) {
+	finish := func(polls []*poll) {
+		for _, p := range polls {
+			m.finish(p)
+		}
+	}
+	first, work := 0, 0
+	for i, p := range polls {
+		if work += 1 + len(p.entries); work >= sendersShare {
+			share := slices.Clone(polls[first : i+1])
+			workers.Go(func() { finish(share) })
+			first, work = i+1, 0
+		}
+	}
+	finish(polls[first:])
 }
 
 // deliver answers polls as the log grows, so that whoever appends need not.
@@ -190,9 +267,8 @@ func (m *recent) deliver(ctx context.Context) {
 		due, m.polls.woken = m.polls.woken, due[:0]
 		due = slices.DeleteFunc(due, func(p *poll) bool { return !m.decide(p, now) })
 		m.mu.Unlock()
-		for _, p := range due {
-			p.finish()
-		}
+		m.finishAll(due)
 		clear(due)
+		m.delivering.Add(int64(time.Since(now)))
 	}
 }

@@ -25,7 +25,7 @@ func BenchmarkDeliver(b *testing.B) {
 			wait = func(g entry.Group, after entry.Position) {
 				reply := func(reply *protocol.FollowReply, err error) {
 					if err == nil {
-						if wait(g, reply.Watermark); len(reply.Entries) > 0 {
+						if wait(g, reply.Watermark); len(reply.Part) > 0 {
 							answered <- struct{}{}
 						}
 					}
@@ -37,17 +37,17 @@ func BenchmarkDeliver(b *testing.B) {
 			}
 			var last entry.Position
 			for seq := uint64(1); b.Loop(); seq++ {
-				batch := &entry.Batch{Seq: seq}
+				batch := &entry.Batch{Seq: seq, Block: seq / 100}
 				for g := range entry.Group(busy) {
 					last++
 					batch.Entries = append(batch.Entries, &entry.Entry{Place: entry.Place{Position: last, Groups: []entry.Group{g, (g + 1) % busy}}})
 				}
 				batch.Last = last
-				m.append(batch)
+				m.append(pack(batch))
 				for range busy * replicas {
 					<-answered
 				}
-				m.wrote([]*entry.Batch{batch})
+				m.wrote(seq)
 			}
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
@@ -26,7 +25,7 @@ const (
 var errCopied = errors.New("another relay's archive has been copied")
 
 func (r *Relay) scrub(ctx context.Context) error {
-	r.scrubber.Load().Run(ctx, r.archive.DB())
+	r.archive.Scrub(ctx, r.scrubber.Load())
 	return nil
 }
 
@@ -55,12 +54,12 @@ func (r *Relay) copyArchive(ctx context.Context, sources []*peers.Member) bool {
 	case <-ctx.Done():
 		return false
 	}
-	for sources = slices.Clone(sources); len(sources) > 0; {
+	for sources = r.longestFirst(sources); len(sources) > 0; {
 		var source string
 		least := r.recent.end().Seq
 		err := r.env.FS.RemoveAll(r.path(copied))
 		if err == nil {
-			err = snapshot.Fetch(ctx, r.env, sources, r.path(copied), func(p snapshot.Progress) { source = p.Source })
+			err = snapshot.FetchWith(ctx, r.env, sources, r.path(copied), func(p snapshot.Progress) { source = p.Source }, logstore.Verify)
 		}
 		if err != nil {
 			r.env.Log.Warn("the relay could not copy an archive", "error", err)
@@ -89,7 +88,7 @@ func (r *Relay) topUp(ctx context.Context, least uint64) (err error) {
 		if len(page) == 0 {
 			break
 		}
-		if err := fresh.Write(page); err != nil {
+		if err := fresh.Append(page); err != nil {
 			return err
 		}
 	}
@@ -101,10 +100,13 @@ func (r *Relay) topUp(ctx context.Context, least uint64) (err error) {
 }
 
 // batchesAfter returns a page of batches, or none if they have been pruned or can't be read.
-func (r *Relay) batchesAfter(seq uint64) []*entry.Batch {
+func (r *Relay) batchesAfter(seq uint64) []*logstore.Batch {
 	page, ok := r.recent.after(seq)
-	if !ok && r.archive.Read(func(v *logstore.View) (err error) {
-		page, err = v.Batches(seq)
+	if !ok && r.archive.Read(func(v *logstore.View) error {
+		stored, err := v.Tail(seq)
+		if err == nil {
+			page, err = parse(stored)
+		}
 		return err
 	}) != nil {
 		return nil

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/relay"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 // embedReady is embed in a node that has nothing else against being ready.
@@ -47,7 +47,7 @@ func (r *rig) expectToSay(env *node.Env, words string) {
 func (r *rig) expectWhole(name string) {
 	r.t.Helper()
 	r.stop(r.sequencers...)
-	if err := database.Verify(r.t.Context(), r.FS(name), nodetest.Dir+"/relay"); err != nil {
+	if err := logstore.Verify(r.t.Context(), r.FS(name), nodetest.Dir+"/relay"); err != nil {
 		r.t.Fatal(err)
 	}
 	r.embed(name)
@@ -56,11 +56,11 @@ func (r *rig) expectWhole(name string) {
 
 func TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives(t *testing.T) {
 	for damage, inflict := range map[string]func(*rig, string){
-		"scribbled": func(r *rig, name string) { r.scribble(name, ".blob") },
+		"scribbled": func(r *rig, name string) { r.scribble(name, ".seg") },
 		"missing": func(r *rig, name string) {
 			files, _ := r.FS(name).List(nodetest.Dir + "/relay")
 			for _, file := range files {
-				if strings.HasSuffix(file, ".blob") {
+				if strings.HasSuffix(file, ".seg") {
 					_ = r.FS(name).Remove(nodetest.Dir + "/relay/" + file)
 				}
 			}
@@ -100,7 +100,7 @@ func TestADamagedArchiveIsNotGivenUpForOneThatHasLess(t *testing.T) {
 	name, empty, whole := r.sequencers[0], r.sequencers[1], r.sequencers[2]
 	r.grow(300, 10)
 	r.stop(r.sequencers...)
-	r.scribble(name, ".blob")
+	r.scribble(name, ".seg")
 	copies := make(chan struct{}, 100)
 	r.SetFS(name, errorfs.Wrap(r.FS(name), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, "/relay.copy.part") && len(copies) < cap(copies) {
@@ -126,7 +126,7 @@ func TestARelayChecksItsFilesWhenACopyIsDoubted(t *testing.T) {
 	r.grow(300, 10)
 	r.stop(r.sequencers...)
 	env := r.embedReady(name)
-	r.scribble(name, ".blob")
+	r.scribble(name, ".seg")
 	if _, err := ask(r, name, protocol.DoubtSnapshot, &protocol.None{}); err != nil {
 		t.Fatal(err)
 	}

@@ -2,8 +2,10 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -13,38 +15,59 @@ import (
 // proofPatience bounds the wait for history, when a proof is older than the archive.
 const proofPatience = time.Second
 
+// errUnconfirmed has the code rpc.Pruned, since it shows neither a loss nor a fork. But a host gets no entries on such a proof.
+var errUnconfirmed = rpc.Errorf(rpc.Pruned, "neither this relay nor history has its hash")
+
 // Reached names the relay's newest batch.
 func (r *Relay) Reached() protocol.Proof {
 	head := r.recent.end()
 	return head.Proof()
 }
 
+// A Rigor says how a proof is compared once its batch is pruned.
+type Rigor int
+
+const (
+	// ByTenure shows whether the log has gone back. It never waits for history if the tenures are the same.
+	ByTenure Rigor = iota
+	// ByHash also tells the sides of a release's fork apart, by the hashes that the archive or history has kept.
+	// See journal/bug-266-a-recovery-spliced-two-sides.md.
+	ByHash
+)
+
 // Counterpart returns what this relay's log has in the place of a proof: the same Hash, unless the two logs differ.
-// It fails if the relay has not got so far. Only for a proof without a Tenure can it also fail with rpc.Pruned.
-func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
+// It fails if the relay has not got so far. It fails with rpc.Pruned for a proof without a Tenure, and ByHash with errUnconfirmed.
+func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof, rigor Rigor) (protocol.Proof, error) {
 	r.recent.mu.Lock()
 	own, ok := r.recent.proofAt(p.Seq)
 	r.recent.mu.Unlock()
 	if ok {
 		return own, nil
 	}
-	var tenure uint64
+	var tenure, hash uint64
+	var hasHash bool
 	_, err := read(r, func(v *logstore.View) (_ *protocol.None, err error) {
 		if own, err = v.Proof(p.Seq); rpc.CodeOf(err) == rpc.Pruned {
 			tenure = v.Tenure(p.Seq)
+			hash, hasHash = v.Hash(p.Seq)
 		}
 		return nil, err
 	})
 	if rpc.CodeOf(err) != rpc.Pruned {
 		return own, err
 	}
-	known := tenure != 0 && p.Tenure != 0
-	if known && tenure == p.Tenure {
-		return p, nil
-	}
-	// History keeps no batches. But a log that went back has made each lost block again at a later time.
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
+	known := tenure != 0 && p.Tenure != 0
+	if known && tenure == p.Tenure {
+		if hasHash {
+			p.Hash = hash
+		} else if rigor == ByHash {
+			return r.counterpartInHistory(ctx, p)
+		}
+		return p, nil
+	}
+	// A log that went back has made each lost block again at a later time.
 	block, failure := peers.AskHistory(ctx, r.env.Network, protocol.Block, &protocol.BlockRequest{Number: p.Block})
 	own = p
 	switch {
@@ -58,33 +81,55 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Pro
 	return own, nil
 }
 
+// counterpartInHistory is Counterpart for a proof of the right tenure, whose hash the archive lacks.
+func (r *Relay) counterpartInHistory(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
+	reply, err := peers.AskHistory(ctx, r.env.Network, protocol.CompareBatch, new(p))
+	head := r.recent.end()
+	switch {
+	case err == nil && reply.OtherSide:
+		p.Hash = ^p.Hash
+	case err == nil && reply.SameSide, p.Block < r.env.Cluster.History.VouchedBeforeBlock:
+	case head.Rules == compat.Version1, head.Rules == compat.Version2 && p.Position < head.RulesFrom: // the first release kept no hashes
+	default:
+		return protocol.Proof{}, errUnconfirmed
+	}
+	return p, nil
+}
+
 // proofAt names a batch that is in memory. The lock is held.
 func (m *recent) proofAt(seq uint64) (_ protocol.Proof, ok bool) {
 	switch list := m.batches.list; {
 	case seq == m.head.Seq:
 		return m.head.Proof(), true
 	case seq < m.head.Seq && m.head.Seq-seq < uint64(len(list)):
-		return protocol.ProofOf(list[len(list)-1-int(m.head.Seq-seq)]), true
+		return protocol.ProofOf(&list[len(list)-1-int(m.head.Seq-seq)].Header), true
 	}
 	return protocol.Proof{}, false
 }
 
 // checkShown clears the poll's proof, or fails the poll, if the batch that it names is in memory. The lock is held.
 func (m *recent) checkShown(p *poll) {
-	if p.shown.Seq == 0 {
-		return
-	}
-	if own, ok := m.proofAt(p.shown.Seq); ok {
+	for p.failure == nil {
+		if p.shown.Seq == 0 {
+			p.shown, p.Vouched = p.Vouched, protocol.Proof{}
+		}
+		own, ok := m.proofAt(p.shown.Seq)
+		if p.shown.Seq == 0 || !ok {
+			return
+		}
 		p.failure, p.shown = mismatch(own, p.shown), protocol.Proof{}
 	}
 }
 
 // followChecked looks for a poll's proof on the disk, and then takes the poll again.
-// One that can't be compared is from before the log's first leader, so there is no branch that it could be of.
+// A proof without a tenure that can't be compared is from before the log's first leader, so there is no branch that it could be of.
 func (r *Relay) followChecked(p *poll) {
-	own, err := r.Counterpart(context.Background(), p.shown)
+	own, err := r.Counterpart(context.Background(), p.shown, ByHash)
 	if err == nil {
 		err = mismatch(own, p.shown)
+	} else if errors.Is(err, errUnconfirmed) {
+		err = rpc.Errorf(rpc.NotReady, "nothing shows that the caller's last batch is of this side of the log, since %v: bring history back, or empty the caller's disk "+
+			"if its group has another replica or, if the log has never forked, set history.vouchedBeforeBlock to %d and restart the relays", err, p.shown.Block+1)
 	}
 	if err != nil && rpc.CodeOf(err) != rpc.Pruned {
 		p.reply(nil, err)

@@ -35,6 +35,7 @@ import (
 type Relay struct {
 	lookups    *semaphore.Weighted
 	counts     *semaphore.Weighted // of senders' nonces
+	turns      *turns              // of nodes that are behind
 	env        *node.Env
 	standalone bool
 	recent     *recent
@@ -52,6 +53,8 @@ type Relay struct {
 	disk    sync.RWMutex      // held for reading while the archive is in use
 	archive *logstore.Archive // nil while it is being replaced
 	copying chan struct{}     // holds a value while a copy is under way, or waits to be adopted
+
+	writing, tailing atomic.Int64 // for how long those loops have worked
 
 	stopped chan struct{}
 	failure error
@@ -72,7 +75,16 @@ func Embed(ctx context.Context, env *node.Env) (*Relay, error) { return start(ct
 // Append adds a committed batch, unless the relay has it. If batches before it
 // are missing, the relay fetches those from others. Append waits only if the
 // disk has fallen far behind.
-func (r *Relay) Append(b *entry.Batch) { r.recent.append(b) }
+func (r *Relay) Append(b *entry.PackedBatch) { r.recent.append(logstore.NewBatch(b, nil)) }
+
+// SetLeading says whether the relay's sequencer leads. While it does, hosts come only if no other relay serves them.
+func (r *Relay) SetLeading(leads bool) {
+	r.recent.mu.Lock()
+	defer r.recent.mu.Unlock()
+	if r.recent.leader = ""; leads {
+		r.recent.leader = r.env.Self.Name
+	}
+}
 
 // Need says that Append will never bring the batches up to a Seq, as when a sequencer has restored a snapshot.
 // The relay fetches those that it lacks, and its node is not ready until they are durable.
@@ -148,6 +160,7 @@ func (r *Relay) Wait() error {
 
 func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) {
 	r := &Relay{lookups: semaphore.NewWeighted(2), counts: semaphore.NewWeighted(countsAtOnce()), env: env, standalone: standalone, recent: newRecent(), stopped: make(chan struct{})}
+	r.turns = newTurns()
 	r.flushDue, r.copying = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
 	if standalone {
@@ -204,7 +217,7 @@ func (r *Relay) use(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail, r.scrub, r.mend} {
+	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.keepSealed, r.maintain, r.tail, r.scrub, r.mend} {
 		workers.Go(func() { stop(work(ctx)) })
 	}
 	workers.Wait()
@@ -212,6 +225,9 @@ func (r *Relay) use(ctx context.Context) error {
 }
 
 func (r *Relay) measure() {
+	for name, busy := range map[string]*atomic.Int64{"archive": &r.writing, "tail": &r.tailing, "deliver": &r.recent.delivering} {
+		r.env.MeasureLoop(name, func() time.Duration { return time.Duration(busy.Load()) })
+	}
 	gauge := func(name, help string, value func() uint64) {
 		r.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_relay_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
@@ -231,7 +247,7 @@ func (r *Relay) measure() {
 	gauge("full", "Whether the relay has so little room that new transactions are refused, if this node leads.", func() uint64 { return uint64(min(len(r.Full()), 1)) })
 	gauge("disk_bytes", "The size of the relay's archive.", func() (size uint64) {
 		_ = r.withArchive(func(a *logstore.Archive) error { // none has no size
-			size = database.DiskBytes(a.DB())
+			size = a.DiskBytes()
 			return nil
 		})
 		return size

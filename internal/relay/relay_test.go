@@ -35,8 +35,12 @@ type rig struct {
 }
 
 func newRig(t *testing.T, retentionSeconds int) *rig {
+	return newRigOf(t, cluster.Shape{Sequencers: 3, Relays: 1, Groups: 4}, retentionSeconds)
+}
+
+func newRigOf(t *testing.T, shape cluster.Shape, retentionSeconds int) *rig {
 	t.Parallel()
-	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Relays: 1, Groups: 4})
+	c := nodetest.New(t, shape)
 	c.File.RetentionSeconds = retentionSeconds
 	r := &rig{Cluster: c, t: t, log: logtest.New(c.File, 1), client: c.Dial(certs.Operator), fed: map[string]*relay.Relay{}}
 	r.standalone = c.File.WithRole(cluster.Relay)[0].Name
@@ -63,7 +67,7 @@ func (r *rig) grow(batches, entries int) {
 	for range batches {
 		b := r.log.Grow(entries)
 		for _, embedded := range r.fed {
-			embedded.Append(b)
+			embedded.Append(b.Pack())
 		}
 	}
 }
@@ -128,8 +132,8 @@ func TestFollowersGetEachEntryOnceWhileSourcesFail(t *testing.T) {
 			delete(r.fed, r.sequencers[2])
 		}
 		for _, embedded := range r.fed {
-			embedded.Append(b)
-			embedded.Append(r.log.Batches[i/2]) // as after a restart of the apply loop
+			embedded.Append(b.Pack())
+			embedded.Append(r.log.Batches[i/2].Pack()) // as after a restart of the apply loop
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -186,7 +190,7 @@ func TestARelayFillsItselfAfterLosingItsDisk(t *testing.T) {
 	for loss, lose := range map[string]func(*rig, string){
 		"emptied": func(r *rig, name string) { r.SetFS(name, vfs.NewMem()) },
 		"tables":  func(r *rig, name string) { r.scribble(name, ".sst") },
-		"entries": func(r *rig, name string) { r.scribble(name, ".blob") },
+		"entries": func(r *rig, name string) { r.scribble(name, ".seg") },
 		"catalog": func(r *rig, name string) { r.scribble(name, "MANIFEST") },
 	} {
 		t.Run(loss, func(t *testing.T) {
@@ -215,7 +219,7 @@ func TestARelayFillsItselfWhileTheLogStandsStill(t *testing.T) {
 	name := r.sequencers[0]
 	r.grow(300, 10)
 	r.Stop(name)
-	r.scribble(name, ".blob") // which shows only when a follower reads it
+	r.scribble(name, ".seg") // which shows only when a follower reads it
 	r.embed(name)
 	r.expectLog(name, 0)
 }

@@ -45,7 +45,7 @@ func TestPruningGoesOnWhileTheLogsTimeStandsStill(t *testing.T) {
 	m.restart(protocol.Head{}, nil)
 	const blocks = 30 * entry.BlocksPerSecond
 	for block := uint64(1); block <= blocks; block++ {
-		m.append(&entry.Batch{Seq: block, Block: block, Time: 1 << 40})
+		m.append(pack(&entry.Batch{Seq: block, Block: block, Time: 1 << 40}))
 		request := &protocol.FollowRequest{Durable: entry.Position(block)}
 		m.follow(&poll{FollowRequest: request, reply: func(*protocol.FollowReply, error) {}})
 	}

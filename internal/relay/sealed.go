@@ -9,9 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
@@ -117,6 +118,9 @@ func (r *Relay) mayPrune(ctx context.Context) bool {
 		return false
 	}
 	first, last := r.archive.OldestEra()
+	if r.standsInFor(last) {
+		return false
+	}
 	lacking, hash := s.copies, r.archive.OldestEraHash()
 	var failures error
 	for _, m := range s.holders {
@@ -165,9 +169,9 @@ func (r *Relay) beyond(sealed seal) (blocks, bytes uint64) {
 	_ = r.withArchive(func(a *logstore.Archive) error { // without one, nothing waits
 		head := a.Head()
 		prunedBlock, prunedPosition := a.Pruned()
-		blocks = head.Block - min(max(sealed.block, prunedBlock), head.Block)
+		blocks = head.Block - min(max(sealed.block, prunedBlock, r.env.Cluster.GenesisBlock), head.Block)
 		entries := head.Position - min(max(sealed.position, prunedPosition), head.Position)
-		bytes = uint64(float64(database.DiskBytes(a.DB())) * float64(entries) / float64(max(head.Position-prunedPosition, 1)))
+		bytes = uint64(float64(a.DiskBytes()) * float64(entries) / float64(max(head.Position-prunedPosition, 1)))
 		return nil
 	})
 	return blocks, bytes
@@ -183,6 +187,8 @@ func (r *Relay) stalledSealing() time.Duration {
 	return 0
 }
 
+func reserveOf(disk vfs.DiskUsage) uint64 { return min(disk.TotalBytes/100, mostReserveBytes) }
+
 func (r *Relay) whyFull() string {
 	blocks, bytes := r.unsealed()
 	behind := time.Duration(blocks) * entry.BlockInterval
@@ -191,7 +197,7 @@ func (r *Relay) whyFull() string {
 		return fmt.Sprintf("history is %v behind, and over %d MiB of the log wait for it", behind.Round(time.Second), limit>>20)
 	}
 	disk, err := r.env.FS.GetDiskUsage(r.env.Dir)
-	switch reserve := min(disk.TotalBytes/100, mostReserveBytes); {
+	switch reserve := reserveOf(disk); {
 	case err != nil:
 	case overdue && disk.AvailBytes < overdueReserves*reserve:
 		return fmt.Sprintf("history is %v behind, and the disk of %s has only %d MiB left", behind.Round(time.Second), r.env.Self.Name, disk.AvailBytes>>20)

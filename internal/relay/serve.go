@@ -1,19 +1,17 @@
 package relay
 
 import (
+	"cmp"
 	"context"
-	"runtime"
 	"slices"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/workers"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
@@ -50,45 +48,19 @@ func (r *Relay) serve() {
 	})
 }
 
-func (r *Relay) followOld(p *poll) {
-	if p.shown.Seq > 0 {
-		r.followChecked(p)
-		return
-	}
-	p.reply(read(r, func(v *logstore.View) (*protocol.FollowReply, error) {
-		entries, watermark, err := v.Follow(p.Group, p.After)
-		reply := &protocol.FollowReply{Entries: entries, Watermark: watermark}
-		for _, e := range entries {
-			if note := v.Settlement(e); note != nil {
-				reply.Settled = append(reply.Settled, *note)
-			}
-		}
-		r.recent.mu.Lock()
-		defer r.recent.mu.Unlock()
-		r.recent.complete(reply, p.FollowRequest)
-		return reply, err
-	}))
-}
-
 func (r *Relay) batches(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, longPoll)
 	defer cancel()
 	_ = r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Seq > request.After }, false) // no news is an answer too
-	if page, ok := r.recent.after(request.After); ok {
-		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq}, nil
+	page, ok := r.recent.after(request.After)
+	if !ok {
+		return r.tailOld(ctx, request)
 	}
-	return read(r, func(v *logstore.View) (*protocol.TailReply, error) {
-		after := request.After
-		if request.OrOldest {
-			after = max(after, v.OldestSeq()-1)
-		}
-		var tenures entry.Tenures
-		if after > request.After {
-			tenures = v.Tenures(after)
-		}
-		page, err := v.Batches(after)
-		return &protocol.TailReply{Batches: page, End: r.recent.end().Seq, Tenures: tenures}, err
-	})
+	reply := &protocol.TailReply{Batches: make(entry.CompressedBatches, len(page)), End: r.recent.end().Seq}
+	for i, b := range page {
+		reply.Batches[i] = b.Compressed()
+	}
+	return reply, nil
 }
 
 func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
@@ -114,8 +86,9 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 		return nil
 	})
 	positions, listed := slices.Clone(request.Positions), map[entry.Position]bool{0: true}
+	limit := min(cmp.Or(request.Limit, maxSources), maxSources)
 	list := func(p entry.Position) {
-		if !listed[p] && len(positions) < maxSources && size < limits.PageBytes && p > spared && r.recent.entry(p) != nil {
+		if !listed[p] && len(positions) < limit && size < limits.PageBytes && p > spared && r.recent.has(p) {
 			positions, listed[p] = append(positions, p), true
 		}
 	}
@@ -143,13 +116,18 @@ func (r *Relay) entries(ctx context.Context, request *protocol.EntriesRequest) (
 
 // entry returns the entry at a position, and its settlement if that is known.
 func (r *Relay) entry(p, spared entry.Position) (e *entry.Entry, note *entry.Settlement, err error) {
-	if e = r.recent.entry(p); e != nil && p > spared {
-		return e, r.recent.settlement(p), nil
+	if found, packed := r.recent.lookUp(p); found.batch != nil && p > spared {
+		e = new(entry.Entry)
+		if err = found.unpackInto(e); err == nil && packed != nil {
+			note = new(entry.Settlement)
+			*note, err = packed.UnpackNote()
+		}
+		return e, note, err
 	}
 	e, err = read(r, func(v *logstore.View) (*entry.Entry, error) {
 		e, err := v.Entry(p)
 		if err == nil {
-			note = v.Settlement(e)
+			note = v.SettlementAt(p)
 		}
 		return e, err
 	})
@@ -237,7 +215,7 @@ func (r *Relay) lastEntries(ctx context.Context, request *protocol.LastEntriesRe
 	return r.recent.lastEntries(request.After, request.Last), nil
 }
 
-func countsAtOnce() int64 { return int64(max(2, runtime.GOMAXPROCS(0)/2)) }
+func countsAtOnce() int64 { return int64(max(2, workers.Cores()/2)) }
 
 func (r *Relay) sender(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
 	enough := func(h *protocol.Head) bool {
@@ -262,15 +240,10 @@ func (r *Relay) sender(ctx context.Context, request *protocol.SenderRequest) (*p
 
 // code returns the handler of Code, which also knows the genesis.
 func (r *Relay) code() func(context.Context, *protocol.CodeRequest) (*protocol.CodeReply, error) {
-	genesis := map[common.Hash][]byte{}
-	for _, account := range r.env.Cluster.Genesis {
-		if len(account.Code) > 0 {
-			genesis[crypto.Keccak256Hash(account.Code)] = account.Code
-		}
-	}
+	genesis := r.env.Genesis()
 	return func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
-		if code, ok := genesis[request.Hash]; ok {
-			return &protocol.CodeReply{Code: code}, nil
+		if code, err := genesis.Code(request.Hash); code != nil || err != nil {
+			return &protocol.CodeReply{Code: code}, err
 		}
 		find := func(v *logstore.View) (*protocol.CodeReply, error) {
 			if code, ok := v.Code(request.Hash); ok {

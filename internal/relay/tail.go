@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/relay/logstore"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	shunTime     = 10 * time.Second
 	retryPause   = 10 * time.Millisecond
 	headInterval = 250 * time.Millisecond
+	// A relay that has kept up stays ready until it has been behind at so many looks in a row. It takes one to leave a slow source, and one to hear the next.
+	mostLooksBehind = 3
 )
 
 // A tailer fetches batches from whichever source has failed least lately.
@@ -73,8 +77,14 @@ func (t *tailer) fetch(ctx context.Context) error {
 	defer cancel()
 	due := t.due.Load()
 	reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: t.recent.end().Seq})
-	if err == nil && len(reply.Batches) > 0 {
-		t.recent.extend(ctx, reply.Batches)
+	var batches []*logstore.Batch
+	arrived := time.Now()
+	if err == nil {
+		batches, err = parse(reply.Batches)
+	}
+	if len(batches) > 0 {
+		t.recent.extend(ctx, batches)
+		t.tailing.Add(int64(time.Since(arrived)))
 		t.failures, t.ahead = 0, nil
 		if reply.End < due {
 			t.failedAt[source] = time.Now()
@@ -88,7 +98,7 @@ func (t *tailer) fetch(ctx context.Context) error {
 		return nil
 	}
 	if ahead := t.ahead; len(ahead) > 0 {
-		t.env.Log.Warn("the relay is too far behind, and copies an archive", "from", ahead[0].Name)
+		t.env.Log.Warn("the relay is too far behind, and copies an archive", "prunedBy", ahead[0].Name)
 		if t.copyArchive(ctx, ahead) {
 			return errCopied
 		}
@@ -97,6 +107,19 @@ func (t *tailer) fetch(ctx context.Context) error {
 	}
 	wait.For(ctx, retryPause)
 	return nil
+}
+
+// parse keeps the compressed bytes, so that they are stored and passed on as they came.
+func parse(page entry.CompressedBatches) ([]*logstore.Batch, error) {
+	batches := make([]*logstore.Batch, len(page))
+	for i, compressed := range page {
+		b, err := compressed.Parse()
+		if err != nil {
+			return nil, err
+		}
+		batches[i] = logstore.NewBatch(b, compressed)
+	}
+	return batches, nil
 }
 
 // shunned returns when the source failed, or zero if that was not lately.
@@ -128,7 +151,7 @@ func (r *Relay) sources() []*peers.Member {
 // watchHead learns who leads and how long the log is, and tells the operator whether the relay keeps up.
 // Each time that it has caught up, it is ready only once that is durable.
 func (t *tailer) watchHead(ctx context.Context) {
-	for keepsUp := false; ctx.Err() == nil; {
+	for keepsUp, behind := false, 0; ctx.Err() == nil; {
 		head, err := t.env.Network.Latest(ctx)
 		wait.For(ctx, headInterval)
 		if err != nil {
@@ -137,10 +160,13 @@ func (t *tailer) watchHead(ctx context.Context) {
 		}
 		t.due.Store(head.Seq)
 		if seq := t.recent.end().Seq; seq < head.Seq {
+			if behind++; keepsUp && behind < mostLooksBehind {
+				continue
+			}
 			keepsUp = false
 			t.env.SetNotReady(fmt.Sprintf("catching up: at batch %d of %d", seq, head.Seq))
 		} else {
-			if !keepsUp {
+			if behind = 0; !keepsUp {
 				keepsUp = true
 				t.Need(seq)
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,13 +47,22 @@ const (
 	exactShare          = 8
 )
 
-var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 128 << 20, keepBytes: 32 << 20, catchUpBytes: 256 << 20}
+// A snapshot holds a generation of writers, so one for each generation would add about a quarter to the Raft log's bytes.
+// At 100,000 tx/s these bounds give one for every two generations, and keep most of a second of records behind it.
+var usualCompaction = compaction{after: 20 * time.Second, afterBytes: 256 << 20, keepBytes: 32 << 20, catchUpBytes: 256 << 20}
 
 // A task is a committed record, or else reads that must see all earlier ones.
 type task struct {
 	record consensus.Record
 	round  *round // if this node proposed the record
 	reads  []read
+}
+
+func (t *task) blame(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("apply record %d of the Raft log: %w", t.record.Index, err)
 }
 
 // A snapshot is the state after a record, not yet encoded.
@@ -93,9 +103,11 @@ func splitSnapshot(data []byte) (parts snapshotParts, err error) {
 	return parts, err
 }
 
+// An applier turns committed records into batches and replies. The deriver, and the last three fields, belong to the stage of the rules.
 type applier struct {
 	compaction
 	deriver
+	pipeline  pipeline
 	s         *sequencer
 	relay     *relay.Relay
 	tasks     chan task
@@ -107,54 +119,57 @@ type applier struct {
 	moving    atomic.Bool  // a move is under way
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
-	index      uint64 // of the last record. The next must follow it, or be a snapshot
+	index uint64 // of the last record. The next must follow it, or be a snapshot
+
 	roster     protocol.Roster
 	snapshotAt time.Time
-	bytes      int // applied since then
+	bytes      int // applied since then. Records count as if they were not compressed, since their batches are not
 }
 
 func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
-	return &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
+	a := &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
+	p := &a.pipeline
+	p.open(a.decode, a.apply, a.publish)
+	s.env.MeasureLoop("decode", p.decode.meter.busy)
+	s.env.MeasureLoop("rules", p.rules.meter.busy)
+	s.env.MeasureLoop("publish", p.publish.meter.busy)
+	return a
 }
 
-func (a *applier) run() (err error) {
-	defer table.Recover(&err)
-	for {
+func (a *applier) run() error {
+	for ctx := a.s.ctx; ; {
 		select {
 		case t := <-a.tasks:
-			a.s.progress.applyingSince.Store(int64(uptime()))
-			if err := a.do(t); err != nil {
-				return fmt.Errorf("apply record %d of the Raft log: %w", t.record.Index, err)
+			if err := a.do(ctx, t); ctx.Err() != nil {
+				return nil
+			} else if err != nil {
+				return err
 			}
-			a.s.progress.applyingSince.Store(0)
-		case <-a.s.ctx.Done():
+		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-func (a *applier) do(t task) error {
-	if t.reads == nil {
-		if t.record.Kind != consensus.Restored && t.record.Index != a.index+1 {
-			return fmt.Errorf("it does not follow record %d", a.index)
-		}
-		a.index = t.record.Index
+// do passes proposals and reads to the pipeline. The other records are rare, and are applied while that is empty.
+func (a *applier) do(ctx context.Context, t task) error {
+	if t.reads != nil {
+		return a.pipeline.add(ctx, t)
 	}
+	if t.record.Kind != consensus.Restored && t.record.Index != a.index+1 {
+		return t.blame(fmt.Errorf("it does not follow record %d", a.index))
+	}
+	a.index = t.record.Index
 	switch {
-	case t.reads != nil:
-		for _, read := range t.reads {
-			read(a.live(), nil)
-		}
 	case t.record.Kind == consensus.Restored:
 		defer a.restoring.Add(-1)
-		return a.restore(t.record.Data)
+		return t.blame(a.pipeline.alone(ctx, func() error { return a.restore(t.record.Data) }))
 	case len(t.record.Data) == 0:
+		return nil
 	case t.record.Kind == consensus.Changed:
-		return a.applyRoster(t.record.Data)
-	default:
-		return a.apply(t.record, t.round)
+		return t.blame(a.pipeline.alone(ctx, func() error { return a.applyRoster(t.record.Data) }))
 	}
-	return nil
+	return a.pipeline.add(ctx, t)
 }
 
 func (a *applier) notRestored() string {
@@ -208,35 +223,59 @@ func (a *applier) applyRoster(data []byte) error {
 	return nil
 }
 
-func (a *applier) apply(record consensus.Record, r *round) error {
-	proposal, batch, replies, err := a.derive(record, r)
-	if err != nil {
+// apply is the stage of the rules: it does all that needs the machine.
+func (a *applier) apply(j *job) (err error) {
+	if j.reads != nil {
+		for _, read := range j.reads {
+			read(a.live(), nil)
+		}
+		return nil
+	}
+	before := a.head().Position
+	if err := a.derive(j); err != nil {
 		return err
 	}
 	a.advance()
-	if len(batch.Entries) > 0 {
-		proof := protocol.ProofOf(batch)
+	if j.header.Last > before { // here, since a read may show the batch before it is published
+		proof := protocol.ProofOf(j.header)
 		proof.Log, proof.Roster = a.roster.Log, a.roster.Revision()
 		a.s.witness.note(proof)
 	}
-	a.relay.Append(batch)
-	if a.frozen != nil { // nobody waits for a record of version 1
+	if j.isVersion1 {
 		return nil
 	}
 	a.moving.Store(a.machine.Moving())
-	// Before anybody hears of the batch, and on followers too: the next leader will be asked for its outputs.
-	a.s.feed.Add(proposal, batch, a.machine.IsHot)
-	if r != nil {
+	a.noteProgress(&j.decoded)
+	a.bytes += max(len(j.record.Data), j.decoded.UncompressedBytes())
+	a.maybeSnapshot(j.record)
+	return nil
+}
+
+// publish is the last stage: it joins the batch, gives it to the relay and the feed, and then replies.
+func (a *applier) publish(j *job) error {
+	if j.header == nil {
+		return nil
+	}
+	batch := j.batch()
+	a.relay.Append(batch)
+	if j.isVersion1 { // nobody waits for such a record
+		return nil
+	}
+	// Before the replies, and on followers too: the next leader will be asked for the batch's outputs.
+	a.s.reportConflicts(a.s.feed.Add(slices.Collect(j.decoded.WellFormed), batch))
+	if r := j.round; r != nil {
 		for i, call := range r.submits {
-			call.reply(replies[i], nil)
+			if j.replies[i] == nil {
+				call.reply(nil, errMalformed)
+			} else {
+				a.s.feed.TellInputs(call.request, j.replies[i])
+				call.reply(j.replies[i], nil)
+			}
 		}
 		a.s.inbox.release(r)
 		a.s.metrics.commit.Observe(time.Since(r.started).Seconds())
 	}
-	a.noteProgress(proposal)
-	a.s.metrics.noteBatch(batch, replies)
-	a.bytes += len(record.Data)
-	a.maybeSnapshot(record)
+	a.s.metrics.noteBatch(batch, j.replies)
 	return nil
 }
 

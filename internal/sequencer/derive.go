@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
@@ -11,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
 	order1 "weft.dev/weft/internal/model/version1/order"
-	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/table"
 )
@@ -24,6 +24,8 @@ type deriver struct {
 	file  *cluster.File
 	table *table.Table
 	chain chain
+	// view is the machine's, as of a recent record. It is all that decode uses of the deriver.
+	view atomic.Pointer[order.View]
 
 	// frozen is nil unless the last record or snapshot was of version 1.
 	frozen *order1.Machine
@@ -57,6 +59,7 @@ func (d *deriver) load(data []byte) (roster []byte, err error) {
 	if d.machine != nil {
 		d.machine.MoveTable(d.table)
 	}
+	d.view.Store(new(order.GenesisView(d.file.Groups)))
 	head := d.head()
 	d.chain.add(head)
 	if head.Seq > 0 || head.Rules != 0 {
@@ -80,39 +83,54 @@ func (d *deriver) live() *order.Machine {
 	return d.machine
 }
 
-// derive applies a record. For a record of version 1 it returns only the batch.
-func (d *deriver) derive(record consensus.Record, r *round) (*protocol.Proposal, *entry.Batch, []*protocol.SubmitReply, error) {
-	if rules, _ := protocol.RulesOf(record.Data); r == nil && rules == compat.Version1 {
-		batch, err := d.deriveFrozen(record.Data)
-		return nil, batch, nil, err
+// decode does the part of a job that does not depend on the records before. It may run beside derive.
+func (d *deriver) decode(j *job) error {
+	if j.reads != nil {
+		return nil
 	}
-	proposal, err := proposalOf(record, r)
-	if err == nil {
-		err = d.chain.check(proposal.Derived)
+	rules, err := protocol.RulesOf(j.record.Data)
+	if err := cmp.Or(compat.UnknownShape(err), compat.Rules.Check(rules)); err != nil {
+		return err
 	}
-	if err != nil {
-		return nil, nil, nil, err
+	if j.isVersion1 = rules == compat.Version1; j.isVersion1 {
+		return nil
 	}
-	d.table.Prefetch(order.TableKeys(proposal))
-	batch, replies := d.live().Apply(proposal)
-	d.frozen = nil
-	d.chain.add(d.machine.Head())
-	return proposal, batch, replies, nil
+	return compat.UnknownShape(j.decoded.Prepare(j.record.Data, *d.view.Load()))
 }
 
-func proposalOf(record consensus.Record, r *round) (*protocol.Proposal, error) {
-	if r != nil {
-		return r.proposal, nil
+// derive applies a job's record, and gives the job its header and replies. A record of version 1 has no replies.
+func (d *deriver) derive(j *job) (err error) {
+	if j.isVersion1 {
+		if j.batch1, err = d.deriveFrozen(j.record.Data); err == nil {
+			j.header = &j.batch1.Header
+		}
+		return err
 	}
-	rules, err := protocol.RulesOf(record.Data)
-	if err := cmp.Or(compat.UnknownShape(err), compat.Rules.Check(rules)); err != nil {
+	if err := d.chain.check(j.decoded.Derived); err != nil {
+		return err
+	}
+	d.table.Prefetch(j.decoded.TableKeys())
+	j.header, j.replies = d.live().ApplyRecord(&j.decoded)
+	d.frozen = nil
+	d.view.Store(new(d.machine.View()))
+	d.chain.add(d.machine.Head())
+	return nil
+}
+
+// batchOf decodes and derives a record at once.
+func (d *deriver) batchOf(record []byte) (*entry.Batch, error) {
+	j := new(job)
+	j.record.Data = record
+	if err := d.decode(j); err != nil {
 		return nil, err
 	}
-	proposal := new(protocol.Proposal)
-	return proposal, stored.Whole(proposal.UnmarshalMsg(record.Data))
+	if err := d.derive(j); err != nil {
+		return nil, err
+	}
+	return j.batch().Unpack()
 }
 
-func (d *deriver) deriveFrozen(data []byte) (*entry.Batch, error) {
+func (d *deriver) deriveFrozen(data []byte) (*entry.PackedBatch, error) {
 	proposal := new(version1.Proposal)
 	if err := stored.Whole(proposal.UnmarshalMsg(data)); err != nil {
 		return nil, err
@@ -133,5 +151,5 @@ func (d *deriver) deriveFrozen(data []byte) (*entry.Batch, error) {
 	batch := stored.BatchFrom1(d.frozen.Apply(proposal))
 	d.machine = nil
 	d.chain.add(d.head())
-	return &batch, nil
+	return batch.Pack(), nil
 }

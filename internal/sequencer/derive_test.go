@@ -11,7 +11,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/version1"
-	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -31,7 +30,7 @@ func TestTheLiveMachineTakesOverFromRecordsOfVersion1(t *testing.T) {
 		records = append(records, record)
 	}
 	next := protocol.Submission{Attempt: entry.Attempt{Hash: common.Hash{9}, Sender: sender, Nonce: 9}}
-	record, _ := (&protocol.Proposal{Rules: compat.Written, WallMs: wallMs, Requests: []*protocol.SubmitRequest{{Submissions: []protocol.Submission{next}}}}).MarshalMsg(nil)
+	record := new(protocol.ProposalEncoder).Encode(&protocol.Proposal{Rules: compat.Written, WallMs: wallMs, Requests: []*protocol.SubmitRequest{{Submissions: []protocol.Submission{next}}}})
 	records = append(records, record)
 
 	// A read converts the frozen machine's state, which must make no difference to what follows.
@@ -48,7 +47,7 @@ func TestTheLiveMachineTakesOverFromRecordsOfVersion1(t *testing.T) {
 		}
 		var batches []*entry.Batch
 		for i, record := range records {
-			_, batch, _, err := d.derive(consensus.Record{Data: record}, nil)
+			batch, err := d.batchOf(record)
 			if err != nil || len(batch.Entries) != 1 {
 				t.Fatalf("record %d gave %+v: %v", i, batch, err)
 			}
@@ -69,7 +68,7 @@ func TestTheLiveMachineTakesOverFromRecordsOfVersion1(t *testing.T) {
 		if first.Entries[0].Previous != 2 {
 			t.Error("the new attempt is not chained to the unsettled attempt of version 1")
 		}
-		if _, _, _, err := d.derive(consensus.Record{Data: records[0]}, nil); err == nil {
+		if _, err := d.batchOf(records[0]); err == nil {
 			t.Error("a record of version 1 was applied after the switch")
 		}
 		hashes = append(hashes, first.Hash)

@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
@@ -42,6 +44,7 @@ type fitness struct {
 	bestAt   time.Time // when no possible heir was last reached by more gateways
 	heirs    []uint64  // if this node leads, those that could take over and would not hand straight back
 	slowAt   time.Time // when it last handed over because its links were slow
+	trial    uint64    // the end of the log when a far quicker heir was first seen, or 0 while there is none
 }
 
 type heardFitness struct {
@@ -52,10 +55,10 @@ type heardFitness struct {
 // hangs says what has taken too long, or nothing. It waits for no other goroutine, since that may be the one that hangs.
 func (s *sequencer) hangs() string {
 	for _, work := range []struct {
-		since *atomic.Int64
+		since int64
 		what  string
-	}{{&s.progress.writingSince, "a write to its Raft log"}, {&s.progress.applyingSince, "applying one record"}} {
-		if since := time.Duration(work.since.Load()); since != 0 && uptime()-since > hangsAfter {
+	}{{s.progress.writer.since.Load(), "a write to its Raft log"}, {s.applier.pipeline.workingSince(), "applying one record"}} {
+		if since := time.Duration(work.since); since != 0 && uptime()-since > hangsAfter {
 			return fmt.Sprintf("its disk seems to hang: %s has taken %v so far", work.what, (uptime() - since).Round(time.Second))
 		}
 	}
@@ -101,69 +104,134 @@ func (s *sequencer) ownLack() string {
 	return s.applier.relay.Full()
 }
 
+// A condition is how well a sequencer works, by its last message and the table of health.
+type condition struct {
+	protocol.Fitness
+	waited time.Duration
+	known  bool // it has lately been heard
+}
+
+func (c condition) works() bool { return c.known && c.waited < hangsAfter }
+
+// isSlowerThanMost compares a leader with the followers that work. Among many that are all slow, chance alone makes one far quicker.
+// And unless most are quick, the next leader would wait for a slow quorum.
+func isSlowerThanMost(own condition, followers []condition) bool {
+	var working, quicker int
+	for _, c := range followers {
+		if c.works() {
+			if working++; detector.ShouldYield(own.waited, c.waited) {
+				quicker++
+			}
+		}
+	}
+	return 2*quicker > working
+}
+
+func (s *sequencer) followersConditions() (all []condition) {
+	for _, id := range s.status.Members.Voters {
+		if id != s.raft.ID {
+			all = append(all, s.conditionOf(id))
+		}
+	}
+	return all
+}
+
+func (s *sequencer) conditionOf(id uint64) condition {
+	if id == s.raft.ID {
+		return condition{s.fitness.own, s.env.Network.OwnWait(), true}
+	}
+	m, heard := s.member(id), s.fitness.peers[id]
+	if m == nil || time.Since(heard.at) >= fitnessLasts {
+		return condition{}
+	}
+	report, recent := m.Report() // from its replies to heartbeats
+	return condition{heard.Fitness, report.Waited, recent}
+}
+
 // judgeFitness runs at each tick.
 func (s *sequencer) judgeFitness() {
 	f := &s.fitness
-	f.own = protocol.Fitness{Hangs: s.hangs() != "", Full: s.ownLack() != "", Gateways: f.gateways()}
-	var full *string
-	defer func() { f.full.Store(full) }()
-	if f.heirs = f.heirs[:0]; s.lead == nil {
+	f.own = protocol.Fitness{Full: s.ownLack() != "", Gateways: f.gateways()}
+	trial := f.trial
+	if f.heirs, f.trial = f.heirs[:0], 0; s.lead == nil {
 		f.bestAt = time.Now()
+		f.full.Store(nil)
 		return
 	}
-	heard := func(id uint64) (protocol.Fitness, bool) {
-		if id == s.raft.ID {
-			return f.own, true
-		}
-		return f.peers[id].Fitness, time.Since(f.peers[id].at) < fitnessLasts
-	}
-	// A sequencer without room goes on writing until it exits. The log can spare it only while a quorum has room.
-	var roomy int
-	var cramped []string
-	for _, id := range s.status.Members.Voters {
-		if fit, ok := heard(id); ok && fit.Full {
-			cramped = append(cramped, s.nameOf(id))
-		} else if ok && !fit.Hangs {
-			roomy++
-		}
-	}
-	quorumHasRoom := roomy > len(s.status.Members.Voters)/2
-	if !quorumHasRoom && !f.own.Full && cramped != nil {
-		full = new(fmt.Sprintf("no quorum of sequencers has room without %v", cramped))
-	}
-	fit := func(heir consensus.Follower) bool {
-		theirs, ok := heard(heir.ID)
-		return ok && !theirs.Hangs && (f.own.Hangs || !theirs.Full)
-	}
-	// Of those that could take over at once, only the ones that most gateways reach should.
-	reach := func(heir consensus.Follower) int {
-		if !heir.Voter || !heir.Live || !fit(heir) || heir.Match+promoteWithin < s.status.Commit {
-			return 0
-		}
-		return f.peers[heir.ID].Gateways
-	}
-	best := 0
-	for _, heir := range s.raft.Followers() {
-		best = max(best, reach(heir))
-	}
-	if best <= f.own.Gateways {
+	own, quorumHasRoom := s.conditionOf(s.raft.ID), s.judgeRoom()
+	heirs, reach := s.bestHeirs(own)
+	if reach <= own.Gateways {
 		f.bestAt = time.Now()
 	}
-	for _, heir := range s.raft.Followers() {
-		if best >= f.own.Gateways && fit(heir) && reach(heir) == best {
-			f.heirs = append(f.heirs, heir.ID)
-		}
+	if reach >= own.Gateways {
+		f.heirs = heirs
 	}
 	var why string
 	switch {
 	case time.Since(f.handedAt) < handOverEvery:
-	case f.own.Hangs || f.own.Full && quorumHasRoom:
-		why = cmp.Or(s.hangs(), s.ownLack())
+	case !own.works():
+		why = "its disk seems to hang"
+	case own.Full && quorumHasRoom:
+		why = s.ownLack()
 	case time.Since(f.bestAt) > outreachedFor:
-		why = fmt.Sprintf("%d gateways reach it, and %d another", f.own.Gateways, best)
+		why = fmt.Sprintf("%d gateways reach it, and %d another", own.Gateways, reach)
+	case detector.IsSlow(own.waited) && isSlowerThanMost(own, s.followersConditions()):
+		why = "its disk or its cores are far slower than another's"
+		heirs = slices.DeleteFunc(slices.Clone(f.heirs), func(id uint64) bool {
+			theirs := s.conditionOf(id).waited
+			return detector.IsSlow(theirs) || !detector.ShouldYield(own.waited, theirs)
+		})
+		// A follower also seems quick while the records are still on their way to it. So it must first have saved them.
+		if len(heirs) > 0 {
+			f.trial = cmp.Or(trial, s.lastProposed())
+		}
 	}
-	if why != "" && s.raft.ResignFor(func(heir consensus.Follower) bool { return fit(heir) && reach(heir) == best }) {
-		s.env.Log.Warn("this sequencer hands over the lead", "why", why)
+	if why != "" && s.raft.ResignFor(func(heir consensus.Follower) bool { return slices.Contains(heirs, heir.ID) && heir.Match >= f.trial }) {
+		s.env.Log.Warn("this sequencer hands over the lead", "why", why, "waited", own.waited)
 		f.handedAt = time.Now()
 	}
+}
+
+func (s *sequencer) lastProposed() uint64 {
+	if rounds := s.lead.rounds; len(rounds) > 0 {
+		return rounds[len(rounds)-1].end.Index
+	}
+	return s.status.Commit
+}
+
+// judgeRoom reports whether a quorum has room, and otherwise has this leader refuse new transactions.
+// A sequencer without room goes on writing until it exits, so the log can spare it only while a quorum has room.
+func (s *sequencer) judgeRoom() (quorumHasRoom bool) {
+	var roomy int
+	var cramped []string
+	for _, id := range s.status.Members.Voters {
+		if c := s.conditionOf(id); c.Full {
+			cramped = append(cramped, s.nameOf(id))
+		} else if c.works() {
+			roomy++
+		}
+	}
+	var full *string
+	if quorumHasRoom = roomy > len(s.status.Members.Voters)/2; !quorumHasRoom && !s.fitness.own.Full && cramped != nil {
+		full = new(fmt.Sprintf("no quorum of sequencers has room without %v", cramped))
+	}
+	s.fitness.full.Store(full)
+	return quorumHasRoom
+}
+
+// bestHeirs returns, of the followers that could take over at once, those that the most gateways reach, and that number.
+func (s *sequencer) bestHeirs(own condition) (heirs []uint64, reach int) {
+	for _, heir := range s.raft.Followers() {
+		theirs := s.conditionOf(heir.ID)
+		isAbreast := heir.Voter && heir.Live && heir.Match+promoteWithin >= s.status.Commit
+		wouldHandBack := theirs.Full && own.works() || detector.ShouldYield(theirs.waited, own.waited)
+		switch {
+		case !isAbreast || !theirs.works() || wouldHandBack:
+		case theirs.Gateways > reach:
+			heirs, reach = []uint64{heir.ID}, theirs.Gateways
+		case theirs.Gateways == reach:
+			heirs = append(heirs, heir.ID)
+		}
+	}
+	return heirs, reach
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -15,11 +16,12 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// An ailingDisk of 100 GiB can say that it is nearly full, or hang at the syncs of some files.
+// An ailingDisk of 100 GiB can say that it is nearly full, sync slowly, or hang at the syncs of some files.
 type ailingDisk struct {
 	vfs.FS
 	cramped atomic.Bool
 	hangsAt atomic.Pointer[string]
+	slow    atomic.Bool // each sync takes 400 ms
 	heal    func()
 }
 
@@ -39,7 +41,13 @@ func newAilingGroup(t *testing.T) (*group, map[string]*ailingDisk) {
 		healed := make(chan struct{})
 		d := &ailingDisk{heal: sync.OnceFunc(func() { close(healed) })}
 		d.FS = errorfs.Wrap(g.FS(name), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if part := d.hangsAt.Load(); part != nil && strings.Contains(op.Path, *part) && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			if op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileSyncData {
+				return nil
+			}
+			if d.slow.Load() {
+				time.Sleep(400 * time.Millisecond)
+			}
+			if part := d.hangsAt.Load(); part != nil && strings.Contains(op.Path, *part) {
 				<-healed
 			}
 			return nil
@@ -70,6 +78,19 @@ func TestALeaderWhoseDiskHangsHandsOverAndSaysSo(t *testing.T) {
 			g.checkAll()
 		})
 	}
+}
+
+func TestALeaderWhoseSyncsAreSlowHandsOver(t *testing.T) {
+	g, disks := newAilingGroup(t)
+	leader, _ := g.roles()
+	disks[leader].slow.Store(true)
+	g.eventually("another leads", func() bool {
+		_, err := g.gateway.Latest(t.Context())
+		return err == nil && g.gateway.Leader().Name != leader
+	})
+	disks[leader].slow.Store(false)
+	g.submit(1)
+	g.checkAll()
 }
 
 func TestTheLogIsFullOnlyIfNoQuorumHasRoom(t *testing.T) {
@@ -117,5 +138,31 @@ func TestTheLeadGoesWhereMostGatewaysReach(t *testing.T) {
 			g.submit(1)
 			g.checkAll()
 		})
+	}
+}
+
+func TestOneLuckyFollowerDoesNotMakeALeaderSlow(t *testing.T) {
+	const dead = -1
+	for _, c := range []struct {
+		ownMs       int
+		followersMs []int
+		want        bool
+	}{
+		{75, []int{51, 68, 12, 56, 58}, false}, // as six sequencers on the same three cores once said
+		{75, []int{5, 68, 12, 5, dead}, true},
+		{400, []int{5, 60}, true},
+		{400, []int{5, dead}, true},
+		{400, []int{dead, dead}, false},
+	} {
+		waiting := func(ms int) condition {
+			return condition{waited: time.Duration(ms) * time.Millisecond, known: ms != dead}
+		}
+		var followers []condition
+		for _, ms := range c.followersMs {
+			followers = append(followers, waiting(ms))
+		}
+		if isSlowerThanMost(waiting(c.ownMs), followers) != c.want {
+			t.Errorf("wrong for %+v", c)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func TestASequencerThatDerivesAnotherLogStops(t *testing.T) {
 func TestWhatANewerReleaseWroteIsNotDecoded(t *testing.T) {
 	next := byte(compat.Rules.Newest + 1)
 	const arrayOfNine = 0x99
-	if _, err := proposalOf(consensus.Record{Data: []byte{arrayOfNine, next, 0xff}}, nil); !errors.Is(err, compat.ErrUnknown) {
+	if err := new(deriver).decode(&job{task: task{record: consensus.Record{Data: []byte{arrayOfNine, next, 0xff}}}}); !errors.Is(err, compat.ErrUnknown) {
 		t.Errorf("a record: got %v", err)
 	}
 	if err := new(applier).restore([]byte{0xff, byte(compat.SequencerSnapshot.Newest + 1)}); !errors.Is(err, compat.ErrUnknown) {

@@ -20,10 +20,6 @@ import (
 )
 
 const (
-	// While a proposal is uncommitted the next waits this long, and so grows.
-	// More and smaller ones would only queue for the same sync.
-	proposalGap = 500 * time.Microsecond
-
 	openBytes = 128 << 20 // of requests not yet applied
 	maxReads  = 1 << 16
 	// maxConfirmations matters only while no quorum answers.
@@ -32,6 +28,7 @@ const (
 
 var (
 	errNotLeader = rpc.Errorf(rpc.NotLeader, "this sequencer does not lead")
+	errMalformed = rpc.Errorf(rpc.Invalid, "the request's settlements or submissions are malformed, so it had no effect")
 	errDeposed   = rpc.Errorf(rpc.Failed, "the sequencer lost the lead; the request may yet be applied")
 )
 
@@ -154,6 +151,10 @@ func (s *sequencer) serveClients() {
 			reply(nil, err)
 			return
 		}
+		if err := request.Expand(); err != nil {
+			reply(nil, rpc.Errorf(rpc.Invalid, "a compressed request: %v", err))
+			return
+		}
 		request.Trust = nil
 		s.submit(request, reply)
 	})
@@ -174,12 +175,15 @@ func (s *sequencer) serveClients() {
 	protocol.Outputs.HandleInline(s.env.Server, s.outputs)
 }
 
-// submit calls reply once the request is saved and applied.
+// submit calls reply once the request is saved and applied. The reply's Admissions are good only during that call.
 func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
+	if size := request.Msgsize(); size > limits.SubmitBytes {
+		reply(nil, rpc.Errorf(rpc.Invalid, "a request of %d bytes is over the limit of %d", size, limits.SubmitBytes))
+		return
+	}
+	request = request.Pack() // gateways and lanes have done so already
 	call, in := submit{request, request.Msgsize(), reply}, &s.inbox
-	if call.bytes > limits.SubmitBytes {
-		reply(nil, rpc.Errorf(rpc.Invalid, "a request of %d bytes is over the limit of %d", call.bytes, limits.SubmitBytes))
-	} else if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
+	if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
 		reply(nil, err)
 	}
 }
@@ -195,38 +199,18 @@ func (s *sequencer) peekNonces(ctx context.Context, request *protocol.NoncesRequ
 		reply(nil, err)
 		return
 	}
+	if err := s.peek(func(m *order.Machine, _ error) { reply(s.nonces(m, request), nil) }); err != nil {
+		reply(nil, err)
+	}
+}
+
+// peek has a read made after the records that this node has been given so far.
+func (s *sequencer) peek(r read) error {
 	select {
-	case s.applier.tasks <- task{reads: []read{func(m *order.Machine, _ error) { reply(s.nonces(m, request), nil) }}}:
+	case s.applier.tasks <- task{reads: []read{r}}:
+		return nil
 	default:
-		reply(nil, rpc.Errorf(rpc.NotReady, "%v", errBusy))
-	}
-}
-
-// updates answers once there are some, or else after a block's time, so that the caller knows that this node lives.
-func (s *sequencer) updates(ctx context.Context, request *protocol.UpdatesRequest) (*protocol.UpdatesReply, error) {
-	deadline := time.NewTimer(entry.BlockInterval)
-	defer deadline.Stop()
-	for s.vetCaller(ctx) == nil {
-		grown, reply := s.feed.Grown(), s.feed.Read(request)
-		if len(reply.Updates) > 0 {
-			return reply, nil
-		}
-		select {
-		case <-grown:
-			request.After = reply.Next
-		case <-deadline.C:
-			return reply, nil
-		}
-	}
-	return nil, errNotLeader
-}
-
-// outputs needs no quorum, since a settlement that has been applied never changes.
-func (s *sequencer) outputs(ctx context.Context, request *protocol.OutputsRequest, reply func(*protocol.OutputsReply, error)) {
-	if s.vetCaller(ctx) == nil {
-		reply(s.feed.Outputs(request), nil)
-	} else {
-		reply(nil, errNotLeader)
+		return rpc.Errorf(rpc.NotReady, "%v", errBusy)
 	}
 }
 
@@ -256,9 +240,8 @@ type leadership struct {
 	rules     compat.Version // for its proposals
 	tenure    uint64         // likewise
 	seed      entry.MixSeed  // likewise
-	proposed  time.Time
-	stamped   time.Duration // on that proposal
-	buffer    []byte
+	gathering gathering
+	encoder   protocol.ProposalEncoder
 
 	confirmations []confirmation // unanswered, oldest first
 	askedAt       time.Time      // when the last was asked for
@@ -330,28 +313,28 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 	stamp := s.clock.Stamp(s.moment(), s.voters())
 	untilBlock := entry.BlockInterval - stamp%entry.BlockInterval
 	if !s.inbox.waiting() {
-		if stamp/entry.BlockInterval == l.stamped/entry.BlockInterval {
+		if stamp/entry.BlockInterval == l.gathering.block {
 			return untilBlock
 		}
-	} else if wait := proposalGap - now.Sub(l.proposed); wait > 0 && len(l.rounds) > 0 {
+	} else if wait := l.gathering.wait(now, len(l.rounds) > 0); wait > 0 {
 		return wait
 	}
-	l.proposed, l.stamped = now, stamp
 	for more := true; more; {
 		var r *round
 		r, more = s.inbox.takeRound()
+		l.gathering.note(now, stamp, r.bytes)
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
 		r.proposal.Rules, r.proposal.Tenure, r.proposal.Derived = l.rules, l.tenure, *s.applier.chain.last.Load()
 		r.proposal.Seed = l.seed
 		r.proposal.Full, r.proposal.Crowded = s.full() != "", s.applier.crowded.Load()
 		var err error
-		if l.buffer, err = r.proposal.MarshalMsg(l.buffer[:0]); err != nil {
-			s.inbox.fail(r, rpc.Errorf(rpc.Failed, "encode a proposal: %v", err))
-		} else if r.end, err = s.raft.Propose(l.buffer); err != nil {
+		record := l.encoder.Encode(r.proposal)
+		if r.end, err = s.raft.Propose(record); err != nil {
 			s.inbox.fail(r, errNotLeader)
 		} else {
 			l.rounds = append(l.rounds, r)
 			s.metrics.proposals.Inc()
+			s.metrics.proposedBytes.Add(float64(len(record)))
 		}
 	}
 	return untilBlock
@@ -370,7 +353,7 @@ func (l *leadership) take(record consensus.Record) (r *round) {
 // answer to the last such question, which would cost each read half a round trip more.
 func (s *sequencer) confirm(now time.Time) {
 	l := s.lead
-	if n := len(l.confirmations); n >= maxConfirmations || n > 0 && now.Sub(l.askedAt) < proposalGap {
+	if n := len(l.confirmations); n >= maxConfirmations || n > 0 && now.Sub(l.askedAt) < leastGap {
 		return
 	}
 	if reads := s.inbox.takeReads(); reads != nil {

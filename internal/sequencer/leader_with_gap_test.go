@@ -94,7 +94,7 @@ func strandFollower(t *testing.T, slowCopy bool, f flood) {
 
 	// The log grows older than the retention, and longer than what Raft keeps.
 	for range 4 {
-		must(submit(time.Minute, &protocol.SubmitRequest{Settled: []entry.Settlement{{Inputs: make([]byte, 1<<20)}}}))
+		must(submit(time.Minute, &protocol.SubmitRequest{Settled: []entry.Settlement{{Inputs: incompressible(1 << 20)}}}))
 	}
 	for range 2500 { // and than what relays keep in memory
 		must(submit(time.Minute, &protocol.SubmitRequest{}))
@@ -126,12 +126,11 @@ func strandFollower(t *testing.T, slowCopy bool, f flood) {
 	time.Sleep(3 * time.Second)
 
 	paused.Store(&sleeper)
-	large := make([]byte, 100_000/f.smaller)
 	for n := 0; n < f.count; {
 		request := &protocol.SubmitRequest{}
 		for end := n + f.each; n < end; n++ {
 			a := attempt(n)
-			a.Raw = large
+			a.Raw = incompressible(100_000 / f.smaller)
 			request.Submissions = append(request.Submissions, protocol.Submission{Attempt: *a})
 		}
 		if err := submit(10*time.Second, request); err != nil {

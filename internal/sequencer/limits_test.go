@@ -22,7 +22,7 @@ func largeSubmissions(first, count int) *protocol.SubmitRequest {
 	request := &protocol.SubmitRequest{Gateway: "gateway-0"}
 	for i := range count {
 		a := attempt(first + i)
-		a.Raw = make([]byte, limits.TxBytes)
+		a.Raw = incompressible(limits.TxBytes)
 		request.Submissions = append(request.Submissions, protocol.Submission{Attempt: *a})
 	}
 	return request

@@ -22,6 +22,7 @@ var statusNames = map[protocol.Status]string{
 type metrics struct {
 	leader, term, position, snapshotBytes      prometheus.Gauge
 	leaderChanges, proposals, voids, snapshots prometheus.Counter
+	proposedBytes, conflicts                   prometheus.Counter
 	admissions                                 map[protocol.Status]prometheus.Counter
 	sync, commit                               prometheus.Histogram
 	ledTerm                                    uint64 // the last in which a leader was seen
@@ -45,7 +46,9 @@ func newMetrics(env *node.Env) *metrics {
 		snapshotBytes: gauge("snapshot_bytes", "The size of the latest snapshot."),
 		leaderChanges: counter("leader_changes_total", "Leaders seen after the first."),
 		proposals:     counter("proposals_total", "Records proposed as leader."),
+		proposedBytes: counter("proposed_bytes_total", "Their bytes, as compressed."),
 		voids:         counter("voids_total", "Attempts settled as void."),
+		conflicts:     counter("settlements_differing_total", "Later settlements of an entry with another receipt than the first."),
 		snapshots:     counter("snapshots_total", "Snapshots taken."),
 		sync:          histogram("sync_seconds", "Time to make records durable."),
 		commit:        histogram("commit_seconds", "Time from a proposal to its replies."),
@@ -75,15 +78,15 @@ func (m *metrics) noteWrite(writes []*consensus.Write, took time.Duration) {
 	}
 }
 
-func (m *metrics) noteBatch(batch *entry.Batch, replies []*protocol.SubmitReply) {
-	m.position.Set(float64(batch.Last))
+func (m *metrics) noteBatch(batch *entry.PackedBatch, replies []*protocol.SubmitReply) {
+	m.position.Set(float64(batch.Header.Last))
 	for _, s := range batch.Settled {
-		if s.Verdict == entry.Void {
+		if s.Verdict() == entry.Void {
 			m.voids.Inc()
 		}
 	}
 	for _, reply := range replies {
-		for i := range reply.Admissions {
+		for i := 0; reply != nil && i < len(reply.Admissions); i++ {
 			if counter := m.admissions[reply.Admissions[i].Status]; counter != nil {
 				counter.Inc()
 			}

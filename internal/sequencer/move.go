@@ -25,6 +25,10 @@ func (s *sequencer) serveMoves() {
 			reply(nil, rpc.Errorf(rpc.Invalid, "there is no group %d", request.To))
 			return
 		}
+		if !request.Cancel && request.Page == nil && s.isClosed(request.To) {
+			reply(nil, rpc.Errorf(rpc.Invalid, "group %d is being removed", request.To))
+			return
+		}
 		if why := s.full(); why != "" && request.Page != nil { // a follower that drives the move may not know
 			reply(&protocol.MoveReply{Refusal: "the log is full: " + why}, nil)
 			return

@@ -11,6 +11,8 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
+	"weft.dev/weft/internal/sequencer/order"
 )
 
 const (
@@ -22,12 +24,12 @@ const (
 // A progress tells whether the log moves and saved transactions finish. Each stage of the pipeline leaves
 // its part where any goroutine can read it, so the answer comes even if that stage is the one that hangs.
 type progress struct {
-	appliedAt     atomic.Int64 // on the clock of uptime
-	writingSince  atomic.Int64 // 0 while the writer is idle
-	applyingSince atomic.Int64 // likewise for the applier
-	clockErrorMs  atomic.Int64 // as of the last record. A survey may be of one that was replayed at the start
-	unconfirmed   atomic.Pointer[string]
-	survey        atomic.Pointer[protocol.LogHealth]
+	appliedAt    atomic.Int64 // on the clock of uptime
+	loop, writer meter
+	position     atomic.Uint64 // the end of the log, as applied
+	clockErrorMs atomic.Int64  // as of the last record. A survey may be of one that was replayed at the start
+	unconfirmed  atomic.Pointer[string]
+	survey       atomic.Pointer[protocol.LogHealth]
 
 	// These are the applier's.
 	surveyedAt time.Duration
@@ -47,13 +49,13 @@ type cause struct {
 var causes = []cause{
 	{"followers", func(s *sequencer) string { return *s.progress.unconfirmed.Load() }},
 	{"disk", func(s *sequencer) string {
-		if since := time.Duration(s.progress.writingSince.Load()); since != 0 && uptime()-since > stuckAfter {
+		if since := time.Duration(s.progress.writer.since.Load()); since != 0 && uptime()-since > stuckAfter {
 			return fmt.Sprintf("a write to its disk has taken %v so far", (uptime() - since).Round(time.Second))
 		}
 		return ""
 	}},
 	{"applier", func(s *sequencer) string {
-		if len(s.applier.tasks) > 0 {
+		if len(s.applier.tasks) > 0 || s.applier.pipeline.workingSince() != 0 {
 			return "it can't apply what is committed, most likely because its relay's disk is behind"
 		}
 		return ""
@@ -82,7 +84,21 @@ func (s *sequencer) watchProgress() {
 			}
 		}
 	})
+	s.env.MeasureSpeed(s.ctx, func() entry.Position { return entry.Position(p.position.Load()) }, s.sampleSpeed)
+	s.env.MeasureLoop("raft", p.loop.busy)
 	s.measureProgress()
+}
+
+// sampleSpeed times the write and the applier's task that are under way. Followers have the same ones as the leader, so the times can be compared.
+func (s *sequencer) sampleSpeed() detector.Sample {
+	writingSince, applyingSince := s.progress.writer.since.Load(), s.applier.pipeline.workingSince()
+	sample := detector.Sample{HasWork: applyingSince != 0 || len(s.applier.tasks) > 0 || len(s.events) > 0}
+	for _, since := range [...]int64{writingSince, applyingSince} {
+		if since != 0 {
+			sample.Waited = max(sample.Waited, uptime()-time.Duration(since))
+		}
+	}
+	return sample
 }
 
 func (p *progress) still() time.Duration { return uptime() - time.Duration(p.appliedAt.Load()) }
@@ -113,14 +129,15 @@ func (s *sequencer) noteFollowers() {
 }
 
 // noteProgress follows each record that is applied.
-func (a *applier) noteProgress(proposal *protocol.Proposal) {
+func (a *applier) noteProgress(proposal *order.Record) {
 	p, head, now := &a.s.progress, a.machine.Head(), uptime()
 	p.appliedAt.Store(int64(now))
+	p.position.Store(uint64(head.Position))
 	p.clockErrorMs.Store(a.s.env.Wall(time.Now()).Milliseconds() - max(proposal.WallMs, int64(head.Time)*1000))
 	if int64(head.Time) > proposal.WallMs/1000 {
 		a.s.notes.change(func(n *notes) { n.StoodAt = head.Time })
 	}
-	for _, request := range proposal.Requests {
+	for request := range proposal.WellFormed {
 		p.heardIn[request.Gateway] = head.Block
 	}
 	if now-p.surveyedAt < surveyEvery && head.Rules == p.survey.Load().Rules {

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/order"
 )
 
@@ -65,7 +66,7 @@ func (s *sequencer) hearTestimony(ctx context.Context, t *protocol.Testimony) (*
 		}
 		return new(protocol.Ruling), nil
 	}
-	astray, err := s.examine(ctx, name, t.Proof)
+	astray, err := s.examine(ctx, name, t.Proof, relay.ByHash)
 	// The roster lets the caller in. That is safe once this log has been judged, or before this node has begun a term.
 	switch {
 	case !fromSequencer || t.Roster == nil:
@@ -112,7 +113,7 @@ func (s *sequencer) vet(caller string, p protocol.Proof) error {
 		}
 		s.proofs.examined[point] = false
 		go func() {
-			astray, err := s.examine(s.ctx, caller, p)
+			astray, err := s.examine(s.ctx, caller, p, relay.ByHash)
 			passed := astray == "" && err == nil && s.notes.read().Loss == nil
 			if !passed {
 				wait.For(s.ctx, spreadLossEvery)
@@ -132,14 +133,14 @@ func (s *sequencer) vetCaller(ctx context.Context) error {
 }
 
 // counterpart returns what the log has in the place of a proof. It fails if that is yet to be applied, or can't be found any more.
-func (s *sequencer) counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
+func (s *sequencer) counterpart(ctx context.Context, p protocol.Proof, rigor relay.Rigor) (protocol.Proof, error) {
 	if last := s.applier.chain.last.Load(); last == nil || p.Seq > last.Seq {
 		return protocol.Proof{}, rpc.Errorf(rpc.NotReady, "batch %d has not been applied", p.Seq)
 	}
 	if own, ok := s.applier.chain.at(p.Seq); ok {
 		return own, nil
 	}
-	return s.applier.relay.Counterpart(ctx, p)
+	return s.applier.relay.Counterpart(ctx, p, rigor)
 }
 
 // holds reports whether the log is known to have a batch.
@@ -147,13 +148,13 @@ func (s *sequencer) holds(ctx context.Context, p protocol.Proof) bool {
 	if !s.concerns(&p) {
 		return true
 	}
-	own, err := s.counterpart(ctx, p)
+	own, err := s.counterpart(ctx, p, relay.ByTenure)
 	return err == nil && own.Hash == p.Hash
 }
 
 // examine stops the log if it has lost the batch of a proof. If the witness is the one that
 // has left the true log, it says why. It fails if this node can't tell, because it does not lead, or with errNotCompared.
-func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proof) (astray string, _ error) {
+func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proof, rigor relay.Rigor) (astray string, _ error) {
 	if s.agrees(&p) {
 		return "", nil
 	}
@@ -163,7 +164,7 @@ func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proo
 	}
 	own := head.Proof()
 	if p.Seq <= head.Seq {
-		switch own, err = s.counterpart(ctx, p); {
+		switch own, err = s.counterpart(ctx, p, rigor); {
 		case rpc.CodeOf(err) == rpc.Pruned, err == nil && own.Hash == p.Hash:
 			return "", nil
 		case err != nil:

@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/feed"
 )
 
 // objectionLife is how long an objection counts. Its host repeats it much more often.
@@ -36,6 +35,14 @@ func (s *sequencer) serveQuarantines(turn chan struct{}) {
 		return float64(len(s.quarantined()))
 	})
 	s.env.OnHealth(func(health *protocol.HealthReply) { health.Quarantined = s.quarantined() })
+}
+
+// reportConflicts alerts the operator. It stops no node, since only hosts can tell which settlement is right.
+func (s *sequencer) reportConflicts(conflicts []feed.Conflict) {
+	if len(conflicts) > 0 {
+		s.metrics.conflicts.Add(float64(len(conflicts)))
+		s.env.Log.Error("a node's settlement differs from the entry's settlement in the log", "suspect", conflicts[0].Node, "position", conflicts[0].Position, "count", len(conflicts))
+	}
 }
 
 // quarantined returns the quarantines in force of the nodes on the roster.
@@ -84,11 +91,7 @@ func (s *sequencer) clear(ctx context.Context, request *protocol.ClearRequest) (
 
 // changeQuarantine puts in the roster what decide returns, if anything, and waits until that is in effect.
 func (s *sequencer) changeQuarantine(ctx context.Context, decide func(*view) *protocol.Quarantine) error {
-	before, err := onLoop(ctx, s, func() (*consensus.Status, error) { return new(s.status), nil })
-	if err != nil {
-		return err
-	}
-	now, err := s.look(ctx)
+	now, err := s.lookToChange(ctx)
 	if err != nil {
 		return err
 	}
@@ -97,25 +100,8 @@ func (s *sequencer) changeQuarantine(ctx context.Context, decide func(*view) *pr
 		return nil
 	}
 	now.roster.Quarantines = now.roster.Quarantines.With(*decided)
-	_, changed := s.env.Roster()
-	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
-		if s.status.Term != before.Term || s.status.Members != before.Members {
-			return nil, consensus.ErrChanging // the roster may no longer be the one that was read
-		}
-		return nil, s.proposeRoster(pb.ConfChangeUpdateNode, 0, &now.roster)
-	})
-	if err != nil {
-		return err
-	}
-	select {
-	case <-changed:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if roster, _ := s.env.Roster(); roster.Quarantines.Of(decided.Node) != *decided {
-		return consensus.ErrChanging // another leader's change won
-	}
-	return nil
+	deed := map[bool]string{false: "begin", true: "end"}[decided.Cleared] + " the quarantine of " + decided.Node
+	return s.commit(ctx, now, changeTo(now.roster), rpc.DescribeCaller(ctx), deed)
 }
 
 // judge notes an objection against a node on the roster. It returns why that node must be stopped, or nothing.

@@ -11,7 +11,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -63,7 +62,7 @@ func ReadRemains(ctx context.Context, env *node.Env) (r *Remains, err error) {
 		if !isCommitted && d.head().Rules > compat.Version1 {
 			exportTeams()
 		}
-		_, batch, _, err := d.derive(consensus.Record{Data: e.Data}, nil)
+		batch, err := d.batchOf(e.Data)
 		if err != nil {
 			return nil, fmt.Errorf("record %d of the Raft log: %w", e.GetIndex(), err)
 		}

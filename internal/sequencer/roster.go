@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/certs"
@@ -80,11 +81,11 @@ func (s *sequencer) checkTrust(t *protocol.Trust) error {
 }
 
 func (s *sequencer) serveOperator() {
-	turn := make(chan struct{}, 1)
-	protocol.ChangeNodes.Handle(s.env.Server, inTurn(turn, s.changeNodes))
-	protocol.Upgrade.Handle(s.env.Server, inTurn(turn, s.upgrade))
+	protocol.ChangeNodes.Handle(s.env.Server, inTurn(s.turn, s.changeNodes))
+	protocol.Upgrade.Handle(s.env.Server, inTurn(s.turn, s.upgrade))
 	protocol.GiveUp.Handle(s.env.Server, s.giveUp)
-	s.serveQuarantines(turn)
+	s.serveQuarantines(s.turn)
+	s.serveFleet()
 }
 
 // inTurn runs a handler while no other of those that share the turn does.
@@ -104,8 +105,11 @@ func inTurn[Request, Reply any](turn chan struct{}, handle func(context.Context,
 
 // A view is the ordered state at a moment when this node led.
 type view struct {
-	roster protocol.Roster
-	head   protocol.Head
+	roster    protocol.Roster
+	head      protocol.Head
+	placement *placement.Map
+	moves     []protocol.MoveState
+	status    *consensus.Status // from before the look; set only by lookToChange
 }
 
 func (s *sequencer) look(ctx context.Context) (*view, error) {
@@ -116,10 +120,51 @@ func (s *sequencer) look(ctx context.Context) (*view, error) {
 				return
 			}
 			r, _ := s.env.Roster()
-			r.Retired = s.applier.roster.Retired
-			done(&view{r, m.Head()}, nil)
+			r.Retired, r.Fleet = s.applier.roster.Retired, s.applier.roster.Fleet
+			done(&view{roster: r, head: m.Head(), placement: m.Placement(), moves: m.Moves(new(protocol.MovesRequest)).Moves}, nil)
 		})
 	})
+}
+
+// lookToChange is look, for a view that commit will be given.
+func (s *sequencer) lookToChange(ctx context.Context) (*view, error) {
+	before, err := onLoop(ctx, s, func() (*consensus.Status, error) { return new(s.status), nil })
+	if err != nil {
+		return nil, err
+	}
+	now, err := s.look(ctx)
+	if err == nil {
+		now.status = before
+	}
+	return now, err
+}
+
+// commit makes a change that was planned on a view, unless the roster may have changed since. It returns nil once the change is in effect.
+// The caller holds the turn.
+func (s *sequencer) commit(ctx context.Context, planned *view, c *change, by string, deeds ...string) (err error) {
+	ended := s.audit(by, deeds...)
+	defer func() { ended(err) }()
+	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
+		if s.status.Term != planned.status.Term || s.status.Members != planned.status.Members {
+			return nil, consensus.ErrChanging // what was checked no longer holds
+		}
+		if c.id == s.raft.ID {
+			s.raft.Resign() // the next leader removes this one
+			return nil, errNotLeader
+		}
+		return nil, s.proposeRoster(c.kind, c.id, &c.roster)
+	})
+	// In one term the next change of Raft's configuration can only be this one, and a look sees all that is committed.
+	for now := planned; err == nil; now, err = s.lookToChange(ctx) {
+		if now.status.Term != planned.status.Term {
+			return consensus.ErrChanging // another leader's change may have won
+		}
+		if now.status.Members != planned.status.Members {
+			return nil
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return err
 }
 
 // onLoop runs f on the loop and waits for it.
@@ -128,11 +173,7 @@ func onLoop[T any](ctx context.Context, s *sequencer, f func() (*T, error)) (*T,
 }
 
 func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeRequest) (*protocol.Roster, error) {
-	before, err := onLoop(ctx, s, func() (*consensus.Status, error) { return new(s.status), nil })
-	if err != nil {
-		return nil, err
-	}
-	now, err := s.look(ctx)
+	now, err := s.lookToChange(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -153,31 +194,12 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 		if overtaken && c.leaving.Archive && request.Keeper != "" { // which may have gone to another machine, under its own name
 			return nil, rpc.Errorf(rpc.Outdated, "the list of nodes has changed since %s was found to keep the old state of %s", request.Keeper, c.leaving.Name)
 		}
-		err = s.checkLeaving(*c.leaving, now.head, before.Members.Voters, request)
+		err = s.checkLeaving(*c.leaving, now.head, now.status.Members.Voters, request)
 	}
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
-	_, changed := s.env.Roster()
-	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
-		if s.status.Term != before.Term || s.status.Members != before.Members {
-			return nil, consensus.ErrChanging // what was checked no longer holds
-		}
-		if c.id == s.raft.ID {
-			s.raft.Resign() // the next leader removes this one
-			return nil, errNotLeader
-		}
-		return nil, s.proposeRoster(c.kind, c.id, &c.roster)
-	})
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-changed:
-		return s.changeNodes(ctx, request) // which finds it in effect, unless another leader's won
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return &c.roster, s.commit(ctx, now, c, rpc.DescribeCaller(ctx), describeNodeChange(request)...)
 }
 
 // checkKnown compares the caller's list, if any, with the leader's. That is its own file's until the log has a newer,
@@ -219,6 +241,11 @@ type change struct {
 	id      uint64
 }
 
+// changeTo returns a change that leaves the sequencers as they are.
+func changeTo(roster protocol.Roster) *change {
+	return &change{roster: roster, kind: pb.ConfChangeUpdateNode}
+}
+
 // planRevocation returns nil if the certificates before that with the serial number are revoked already.
 func planRevocation(old protocol.Roster, serial uint64) (*change, error) {
 	if serial <= old.OldestOperator {
@@ -227,14 +254,14 @@ func planRevocation(old protocol.Roster, serial uint64) (*change, error) {
 	if !certs.MayRevoke(serial, old.Log, old.OldestOperator) {
 		return nil, errors.New("this certificate was not made for this log, so it can revoke no other")
 	}
-	c := &change{roster: old, kind: pb.ConfChangeUpdateNode}
+	c := changeTo(old)
 	c.roster.OldestOperator = serial
 	return c, nil
 }
 
 // plan returns nil if the request is in effect already.
 func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeRequest) (*change, error) {
-	c := &change{roster: old, kind: pb.ConfChangeUpdateNode}
+	c := changeTo(old)
 	nodes := slices.Clone(old.Nodes)
 	added := slices.DeleteFunc(slices.Clone(request.Add), func(n cluster.Node) bool { return slices.Contains(nodes, n) })
 	if i := rezoned(nodes, added); i >= 0 && request.Remove == "" {
@@ -252,6 +279,9 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 		return nil, nil
 	}
 	for _, n := range added {
+		if err := checkGroupNumber(n, &old); err != nil {
+			return nil, err
+		}
 		switch {
 		case slices.Contains(c.roster.Retired, n.Name) && n.Role == cluster.Sequencer:
 			return nil, fmt.Errorf("%s has been a node's name, and two sequencers of one name could vote twice: choose another", n.Name)
@@ -266,13 +296,13 @@ func plan(file *cluster.File, old protocol.Roster, request *protocol.ChangeReque
 		}
 	}
 	next := *file
-	next.Nodes = append(nodes, added...)
+	next.Nodes, next.RemovedGroups = append(nodes, added...), old.RemovedGroups
 	c.roster.Version, c.roster.Nodes = old.Version+1, next.Nodes
 	if n := c.leaving; n != nil && n.Role == cluster.Gateway && next.WithRole(cluster.Gateway) == nil {
 		return nil, fmt.Errorf("%s is the last gateway: add another first", n.Name)
 	}
 	if n := c.leaving; n != nil && n.Role == cluster.Host && !slices.ContainsFunc(next.WithRole(cluster.Host), func(h cluster.Node) bool { return h.Group == n.Group }) {
-		return nil, fmt.Errorf("%s is the last host of group %d", n.Name, n.Group)
+		return nil, fmt.Errorf("%s is the last host of group %d: see \"weft group remove\"", n.Name, n.Group)
 	}
 	if err := next.Validate(); err != nil {
 		return nil, fmt.Errorf("after that change, %w", err)

@@ -6,7 +6,8 @@
 //	          │ ▲
 //	          │ └─▶ writer (package raftlog)
 //	          ▼
-//	       applier (package order) ─▶ replies, the embedded relay ─▶ snapshotter
+//	       applier: decode ─▶ rules (package order) ─▶ the embedded relay, the feed, replies
+//	                            └─▶ snapshotter
 //
 // The loop owns the consensus.Node and the open calls; the applier owns the order.Machine.
 package sequencer
@@ -54,6 +55,8 @@ type sequencer struct {
 	writes  chan []*consensus.Write
 	leads   atomic.Bool // for the operator
 
+	turn     chan struct{} // held by whoever changes the roster
+	machines machines
 	progress progress
 	notes    notebook
 	proofs   proofs
@@ -89,6 +92,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s := &sequencer{
 		env: env, log: log, table: table, metrics: newMetrics(env),
 		inbox:  inbox{filled: make(chan struct{}, 1)},
+		turn:   make(chan struct{}, 1),
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
 	}
@@ -103,7 +107,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.witness.open(env)
 	defer s.witness.memo.Close()
 	s.raft, err = consensus.New(consensus.Config{
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin, ZoneOf: s.zoneOf,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
 	}, stored)
 	if err != nil {
@@ -132,10 +136,12 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveOperator()
 	s.serveTime()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.watchMachines, s.heal, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
 		workers.Go(work)
 	}
-	workers.Go(func() error { return table.Merge(ctx) })
+	for _, work := range []func(context.Context) error{s.applier.pipeline.runRules, s.applier.pipeline.runPublisher, table.Merge} {
+		workers.Go(func() error { return work(ctx) })
+	}
 	workers.Go(func() error { s.lag.Watch(ctx, env, embedded.Has); return nil })
 	workers.Go(func() error { env.SeekRoster(ctx, s.learnInSurvey); return nil })
 	return workers.Wait()
@@ -163,15 +169,17 @@ func (s *sequencer) loop() error {
 			s.resign()
 			return nil
 		}
+		s.progress.loop.begin()
 		for range len(s.events) {
 			(<-s.events)()
 		}
 		s.flush()
-		if s.lead != nil && s.lead.open {
+		if s.lead != nil && s.lead.open && !s.raft.IsResigning() {
 			alarm.Reset(s.propose(time.Now()))
 			s.confirm(time.Now())
 			s.flush()
 		}
+		s.progress.loop.end()
 	}
 }
 
@@ -230,6 +238,7 @@ func (s *sequencer) followStatus() {
 	}
 	if s.lead != nil && (!leading || status.Term != s.status.Term) {
 		s.stepDown()
+		s.applier.relay.SetLeading(false)
 	}
 	if status.Leader != s.status.Leader || status.Term != s.status.Term {
 		s.gap = nil
@@ -239,6 +248,7 @@ func (s *sequencer) followStatus() {
 	}
 	if s.status = status; s.lead == nil && leading {
 		s.stepUp()
+		s.applier.relay.SetLeading(true)
 	}
 }
 
@@ -259,7 +269,7 @@ func (s *sequencer) report() {
 		for _, id := range s.status.Unheard {
 			names = append(names, s.nameOf(id))
 		}
-		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", names))
+		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold: start them or, if they are gone for good, see \"weft node give-up\"", names))
 	case s.status.Members.Index == 0 && s.status.Leader == 0 && s.standstill.waitsFor != "":
 		s.env.SetNotReady(s.standstill.waitsFor)
 	case s.status.Owed > 0 && s.status.Leader == 0:
@@ -282,11 +292,11 @@ func (s *sequencer) write() error {
 				writes = append(writes, <-s.writes...)
 			}
 			start := time.Now()
-			s.progress.writingSince.Store(int64(uptime()))
+			s.progress.writer.begin()
 			if err := s.log.Write(writes); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
 			}
-			s.progress.writingSince.Store(0)
+			s.progress.writer.end()
 			s.metrics.noteWrite(writes, time.Since(start))
 			s.post(func() {
 				for _, w := range writes {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"strings"
@@ -85,6 +86,13 @@ func attempt(n int) *entry.Attempt {
 	binary.BigEndian.PutUint64(a.Hash[:], uint64(n+1))
 	binary.BigEndian.PutUint64(a.Sender[:], uint64(n+1))
 	return a
+}
+
+// incompressible returns bytes that are as large in a record as they are in a request.
+func incompressible(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
 }
 
 func (g *group) try(within time.Duration) error {

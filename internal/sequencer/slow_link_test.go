@@ -44,7 +44,7 @@ func TestALargeRecordIsSavedOverSlowLinks(t *testing.T) {
 	c.StartAll(cluster.Sequencer, Run)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	request := &protocol.SubmitRequest{Gateway: "gateway-0", Settled: []entry.Settlement{{Inputs: make([]byte, 1<<20)}}}
+	request := &protocol.SubmitRequest{Gateway: "gateway-0", Settled: []entry.Settlement{{Inputs: incompressible(1 << 20)}}}
 	if _, _, err := peers.AskLeader(ctx, c.Dial("gateway-0"), protocol.Submit, request); err != nil {
 		t.Errorf("a record that takes a second on each link: %v", err)
 	}

@@ -24,7 +24,7 @@ func TestNothingIsPutOnceTheContextHasEnded(t *testing.T) {
 func TestTheApplierSkipsNoRecord(t *testing.T) {
 	a := new(applier)
 	apply := func(index uint64) error {
-		return a.do(task{record: consensus.Record{LogEnd: protocol.LogEnd{Term: 1, Index: index}}})
+		return a.do(t.Context(), task{record: consensus.Record{LogEnd: protocol.LogEnd{Term: 1, Index: index}}})
 	}
 	if err := apply(1); err != nil {
 		t.Fatal(err)

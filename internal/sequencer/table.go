@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/internal/sequencer/table"
 )
@@ -25,6 +26,9 @@ func openDisk(ctx context.Context, env *node.Env) (*raftlog.Log, *table.Table, c
 	t, err := table.Open(env.FS, env.FS.PathJoin(env.Dir, tableFolder))
 	if err != nil {
 		return nil, nil, consensus.Stored{}, err
+	}
+	if env.Cluster.Import != "" {
+		t.Base = order.ImportedTable(env.Genesis())
 	}
 	log, stored, err := raftlog.OpenChecked(env.FS, env.FS.PathJoin(env.Dir, raftFolder), env.Log, func(s *pb.Snapshot) error {
 		env.SetNotReady("reading the table of nonces")

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/order"
 )
@@ -32,21 +33,26 @@ func (s *sequencer) serveTeams() {
 	protocol.ReportRefusals.HandleInline(s.env.Server, func(_ context.Context, report *protocol.RefusalReport, reply func(*protocol.None, error)) {
 		s.submit(&protocol.SubmitRequest{Refusals: report}, func(_ *protocol.SubmitReply, err error) { reply(&protocol.None{}, err) })
 	})
-	serveRead(s, protocol.Credited, (*order.Machine).Credited)
-	protocol.ReportCredits.HandleInline(s.env.Server, func(_ context.Context, report *protocol.CreditReport, reply func(*protocol.None, error)) {
-		s.submit(&protocol.SubmitRequest{Credits: report}, func(_ *protocol.SubmitReply, err error) { reply(&protocol.None{}, err) })
-	})
+	protocol.Credited.HandleInline(s.env.Server, s.peekCredited)
+	protocol.ReportCredits.Handle(s.env.Server, s.reportCredits)
+	protocol.ForwardCredits.Handle(s.env.Server, s.submitCredits)
 	s.env.OnScrape(s.collectTeams)
 }
 
-func (s *sequencer) changeTeam(_ context.Context, change *protocol.TeamChange, reply func(*protocol.TeamChanged, error)) {
+func (s *sequencer) changeTeam(ctx context.Context, change *protocol.TeamChange, reply func(*protocol.TeamChanged, error)) {
+	if !s.inbox.isOpen() {
+		reply(nil, errNotLeader)
+		return
+	}
+	ended := s.audit(rpc.DescribeCaller(ctx), describeTeamChange(change))
 	s.submit(&protocol.SubmitRequest{Team: change}, func(applied *protocol.SubmitReply, err error) {
-		switch {
-		case err != nil:
+		if err == nil && applied.Team.Refusal != "" {
+			err = rpc.Errorf(rpc.Invalid, "%s", applied.Team.Refusal)
+		}
+		if err != nil {
+			go ended(err) // the log must not wait for a line to be written
 			reply(nil, err)
-		case applied.Team.Refusal != "":
-			reply(nil, rpc.Errorf(rpc.Invalid, "%s", applied.Team.Refusal))
-		default:
+		} else {
 			reply(applied.Team, nil)
 		}
 	})
@@ -94,4 +100,28 @@ func (s *sequencer) collectTeams(metrics chan<- prometheus.Metric) {
 		}
 		metrics <- prometheus.MustNewConstMetric(teamStateQuota, prometheus.GaugeValue, quota, t.Name)
 	}
+}
+
+func (s *sequencer) peekCredited(_ context.Context, request *protocol.CreditedRequest, reply func(*protocol.CreditedReply, error)) {
+	if s.feed.IsEmpty() { // it may still be replaying records of version 1, whose machine answers no reads
+		reply(nil, rpc.Errorf(rpc.NotReady, "%s has yet to apply the log", s.env.Self.Name))
+	} else if err := s.peek(func(m *order.Machine, _ error) { reply(m.Credited(request), nil) }); err != nil {
+		reply(nil, err)
+	}
+}
+
+func (s *sequencer) reportCredits(ctx context.Context, report *protocol.CreditReport) (*protocol.None, error) {
+	reply, err := s.submitCredits(ctx, report)
+	if rpc.CodeOf(err) == rpc.NotLeader {
+		ctx, cancel := context.WithTimeout(ctx, protocol.StandbyCreditsEvery) // the host then turns to another sequencer
+		defer cancel()
+		reply, _, err = peers.AskLeader(ctx, s.env.Network, protocol.ForwardCredits, report)
+	}
+	return reply, err
+}
+
+func (s *sequencer) submitCredits(ctx context.Context, report *protocol.CreditReport) (*protocol.None, error) {
+	return rpc.Wait(ctx, func(done func(*protocol.None, error)) {
+		s.submit(&protocol.SubmitRequest{Credits: report}, func(_ *protocol.SubmitReply, err error) { done(&protocol.None{}, err) })
+	})
 }

@@ -14,11 +14,10 @@ import (
 	"io"
 	"maps"
 	"math"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/core"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -34,8 +33,11 @@ type Config struct {
 	Sockets int // to each endpoint
 	// Sync uses eth_sendRawTransactionSync even on a node that is not Weft, and so times the receipt itself. The difference was not measured.
 	// It is off because not every node has the method. Turn it on to compare waits with one that has. The journal has no entry on it.
-	Sync      bool
-	FunderKey string // in hex; empty for the last dev account
+	Sync bool
+	// BlockReceipts fetches another node's receipts a block at a time, after the load. A check of go-ethereum's large blocks is then several
+	// times quicker. It is off because anvil is much slower that way. Turn it on for go-ethereum. See journal/checking-sixty-million.md.
+	BlockReceipts bool
+	FunderKey     string // in hex; empty for the last dev account
 
 	AfterSetup func(context.Context) error // if set, it runs between the setup and the load
 
@@ -51,7 +53,9 @@ type Config struct {
 	ResendAfter time.Duration
 	// GiveUpPast, if not zero, ends the load early once its p99 is sure to be longer. What was sent is still checked.
 	GiveUpPast time.Duration
-	Generators Generators
+	// LastRatePast, if not zero, leaves out the further rates once a load's median wait has been longer.
+	LastRatePast time.Duration
+	Generators   Generators
 
 	Subscribers Subscribers
 
@@ -66,7 +70,8 @@ type Config struct {
 	// Release is done with the network before the replay, which ran at 20,000 to 71,000 tx/s, so that machines can be given back that much sooner.
 	// It is off because the run then ends without weft verify. Use it on rented machines. See journal/load-generator.md.
 	Release     bool
-	StateChecks int // at most about this many values are read back
+	MeasureR    bool // which takes a few seconds
+	StateChecks int  // at most about this many values are read back
 
 	Nodes    []cluster.Node // whose metrics to report
 	Progress io.Writer
@@ -77,13 +82,21 @@ type Config struct {
 func Defaults() Config {
 	return Config{
 		Load:    workload.Config{Workload: "steady", Rate: 1000, Duration: 10 * time.Second, Senders: 100_000, Contracts: 1000, OldSlots: 1_000_000},
-		Sockets: 4, Patience: time.Minute, StateChecks: 100_000, Progress: io.Discard,
+		Sockets: 4, Patience: time.Minute, StateChecks: 100_000, MeasureR: true, Progress: io.Discard,
 		Subscribers: Subscribers{Matching: 0.1, PerSocket: 10},
 	}
 }
 
 // leastSleep lets what is due at a high rate leave in a few writes. The waits include it.
 const leastSleep = 300 * time.Microsecond
+
+// sleepFor returns how long to sleep for something that is due in so long.
+func sleepFor(early time.Duration) time.Duration {
+	if early <= 0 {
+		return 0
+	}
+	return max(early, leastSleep)
+}
 
 // mostAtOnce bounds the transactions that a generator which is behind hands to its courier together.
 const mostAtOnce = 256
@@ -94,31 +107,55 @@ type bench struct {
 	oracle   *verify.Oracle
 	guesser  *workload.Guesser
 	found    verify.Mismatches
-	position uint64 // the last of the setup
+	position uint64  // the last before the present load
+	coming   sampler // some of the loads' transactions, if the state is to be read before they are replayed
 }
 
 func (b *bench) sayf(format string, args ...any) { fmt.Fprintf(b.Progress, format+"\n", args...) }
 
+// validate says what is wrong with a configuration that is to be run at these rates, if anything.
+func (c *Config) validate(rates []float64) error {
+	s := c.Subscribers
+	hasEvent := c.Split != "" || len(c.Events) > 0 || c.Load.Attack.Kind != "" || c.Watch.Host != "" || !c.StartAt.IsZero()
+	switch {
+	case len(rates) == 0 || slices.Min(rates) <= 0:
+		return errors.New("rates must be above zero")
+	case len(rates) > 1 && (hasEvent || c.Load.ThenFor > 0 || c.CheckLive):
+		return errors.New("several rates do not go with a split, an event, a watch, a time to start, a second phase or a live check")
+	case s.Count < 0 || s.Count > 0 && (s.Matching < 0 || s.Matching > 1 || s.PerSocket < 1):
+		return errors.New("subscribers need a count that is not negative, a matching share from 0 to 1, and at least one to a socket")
+	case c.ResendAfter != 0 && c.ResendAfter < time.Millisecond:
+		return errors.New("the time after which to resend must be at least a millisecond")
+	case c.Window > 0 && c.Load.ThenFor > 0:
+		return errors.New("a closed loop ignores the schedule, so its rate can't change")
+	case c.Release && c.Split != "" && c.Split != SplitPoolOnly:
+		return errors.New("a split by group asks the network during the replay, so it cannot be released")
+	case c.Generators.Count > 1 && (c.Split != "" || c.CheckLive || c.Window > 0):
+		return errors.New("a split, a live check and a closed loop each need the whole load in one generator")
+	}
+	return nil
+}
+
 // Run sets a load up, offers it and checks it. Mismatches are in the report, and are no error.
 // If the load ran but the check could not finish, there is both a report and an error.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	if err := config.Load.Check(); err != nil {
+	reports, err := RunRates(ctx, config, config.Load.Rate)
+	if len(reports) == 0 {
 		return nil, err
 	}
-	if s := config.Subscribers; s.Count < 0 || s.Count > 0 && (s.Matching < 0 || s.Matching > 1 || s.PerSocket < 1) {
-		return nil, errors.New("subscribers need a count that is not negative, a matching share from 0 to 1, and at least one to a socket")
+	return reports[0], err
+}
+
+// RunRates is like Run, but follows one setup with a load at each rate, and checks them all at the end. Each load begins when the
+// one before has all its answers. If that does not happen, the further rates are left out.
+// Every report has the Mismatches of the whole run, since a wrong value in the final state may come from any of its loads.
+func RunRates(ctx context.Context, config Config, rates ...float64) ([]*Report, error) {
+	if err := config.validate(rates); err != nil {
+		return nil, err
 	}
-	if config.ResendAfter != 0 && config.ResendAfter < time.Millisecond {
-		return nil, errors.New("the time after which to resend must be at least a millisecond")
-	}
-	if config.Window > 0 && config.Load.ThenFor > 0 {
-		return nil, errors.New("a closed loop ignores the schedule, so its rate can't change")
-	}
-	if config.Release && config.Split != "" && config.Split != SplitPoolOnly {
-		return nil, errors.New("a split by group asks the network during the replay, so it cannot be released")
-	}
-	if config.Generators.Count > 1 && (config.Split != "" || config.CheckLive || config.Window > 0) {
-		return nil, errors.New("a split, a live check and a closed loop each need the whole load in one generator")
+	config.Load.Rate = rates[0]
+	if err := config.Load.Check(); err != nil {
+		return nil, err
 	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
@@ -137,7 +174,14 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	others, err := b.recruit(ctx, plan.Config, false) // they get ready during the setup
+	if err != nil {
+		return nil, err
+	}
 	b.sayf("setting up %s with seed %d: %d contracts, %d senders", plan.Workload, plan.Seed, plan.Contracts, plan.Senders)
+	if plan.Held != nil {
+		b.oracle.SetOpeningSlots(plan.Held.Slot)
+	}
 	b.guesser = plan.Guesser(b.oracle)
 	for _, stage := range plan.Setup {
 		if err := b.deploy(ctx, stage); err != nil {
@@ -150,54 +194,96 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 
-	report := &Report{Load: plan.Config, Window: b.Window, ResendAfter: b.ResendAfter}
 	var by *split
 	if b.Split != "" {
 		if by, err = b.chooseSplit(ctx, plan); err != nil {
 			return nil, err
 		}
-		report.Split = &Split{By: b.Split, Group: by.group}
 		b.sayf("splitting by %s: group %d", b.Split, by.group)
 	}
 	trace := b.oracle.StartTrace()
-	replay, err := b.load(ctx, plan, by, report)
-	if err != nil {
-		return nil, err
+	loads, failure := b.loadEach(ctx, plan, rates, others, by)
+	if len(loads) == 0 {
+		return nil, failure
 	}
-	if b.Loaded != nil {
-		early := *report
-		early.Split = nil
-		early.measure(replay.courier.records, b.Events)
-		b.Loaded(&early)
+	if failure == nil {
+		failure = b.check(ctx, plan, loads)
+	} else { // the state may have transactions of which nothing is known
+		failure = errors.Join(failure, b.replayWhole(ctx, plan, loads))
 	}
-	if err = b.check(ctx, replay, report); err == nil && report.Checked.Receipts > 0 {
-		var failure error
-		if report.Yardstick, failure = trace.Measure(); failure != nil {
-			b.sayf("R could not be measured: %v", failure)
+	var yardstick *verify.Yardstick
+	if b.MeasureR && failure == nil && loads[0].report.Checked.Receipts > 0 {
+		if yardstick, err = trace.Measure(); err != nil {
+			b.sayf("R could not be measured: %v", err)
 		}
 	}
-	report.measure(replay.courier.records, b.Events)
-	report.Mismatches = b.found
-	if report.Watched != nil {
-		report.Mismatches.Add(report.Watched.Mismatches)
-		err = errors.Join(err, report.Watched.Err())
+	var reports []*Report
+	for _, l := range loads {
+		report := l.report
+		if failure == nil {
+			report.Parts = waitsByPart(l.courier.records, plan.Workload)
+		}
+		if by != nil {
+			report.Split = &Split{By: b.Split, Group: by.group}
+		}
+		report.measure(l.courier.records, b.Events)
+		report.Yardstick, report.Mismatches = yardstick, b.found
+		if report.Watched != nil {
+			report.Mismatches.Add(report.Watched.Mismatches)
+			failure = errors.Join(failure, report.Watched.Err())
+		}
+		reports = append(reports, report)
 	}
-	return report, err
+	return reports, failure
 }
 
-// load offers the load and waits for its answers. It returns the replay, which has yet to finish.
-func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report *Report) (*replay, error) {
+// offered is a load that has ended. Its replay has yet to finish, and its report has nothing that follows from the records.
+type offered struct {
+	*replay
+	report *Report
+}
+
+// loadEach offers a load at each rate. The others have been recruited for the first. With an error it returns the loads before it.
+func (b *bench) loadEach(ctx context.Context, plan *workload.Plan, rates []float64, joined others, by *split) (loads []offered, err error) {
+	stream, load := plan.Stream(), plan.Config
+	for i, rate := range rates {
+		b.Load.Rate, load.Rate = rate, rate
+		if i > 0 {
+			stream.Continue(rate)
+			if joined, err = b.recruit(ctx, load, true); err != nil {
+				return loads, err
+			}
+		}
+		report := &Report{Load: load, Window: b.Window, ResendAfter: b.ResendAfter, CallRate: b.Calls}
+		r, err := b.load(ctx, plan, stream.Next, joined, by, report)
+		if err != nil {
+			return loads, err
+		}
+		loads, b.position = append(loads, offered{r, report}), r.courier.position
+
+		early := *report
+		early.measure(r.courier.records, b.Events)
+		if b.Loaded != nil {
+			b.Loaded(&early)
+		}
+		overloaded := b.LastRatePast > 0 && early.Waits.P50 > millis(b.LastRatePast)
+		if i+1 < len(rates) && (overloaded || !r.courier.deliveredAll()) {
+			b.sayf("the network did not keep up, so the further rates are left out")
+			break
+		}
+	}
+	return loads, nil
+}
+
+// load offers one load and waits for its answers. It returns the replay, which has yet to finish.
+func (b *bench) load(ctx context.Context, plan *workload.Plan, next draw, others others, by *split, report *Report) (_ *replay, err error) {
 	signing, cancel := context.WithCancel(ctx)
 	defer cancel()
-	others, err := b.recruit(ctx, plan.Config)
-	if err != nil {
-		return nil, err
-	}
-	next, coming := plan.Stream().Next, new(sampler)
 	if b.Release {
-		next = coming.from(next, float64(b.StateChecks)/2/b.expected())
+		next = b.coming.from(next, float64(b.StateChecks)/2/b.expected())
 	}
 	ahead := b.signAhead(signing, share{0, b.Generators.Count}.of(next))
+	calls := newReads(plan, b.Calls/float64(max(b.Generators.Count, 1)))
 	ahead.awaitFull(ctx)
 	if err := others.awaitReady(); err != nil {
 		return nil, err
@@ -221,7 +307,7 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	}
 	defer func() { report.Watched = watching() }()
 
-	start, err := others.start(b.StartAt)
+	start, err := others.start(b.StartAt, b.position)
 	if err != nil {
 		return nil, err
 	}
@@ -235,12 +321,10 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	report.StartUnix = float64(c.start.UnixMilli()) / 1000
 	b.sayf("the load starts at %.3f", report.StartUnix)
 
-	r := b.newReplay(c, drawAhead(ctx, plan.Stream().Next))
-	r.split = by
-	if b.Calls > 0 {
-		r.reads = &reads{plan: plan, courier: c}
-	}
+	r := b.newReplay(c, nil)
+	r.split, r.reads = by, calls
 	if b.CheckLive {
+		r.next = drawAhead(ctx, plan.Stream().Next)
 		tasks.Go(func() error { return r.follow(ctx) })
 	}
 	for _, e := range b.Events {
@@ -261,11 +345,12 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	if err := cmp.Or(tasks.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	if err := others.collect(c, report); err != nil {
+	meter.stop(ctx)
+	if err := others.collect(c, r.reads, report); err != nil {
 		return nil, err
 	}
-	r.coming, report.GaveUp = coming.shuffled(), c.gaveUp.Load()
-	meter.report(ctx, max(len(c.records), 1), max(c.sent, 1), report)
+	report.GaveUp = c.gaveUp.Load()
+	meter.report(max(len(c.records), 1), max(c.sent, 1), report)
 	if listening != nil {
 		report.Heard = listening.check(ctx, c, b.Patience, &b.found)
 	}
@@ -275,8 +360,8 @@ func (b *bench) load(ctx context.Context, plan *workload.Plan, by *split, report
 	c.mu.Unlock()
 	if r.reads != nil {
 		waits, failure := r.reads.waits()
-		if report.Calls = &waits; failure != nil {
-			report.Errors["eth_call: "+failure.Error()] = waits.Failed
+		if report.Calls = &waits; failure != "" {
+			report.Errors["eth_call: "+failure] = waits.Failed
 		}
 	}
 	return r, nil
@@ -302,20 +387,17 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 	var readers errgroup.Group
 	if calls != nil {
 		readers.Go(func() error {
-			calls.run(b.Calls)
-			calls.await(b.Patience)
+			calls.run(c)
+			calls.await(c.ctx, b.Patience)
 			return nil
 		})
 	}
-	var (
-		lag sample
-		due []*flight
-	)
+	var due []*flight
 	sendDue := func() {
 		c.send(due...)
 		now := time.Since(c.start)
 		for _, f := range due {
-			lag.add(uint32((now - f.at).Microseconds()), false)
+			c.lag.add(uint32((now - f.at).Microseconds()), false)
 		}
 		due = due[:0]
 	}
@@ -329,11 +411,7 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 			}
 			f.at = time.Since(c.start)
 		}
-		early := f.at - time.Since(c.start)
-		if early > 0 {
-			early = max(early, leastSleep)
-		}
-		if !wait.For(c.ctx, early) || f.index >= cap(c.records) || c.gaveUp.Load() {
+		if !wait.For(c.ctx, sleepFor(f.at-time.Since(c.start))) || f.index >= cap(c.records) || c.gaveUp.Load() {
 			break
 		}
 		due = append(due, f)
@@ -341,7 +419,7 @@ func (b *bench) offer(c *courier, ahead *signed, calls *reads) Waits {
 	sendDue()
 	c.awaitFewer(1, b.Patience)
 	readers.Wait()
-	return lag.summary()
+	return c.lag.summary()
 }
 
 // showProgress prints a line each second until the courier stops, and has it give up if need be.
@@ -360,64 +438,4 @@ func (b *bench) showProgress(c *courier, checked *atomic.Int64) {
 			c.gaveUp.Store(late+c.overdue(b.GiveUpPast) > b.most()/100)
 		}
 	}
-}
-
-func (b *bench) check(ctx context.Context, r *replay, report *Report) (err error) {
-	c, checked := r.courier, &report.Checked
-	live := int(r.checked.Load())
-	b.sayf("checking the last %d of %d transactions", len(c.records)-live, len(c.records))
-	// Digests come first: a host gives one only when it has run everything up to the position,
-	// so afterwards a transaction without a receipt is known to have no place before it.
-	if b.node.weft {
-		if checked.Digests, checked.NoDigest, err = verify.CheckDigests(ctx, b.node, c.position, &b.found); err != nil {
-			return err
-		}
-	}
-	if err := c.settle(ctx); err != nil {
-		return err
-	}
-	var state *verify.Sample
-	if b.Release {
-		if state, err = b.readState(ctx, r, r.coming, false); err != nil {
-			return err
-		}
-		b.sayf("the network is no longer needed")
-	}
-
-	began := time.Now()
-	replaying, done := context.WithCancel(ctx)
-	var progress sync.WaitGroup
-	progress.Go(func() {
-		for wait.For(replaying, 10*time.Second) {
-			b.sayf("%d checked", r.checked.Load())
-		}
-	})
-	err = r.finish(ctx)
-	done()
-	if progress.Wait(); err != nil {
-		return err
-	}
-	checked.Receipts, checked.Live, checked.RanTwice = int(r.checked.Load()), live, r.repeated
-	checked.ReplayRate = float64(checked.Receipts-live) / time.Since(began).Seconds()
-	if r.reads != nil {
-		r.reads.compare(&b.found)
-	}
-	if state == nil {
-		if state, err = b.readState(ctx, r, nil, time.Since(began) > time.Minute); err != nil {
-			return err
-		}
-	}
-	checked.Values, checked.OfValues = b.oracle.Compare(state, &b.found), b.oracle.Values()
-	return nil
-}
-
-func (b *bench) readState(ctx context.Context, r *replay, coming []core.Message, late bool) (*verify.Sample, error) {
-	// Nobody else uses this load's accounts, so the latest state will do where the last position may be
-	// gone: after a long replay, or on a node that keeps no past.
-	check := verify.StateCheck{At: b.node.stateAt(r.courier.position), Limit: b.StateChecks, SkipBalances: b.Load.PaysForGas()}
-	if !b.node.weft || late && len(r.courier.flying) == 0 {
-		check.At = "latest"
-	}
-	state := b.oracle.Sample(check, coming, r.block)
-	return state, state.Read(ctx, b.node)
 }

@@ -73,6 +73,18 @@ func TestAReleasedNodeIsAskedNothingMoreAndItsLieIsFound(t *testing.T) {
 	}
 }
 
+func TestReceiptsAreCheckedEvenIfTheNodeThenAnswersNothing(t *testing.T) {
+	t.Parallel()
+	node := &fake{down: true, onReceipt: func(r *fakeReceipt) { r.GasUsed++ }}
+	r, err := Run(t.Context(), node.start(t, true))
+	if err == nil || r == nil {
+		t.Fatalf("got %v, %v; want both a report and an error", r, err)
+	}
+	if r.Waits.Count == 0 || r.Mismatches.Count != r.Waits.Count {
+		t.Errorf("%d of %d wrong receipts were found", r.Mismatches.Count, r.Waits.Count)
+	}
+}
+
 func TestOnePlantedWrongValueIsFound(t *testing.T) {
 	// Each lie reports whether it found something to change, and is told only once.
 	receipt := func(lie func(*fakeReceipt) bool) *fake {
@@ -198,7 +210,7 @@ func TestStolenTimeIsCountedOnceForEachMachine(t *testing.T) {
 	}
 	before := []probe.Metrics{at(100, 50), at(100, 50), at(900, 0), at(0, 0), at(100, 1), nil}
 	after := []probe.Metrics{at(200, 51), at(200, 51), at(1100, 60), at(100, 2), nil, at(100, 90)}
-	want := "5, with 40 cores; stolen CPU time 2.0% on the median one, 30.0% on the worst (b)"
+	want := "5, with 40 cores; stolen CPU time 2.0% on the median one, and at worst 30.0% on b, 2.0% on c, 1.0% on a"
 	if got := measureMachines(nodes, before, after).String(); got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -56,12 +57,17 @@ func (c *courier) takeByHash(hash common.Hash) *flight {
 
 // settle stops the courier and fetches the receipts that it lacks. A transaction that was never
 // confirmed may have run all the same: it stays a failure, but the replay needs it.
-func (c *courier) settle(ctx context.Context) error {
+func (c *courier) settle(ctx context.Context) (err error) {
 	c.mu.Lock()
 	c.stop()
 	missing := slices.AppendSeq(c.owed, maps.Values(c.flying))
 	c.mu.Unlock()
 
+	if c.blockReceipts {
+		if missing, err = c.fetchByBlock(ctx, missing); err != nil {
+			return err
+		}
+	}
 	fetches, fetchCtx := errgroup.WithContext(ctx)
 	fetches.SetLimit(64)
 	for _, f := range missing {
@@ -82,6 +88,37 @@ func (c *courier) settle(ctx context.Context) error {
 		return err
 	}
 	return c.dateReceipts(ctx)
+}
+
+// fetchByBlock gets the receipts of the flights that a block has listed, and returns the other flights.
+func (c *courier) fetchByBlock(ctx context.Context, flights []*flight) (others []*flight, err error) {
+	var (
+		block    uint64
+		receipts []json.RawMessage // of that block
+	)
+	slices.SortFunc(flights, func(a, b *flight) int { return cmp.Compare(c.records[a.index].Position, c.records[b.index].Position) })
+	for _, f := range flights {
+		r := &c.records[f.index]
+		if !r.confirmed {
+			others = append(others, f)
+			continue
+		}
+		if block != r.Position>>indexBits {
+			block = r.Position >> indexBits
+			if err := c.CallContext(ctx, &receipts, "eth_getBlockReceipts", hexutil.Uint64(block)); err != nil {
+				return nil, fmt.Errorf("fetching the receipts of block %d: %w", block, err)
+			}
+		}
+		index := int(r.Position - block<<indexBits)
+		if index >= len(receipts) {
+			return nil, fmt.Errorf("block %d lists %v, but has no receipt of it", block, f.hash)
+		}
+		if r.Answer, err = ParseReceipt(receipts[index], f.hash); err != nil {
+			return nil, err
+		}
+		r.hasReceipt = true
+	}
+	return others, nil
 }
 
 // dateReceipts gives a time to the receipts that came without one.

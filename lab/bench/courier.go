@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -75,6 +76,7 @@ type courier struct {
 	audience   *audience // nil if there are no subscribers
 	resendRate int       // see Config
 	timeouts   timeouts
+	lag        sample      // how late each was sent. It is never reallocated, which would stall the sending.
 	gaveUp     atomic.Bool // nothing more is to be sent: see Config.GiveUpPast
 
 	mu       sync.Mutex
@@ -100,7 +102,7 @@ func newCourier(ctx context.Context, e *endpoint, capacity int, start time.Time,
 	c := &courier{
 		endpoint: e, moved: make(chan struct{}, 1), records: make([]record, 0, capacity),
 		flying: map[int]*flight{}, byHash: map[common.Hash]*flight{}, reasons: map[string]int{},
-		timeouts: timeouts{after: resendAfter}, backoffs: backoffs{bySweep: map[int][]*flight{}},
+		lag: sample{micros: make([]uint32, 0, capacity)}, timeouts: timeouts{after: resendAfter}, backoffs: backoffs{bySweep: map[int][]*flight{}},
 	}
 	c.start = time.Now().Add(max(time.Until(start), 0)) // on the monotonic clock
 	c.ctx, c.stop = context.WithCancel(ctx)
@@ -261,6 +263,13 @@ func (c *courier) confirm(f *flight, answer Answer, hasReceipt bool, logs ...*ty
 	case c.moved <- struct{}{}:
 	default:
 	}
+}
+
+// deliveredAll reports whether a courier that has stopped has had the whole load confirmed, so that no sender's nonces have a gap.
+func (c *courier) deliveredAll() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.gaveUp.Load() && !slices.ContainsFunc(c.records, func(r record) bool { return !r.confirmed })
 }
 
 // overdue counts the workload's transactions in flight that have waited longer than a limit.

@@ -26,6 +26,8 @@ type endpoint struct {
 	gasPrice *big.Int
 	weft     bool // it has groups and positions
 	sync     bool // wait in eth_sendRawTransactionSync, instead of watching blocks
+
+	blockReceipts bool // see Config
 }
 
 // dial connects for as long as the context lasts.
@@ -39,7 +41,7 @@ func dial(ctx context.Context, config *Config) (*endpoint, error) {
 		return nil, fmt.Errorf("eth_chainId: %w", err)
 	}
 	e := &endpoint{
-		Client: client, chainID: uint64(chainID), gasPrice: config.Load.GasPrice,
+		Client: client, chainID: uint64(chainID), gasPrice: config.Load.GasPrice, blockReceipts: config.BlockReceipts,
 		signer: types.NewEIP155Signer(new(big.Int).SetUint64(uint64(chainID))),
 	}
 	_, err = e.groupOf(ctx, common.Address{})

@@ -29,6 +29,7 @@ type fake struct {
 	receipts map[common.Hash]*fakeReceipt
 	conns    []net.Conn
 
+	down       bool // it gives no digests
 	released   bool
 	askedSince int
 
@@ -200,10 +201,13 @@ func (f *fake) Call(call struct {
 	})
 }
 
-func (f *fake) Digests(hexutil.Uint64) (hosts []map[string]any) {
+func (f *fake) Digests(hexutil.Uint64) (hosts []map[string]any, err error) {
+	if f.down {
+		return nil, groupDown(0)
+	}
 	for i := range 12 {
 		digest := f.value("digest", func() []byte { return []byte{byte(i / 3)} })
 		hosts = append(hosts, map[string]any{"name": fmt.Sprint("host-", i), "group": i / 3, "digest": digest})
 	}
-	return hosts
+	return hosts, nil
 }

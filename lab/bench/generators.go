@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
@@ -23,7 +24,7 @@ import (
 
 // Generators spreads one load over several machines.
 //
-// Each generator draws the whole load, and signs, sends and times the transactions of its share of the senders.
+// Each generator draws the whole load, and signs, sends and times the transactions of its share of the senders. Each makes an equal share of the calls.
 // The first one sets the load up, says when to start, collects the others' records and checks them all.
 // Every wait is measured on one machine's clock, so the clocks need not agree.
 type Generators struct {
@@ -40,12 +41,20 @@ type (
 		ResendRate  int
 		ResendAfter time.Duration
 		GiveUpPast  time.Duration
+		Calls       float64 // this generator's
+		Continues   bool    // the last load, at another rate
 	}
 	readiness struct{ Error string }
-	signal    struct{ StartIn time.Duration }
-	// A delivery has some of the records. The last has none, and the totals.
+	signal    struct {
+		StartIn  time.Duration
+		Position uint64 // the last before the load
+	}
+	// A delivery has some of the records or some of the calls. The last has neither, and the totals.
 	delivery struct {
 		Records      []sharedRecord
+		Calls        []read
+		CallFailure  string
+		Stolen       float64
 		Lag          Waits
 		Resends      int
 		LongestSweep time.Duration
@@ -100,17 +109,22 @@ func newLink(ctx context.Context, conn net.Conn) *link {
 // others are the generators that have joined the first.
 type others []*link
 
+// each does something with all of them at once.
 func (o others) each(do func(*link) error) error {
+	var all errgroup.Group
 	for _, l := range o {
-		if err := do(l); err != nil {
-			return fmt.Errorf("%s: %w", l.name, err)
-		}
+		all.Go(func() error {
+			if err := do(l); err != nil {
+				return fmt.Errorf("%s: %w", l.name, err)
+			}
+			return nil
+		})
 	}
-	return nil
+	return all.Wait()
 }
 
 // recruit waits for the other generators, and gives each its share to prepare.
-func (b *bench) recruit(ctx context.Context, load workload.Config) (joined others, err error) {
+func (b *bench) recruit(ctx context.Context, load workload.Config, continues bool) (joined others, err error) {
 	g := b.Generators
 	if g.Count < 2 {
 		return nil, nil
@@ -125,7 +139,8 @@ func (b *bench) recruit(ctx context.Context, load workload.Config) (joined other
 			return nil, fmt.Errorf("only %d of %d generators have come: %w", i, g.Count, err)
 		}
 		joined = append(joined, newLink(ctx, conn))
-		if err := joined[i-1].Encode(assignment{load, share{i, g.Count}, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast}); err != nil {
+		a := assignment{load, share{i, g.Count}, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast, b.Calls / float64(g.Count), continues}
+		if err := joined[i-1].Encode(a); err != nil {
 			return nil, err
 		}
 	}
@@ -143,37 +158,40 @@ func (o others) awaitReady() error {
 }
 
 // start tells the others to start at a time, or as soon as they all can, and returns when that is.
-func (o others) start(at time.Time) (time.Time, error) {
+func (o others) start(at time.Time, position uint64) (time.Time, error) {
 	if len(o) > 0 && time.Until(at) < startNotice {
 		at = time.Now().Add(startNotice)
 	}
-	return at, o.each(func(l *link) error { return l.Encode(signal{time.Until(at)}) })
+	return at, o.each(func(l *link) error { return l.Encode(signal{time.Until(at), position}) })
 }
 
-// collect adds the others' records to those of a courier that has stopped.
-func (o others) collect(c *courier, report *Report) error {
+// collect adds the others' records and calls to those of a courier that has stopped.
+func (o others) collect(c *courier, calls *reads, report *Report) error {
+	if calls != nil && len(o) > 0 {
+		defer calls.sort()
+	}
 	return o.each(func(l *link) error {
 		for {
 			var d delivery
 			if err := l.Decode(&d); err != nil {
 				return err
 			}
-			if err := c.absorb(&d); err != nil {
+			if calls != nil {
+				calls.absorb(d.Calls, d.CallFailure)
+			}
+			if err := c.absorb(&d, report); err != nil || len(d.Records)+len(d.Calls) == 0 {
 				return err
-			}
-			if d.Lag.P99 > report.Lag.P99 {
-				report.Lag = d.Lag
-			}
-			if len(d.Records) == 0 {
-				return nil
 			}
 		}
 	})
 }
 
-func (c *courier) absorb(d *delivery) error {
+func (c *courier) absorb(d *delivery, report *Report) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if report.Own.Stolen = max(report.Own.Stolen, d.Stolen); d.Lag.P99 > report.Lag.P99 {
+		report.Lag = d.Lag
+	}
 	for _, r := range d.Records {
 		index := int(r.Index)
 		if index < 0 || index >= cap(c.records) || r.Previous >= r.Index {
@@ -201,8 +219,16 @@ func (c *courier) absorb(d *delivery) error {
 	return nil
 }
 
-// deliver sends the records of a courier that has stopped to the first generator.
-func (c *courier) deliver(to *link, lag Waits) error {
+// deliver sends the calls, if any, and the records of a courier that has stopped to the first generator. It completes the last delivery.
+func (c *courier) deliver(to *link, calls *reads, last delivery) error {
+	if calls != nil {
+		last.CallFailure = calls.failure
+		for some := range slices.Chunk(calls.calls, recordsAtOnce) {
+			if err := to.Encode(delivery{Calls: some}); err != nil {
+				return err
+			}
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	hashes := map[int]*common.Hash{}
@@ -223,15 +249,16 @@ func (c *courier) deliver(to *link, lag Waits) error {
 			records = records[:0]
 		}
 	}
-	return to.Encode(delivery{Lag: lag, Resends: c.resends, LongestSweep: c.longestSweep, Reasons: c.reasons, GaveUp: c.gaveUp.Load()})
+	last.Resends, last.LongestSweep, last.Reasons, last.GaveUp = c.resends, c.longestSweep, c.reasons, c.gaveUp.Load()
+	return to.Encode(last)
 }
 
 // Join sends a share of each load that the first generator, at addr, sets up, until that one ends.
 // Of the configuration it uses only what says how to reach the network, the bytecode's cache and Progress.
 func Join(ctx context.Context, addr string, config Config) (failure error) {
 	deadline := time.Now().Add(joinPatience)
+	b := &joiner{bench: bench{Config: config}}
 	for runs := 0; ctx.Err() == nil; {
-		b := &bench{Config: config}
 		switch assigned, err := b.joinOnce(ctx, addr); {
 		case assigned:
 			if runs++; err != nil {
@@ -249,7 +276,14 @@ func Join(ctx context.Context, addr string, config Config) (failure error) {
 	return ctx.Err()
 }
 
-func (b *bench) joinOnce(ctx context.Context, addr string) (assigned bool, err error) {
+// A joiner is a generator other than the first. It keeps what it drew last, since the next load may continue that.
+type joiner struct {
+	bench
+	plan   *workload.Plan
+	stream *workload.Stream
+}
+
+func (b *joiner) joinOnce(ctx context.Context, addr string) (assigned bool, err error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -264,10 +298,11 @@ func (b *bench) joinOnce(ctx context.Context, addr string) (assigned bool, err e
 	a.Load.Cache = b.Load.Cache
 	b.Load, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast = a.Load, a.Patience, a.ResendRate, a.ResendAfter, a.GiveUpPast
 	b.sayf("generator %d of %d for %s with seed %d", a.Share.Index+1, a.Share.Of, a.Load.Workload, a.Load.Seed)
-	ahead, err := b.prepareShare(ctx, a.Share)
+	ahead, err := b.prepareShare(ctx, a)
 	if err != nil {
 		return true, errors.Join(err, first.Encode(readiness{err.Error()}))
 	}
+	calls := newReads(b.plan, a.Calls)
 	var s signal
 	if err := cmp.Or(first.Encode(readiness{}), first.Decode(&s)); err != nil {
 		return true, fmt.Errorf("the first generator has gone: %w", err)
@@ -280,25 +315,34 @@ func (b *bench) joinOnce(ctx context.Context, addr string) (assigned bool, err e
 	if err != nil {
 		return true, err
 	}
+	c.position = s.Position
 	var progress sync.WaitGroup
 	progress.Go(func() { b.showProgress(c, new(atomic.Int64)) })
-	lag := b.offer(c, ahead, nil)
+	stolenSince := timeStolen()
+	lag := b.offer(c, ahead, calls)
 	c.stop()
 	if progress.Wait(); ctx.Err() != nil { // part of a share must not pass for all of it
 		return true, fmt.Errorf("this generator was stopped, or the first has gone: %w", ctx.Err())
 	}
-	return true, c.deliver(first, lag)
+	return true, c.deliver(first, calls, delivery{Lag: lag, Stolen: stolenSince()})
 }
 
-func (b *bench) prepareShare(ctx context.Context, s share) (*signed, error) {
-	plan, err := workload.NewPlan(b.Load)
-	if err != nil {
-		return nil, err
+func (b *joiner) prepareShare(ctx context.Context, a assignment) (_ *signed, err error) {
+	switch {
+	case !a.Continues:
+		if b.plan, err = workload.NewPlan(b.Load); err != nil {
+			return nil, err
+		}
+		b.stream, b.plan.Setup = b.plan.Stream(), nil
+	case b.plan == nil:
+		return nil, errors.New("it has joined in the middle of a series of rates")
+	default:
+		b.stream.Continue(a.Load.Rate)
 	}
 	if b.node, err = dial(ctx, &b.Config); err != nil {
 		return nil, err
 	}
-	ahead := b.signAhead(ctx, s.of(plan.Stream().Next))
+	ahead := b.signAhead(ctx, a.Share.of(b.stream.Next))
 	ahead.awaitFull(ctx)
 	return ahead, nil
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -54,6 +55,65 @@ func TestEveryGeneratorsReceiptsAreChecked(t *testing.T) {
 	defer withOthers(t.Context(), t, &config, io.Discard, io.Discard)()
 	if r := run(t, config); r.Mismatches.Count != r.Waits.Count {
 		t.Errorf("%d of %d wrong receipts were found", r.Mismatches.Count, r.Waits.Count)
+	}
+}
+
+func TestEachRateAfterOneSetupIsReportedAndCheckedByItself(t *testing.T) {
+	t.Parallel()
+	node, loads := new(fake), 0
+	node.onReceipt = func(r *fakeReceipt) {
+		if loads == 1 {
+			r.GasUsed++
+		}
+	}
+	config := node.start(t, true)
+	config.Release = true
+	config.Loaded = func(*Report) {
+		node.mu.Lock()
+		defer node.mu.Unlock()
+		loads++
+	}
+	defer withOthers(t.Context(), t, &config, io.Discard)()
+	rates := []float64{300, 1500, 700}
+	reports, err := RunRates(t.Context(), config, rates...)
+	if err != nil || len(reports) != len(rates) {
+		t.Fatalf("%d reports, %v", len(reports), err)
+	}
+	for i, r := range reports {
+		due := rates[i] * config.Load.Duration.Seconds() // the seed is fixed, and so is the count
+		if r.Load.Rate != rates[i] || math.Abs(float64(r.Waits.Count)-due) > due/3 || r.Waits.Failed > 0 || r.Checked.Receipts != r.Waits.Count {
+			t.Errorf("at %v tx/s: %s", rates[i], r.Summary())
+		}
+		if wrong := reports[1].Waits.Count; r.Mismatches.Count != wrong {
+			t.Errorf("%d receipts were wrong, and %d mismatches were found: %v", wrong, r.Mismatches.Count, r.Mismatches.First)
+		}
+	}
+}
+
+func TestNoRateFollowsOneThatOverloadedTheNetwork(t *testing.T) {
+	t.Parallel()
+	config := new(fake).start(t, true)
+	config.LastRatePast = time.Microsecond
+	reports, err := RunRates(t.Context(), config, 1000, 2000)
+	if err != nil || len(reports) != 1 {
+		t.Fatalf("%d reports, %v", len(reports), err)
+	}
+	wantClean(t, reports[0], 0)
+}
+
+func TestEveryGeneratorsCallsAreChecked(t *testing.T) {
+	t.Parallel()
+	answered := 0
+	config := (&fake{onValue: func(method string, value []byte) {
+		if method == "call" {
+			answered++
+			value[0] ^= byte(answered % 2)
+		}
+	}}).start(t, true)
+	config.Load.Workload, config.Load.Duration, config.Calls = "mint", time.Second/2, 180 // the fake's past is its present
+	defer withOthers(t.Context(), t, &config, io.Discard, io.Discard)()
+	if r := run(t, config); r.Calls.Count != 90 || r.Checked.Calls != 90 || r.Mismatches.Count != 45 {
+		t.Errorf("of %d calls, %d were checked and %d found wrong; want 90, 90 and 45", r.Calls.Count, r.Checked.Calls, r.Mismatches.Count)
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/prometheus/procfs"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/lab/probe"
@@ -50,6 +53,28 @@ func (m Machines) String() string {
 	if len(m.Stolen) == 0 {
 		return text
 	}
-	median, worst := m.Stolen[len(m.Stolen)/2], m.Stolen[len(m.Stolen)-1]
-	return fmt.Sprintf("%s; stolen CPU time %.1f%% on the median one, %.1f%% on the worst (%s)", text, 100*median.Share, 100*worst.Share, worst.Machine)
+	const named = 5
+	var worst []string
+	for _, s := range slices.Backward(m.Stolen[max(len(m.Stolen)-named, 0):]) {
+		worst = append(worst, fmt.Sprintf("%.1f%% on %s", 100*s.Share, s.Machine))
+	}
+	return fmt.Sprintf("%s; stolen CPU time %.1f%% on the median one, and at worst %s", text, 100*m.Stolen[len(m.Stolen)/2].Share, strings.Join(worst, ", "))
+}
+
+// timeStolen returns a function that tells what share of this machine's CPU time has been stolen since. Only Linux tells; elsewhere that is zero.
+func timeStolen() (since func() float64) {
+	read := func() (stolen, all float64) {
+		proc, err := procfs.NewDefaultFS()
+		if err != nil {
+			return 0, 0
+		}
+		stat, _ := proc.Stat()
+		cpu := stat.CPUTotal
+		return cpu.Steal, cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	}
+	stolenBefore, allBefore := read()
+	return func() float64 {
+		stolen, all := read()
+		return (stolen - stolenBefore) / cmp.Or(all-allBefore, 1)
+	}
 }

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/core"
-
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
@@ -24,9 +22,8 @@ const stepsPerRound = 8192
 type replay struct {
 	*bench
 	courier *courier
-	reads   *reads         // nil if there are none
-	split   *split         // nil if there is none
-	coming  []core.Message // some of its transactions, if the state is to be read before they are replayed
+	reads   *reads // nil if there are none
+	split   *split // nil if there is none
 
 	next     draw
 	drawn    map[int]*workload.Drawn // and not yet replayed
@@ -40,6 +37,7 @@ type replay struct {
 	pipeline *verify.Pipeline
 	inRound  int
 	checked  atomic.Int64
+	wrong    atomic.Int64 // of those
 	repeated int
 }
 
@@ -115,6 +113,7 @@ func (r *replay) advance(ctx context.Context, records []record, through uint64, 
 		r.looks = r.courier.looks
 		r.courier.mu.Unlock()
 	}
+	r.queue = slices.Grow(r.queue, len(records)-r.admitted)
 	for ; r.admitted < len(records); r.admitted++ {
 		if record := &records[r.admitted]; record.hasReceipt {
 			r.queue = append(r.queue, queued{record.Position, r.admitted})
@@ -162,10 +161,10 @@ func (r *replay) peek(index int) *workload.Drawn {
 }
 
 func (r *replay) addReadsBefore(position uint64) {
-	for n, ok := r.reads.nextBefore(position); ok; n, ok = r.reads.nextBefore(position) {
-		tx := r.reads.plan.Read(n)
+	for n, tx := r.reads.nextBefore(position); tx != nil; n, tx = r.reads.nextBefore(position) {
+		r.inRound++
 		r.pipeline.Add(verify.Step{
-			Message: tx.Message(), Block: r.block, Call: true, Guesses: r.guesser.Before(&tx, false, r.block.Time),
+			Message: tx.Message(), Block: r.block, Call: true, Guesses: r.guesser.Before(tx, false, r.block.Time),
 			Done: func(result *verify.Result) { r.reads.expect(n, result.Output) },
 		})
 	}
@@ -189,6 +188,9 @@ func (r *replay) compare(d *workload.Drawn, want *verify.Result, got *record) {
 	r.checked.Add(1)
 	if want.RanTwice {
 		r.repeated++
+	}
+	if want.Err != nil || want.Receipt != got.Receipt {
+		r.wrong.Add(1)
 	}
 	r.split.classify(&got.touching, want.Touched)
 	switch {

@@ -23,9 +23,10 @@ const resendLagLimit Millis = 500
 type Report struct {
 	Load      workload.Config `json:"load"`
 	StartUnix float64         `json:"startUnix"`
-	// These two are as in Config.
+	// These three are as in Config.
 	Window      int           `json:"window,omitempty"`
 	ResendAfter time.Duration `json:"resendAfterNs,omitempty"`
+	CallRate    float64       `json:"callRate,omitempty"`
 
 	Rate         float64 `json:"rate"` // transactions that did not fail, a second, until the last of them
 	GasPerSecond float64 `json:"gasPerSecond"`
@@ -38,6 +39,8 @@ type Report struct {
 	// These two are for a load whose rate changes. The Recovery is from its first phase.
 	Phases   []Phase   `json:"phases,omitempty"`
 	Recovery *Recovery `json:"recovery,omitempty"`
+
+	Parts map[string]Waits `json:"parts,omitempty"` // see waitsByPart
 
 	PerTx     PerTx             `json:"perTx"`
 	Yardstick *verify.Yardstick `json:"yardstick,omitempty"`
@@ -95,14 +98,17 @@ type Second struct {
 
 // Checked counts what was compared with the replay.
 type Checked struct {
-	Receipts   int      `json:"receipts"`
-	Live       int      `json:"live"`       // of those, during the load
-	ReplayRate float64  `json:"replayRate"` // of the rest, a second
-	RanTwice   int      `json:"ranTwice"`   // the replay's first try had a wrong input
-	Values     int      `json:"values"`
-	OfValues   int      `json:"ofValues"`
-	Digests    int      `json:"digests"`
-	NoDigest   []string `json:"noDigest,omitempty"`
+	Receipts   int     `json:"receipts"`
+	Live       int     `json:"live"`       // of those, during the load
+	ReplayRate float64 `json:"replayRate"` // of the rest, a second
+	RanTwice   int     `json:"ranTwice"`   // the replay's first try had a wrong input
+	MemoryMiB  float64 `json:"memoryMiB"`  // the most that bench has had by the end of the replay
+	Calls      int     `json:"calls,omitempty"`
+	// The rest are only in the report of a run's last rate.
+	Values   int      `json:"values"`
+	OfValues int      `json:"ofValues"`
+	Digests  int      `json:"digests"`
+	NoDigest []string `json:"noDigest,omitempty"`
 }
 
 // measure fills in everything that follows from the records.
@@ -202,8 +208,10 @@ func (r *Report) PrintLoad(w io.Writer) {
 	r.printTimeline(w)
 	r.printUsage(w)
 	line := labelled(w)
+	line("offered", "%s at %.0f tx/s for %v, with seed %d", r.Load.Workload, r.Load.Rate, r.Load.Duration, r.Load.Seed)
 	line("load", "%d transactions, %d reverted, %.0f Mgas/s, at most %v ms between receipts", r.Waits.Count, r.Reverted, r.GasPerSecond/1e6, r.LongestGap)
 	line("waits", "%.0f tx/s, %v; p99 in the worst second %v ms", r.Rate, r.Waits, r.WorstP99)
+	line("seconds", "%s", r.describeSeconds())
 	for i, phase := range r.Phases {
 		line(fmt.Sprint("phase ", i+1), "%v", phase)
 	}
@@ -222,8 +230,8 @@ func (r *Report) PrintLoad(w io.Writer) {
 			line("warning", "%d subscriptions were closed, one with: %s", h.Closed, h.WhyClosed)
 		}
 	}
-	line("generator", "sent late by p50 %v ms, p99 %v ms, max %v ms; %d resends; CPU %.0f µs/tx, %.0f MiB",
-		r.Lag.P50, r.Lag.P99, r.Lag.Max, r.Resends, r.Own.CPUMicrosPerTx, r.Own.MemoryMiB)
+	line("generator", "sent late by p50 %v ms, p99 %v ms, max %v ms; %d resends; CPU %.0f µs/tx, %.0f MiB, %.1f%% stolen",
+		r.Lag.P50, r.Lag.P99, r.Lag.Max, r.Resends, r.Own.CPUMicrosPerTx, r.Own.MemoryMiB, 100*r.Own.Stolen)
 	if r.GaveUp {
 		line("warning", "the load was ended early, because too many waits were long")
 	}
@@ -241,6 +249,23 @@ func (r *Report) PrintLoad(w io.Writer) {
 	}
 }
 
+// describeSeconds sums up the seconds in which transactions were due.
+func (r *Report) describeSeconds() string {
+	var loaded, held, worst int
+	for n, t := range r.Timeline {
+		if t.Waits.Count == 0 {
+			continue
+		}
+		if loaded++; t.Waits.P99 <= millis(HoldLimit) {
+			held++
+		}
+		if t.Waits.P99 > r.Timeline[worst].Waits.P99 {
+			worst = n
+		}
+	}
+	return fmt.Sprintf("%d of %d had a p99 within %d ms; the worst was second %d, with %v ms", held, loaded, HoldLimit.Milliseconds(), worst, r.WorstP99)
+}
+
 // PrintCheck writes the rest, but for the Summary.
 func (r *Report) PrintCheck(w io.Writer) {
 	line := labelled(w)
@@ -255,13 +280,16 @@ func (r *Report) PrintCheck(w io.Writer) {
 			line(name, "%v", s.Parts[name])
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.Parts)) {
+		line("part", "%s, %d: p50 %v ms, p99 %v ms", name, r.Parts[name].Count, r.Parts[name].P50, r.Parts[name].P99)
+	}
 	for _, e := range r.Events {
 		line("event", "%v", e)
 		line("recovery", "%v", e.Recovery)
 	}
 	c := r.Checked
-	line("checked", "%d receipts, %d of %d values, %d hosts' digests", c.Receipts, c.Values, c.OfValues, c.Digests)
-	line("replay", "%d during the load, the rest at %.0f tx/s; %d ran twice", c.Live, c.ReplayRate, c.RanTwice)
+	line("checked", "%d receipts, %d calls, %d of %d values, %d hosts' digests", c.Receipts, c.Calls, c.Values, c.OfValues, c.Digests)
+	line("replay", "%d during the load, the rest at %.0f tx/s; %d ran twice; %.0f MiB", c.Live, c.ReplayRate, c.RanTwice, c.MemoryMiB)
 	if y := r.Yardstick; y != nil {
 		line("R", "go-ethereum runs the first %d at %.0f tx/s on one core, and this run kept %.0f%% of that; the critical path is %.1f%% of their gas",
 			y.Transactions, y.Rate, 100*r.Rate/y.Rate, 100*y.CriticalPath)

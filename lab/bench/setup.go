@@ -41,6 +41,8 @@ func (b *bench) plan(ctx context.Context) (*workload.Plan, error) {
 			return nil, fmt.Errorf("eth_getTransactionCount: %w", err)
 		} else if nonce == 0 {
 			break
+		} else if load.Holders > 0 {
+			return nil, fmt.Errorf("this network has run seed %d already, and no other seed has its holders", load.Seed)
 		}
 		b.sayf("this network has run seed %d already; trying the next", load.Seed)
 	}
@@ -128,7 +130,7 @@ func drawFrom(stage []workload.Tx) draw {
 		if next == len(stage) {
 			return nil
 		}
-		d := &workload.Drawn{Tx: stage[next], Index: next, Previous: -1}
+		d := &workload.Drawn{Tx: stage[next], Index: next, Previous: -1, Setup: true}
 		if previous, ok := last[d.From]; ok {
 			d.Previous = previous
 		}

@@ -28,7 +28,7 @@ type signed struct {
 }
 
 func (b *bench) signAhead(ctx context.Context, next draw) *signed {
-	s := &signed{make(chan chan []*flight, batchesAhead), make(chan struct{})}
+	s, node := &signed{make(chan chan []*flight, batchesAhead), make(chan struct{})}, b.node
 	go func() {
 		var signers errgroup.Group
 		signers.SetLimit(min(runtime.GOMAXPROCS(0), maxSigners))
@@ -42,7 +42,7 @@ func (b *bench) signAhead(ctx context.Context, next draw) *signed {
 			}
 			done := make(chan []*flight, 1)
 			signers.Go(func() error {
-				done <- b.node.sign(batch)
+				done <- node.sign(batch)
 				return nil
 			})
 			select {

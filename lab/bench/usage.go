@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,6 +28,7 @@ type Usage struct {
 	CPUMicrosPerTx   float64 `json:"cpuMicrosPerTx"`
 	SentBytesPerTx   float64 `json:"sentBytesPerTx"`     // to other nodes
 	MostSentPerTx    float64 `json:"mostSentBytesPerTx"` // by one node: among sequencers, the leader
+	WrittenPerTx     float64 `json:"writtenBytesPerTx"`  // to disks
 	BusiestCores     float64 `json:"busiestCores"`
 	LargestMemoryMiB float64 `json:"largestMemoryMiB"`
 	// MemoryMiB is the largest node's in each of equal parts of the load.
@@ -33,6 +36,8 @@ type Usage struct {
 	// Connections are those from other nodes, at the end.
 	MeanConnections float64 `json:"meanConnections"`
 	MostConnections float64 `json:"mostConnections"`
+	// Loops has each serial loop's share of busy time, on the node where that is highest.
+	Loops map[string]float64 `json:"loops,omitempty"`
 	// Counters has the growth of each of Weft's counters, summed over nodes and labels.
 	Counters map[string]float64 `json:"counters"`
 }
@@ -70,6 +75,8 @@ func (p PerTx) String() string {
 type Own struct {
 	CPUMicrosPerTx float64 `json:"cpuMicrosPerTx"`
 	MemoryMiB      float64 `json:"memoryMiB"` // at most
+	// Stolen is the share of CPU time that the hypervisor took from the worst of the generators' machines.
+	Stolen float64 `json:"stolen"`
 }
 
 const (
@@ -77,17 +84,20 @@ const (
 	maxMemorySamples, leastSampleGap, samplesPerSecond = 10, 5 * time.Second, 40
 )
 
-// meter measures the nodes, and this process, from its making until report.
+// meter measures the nodes, and this process, from its making until stop.
 type meter struct {
-	nodes  []cluster.Node
-	before []probe.Metrics
-	began  time.Time
-	ownCPU time.Duration
-	memory [][]float64 // by sample and node
+	nodes         []cluster.Node
+	before, after []probe.Metrics
+	began         time.Time
+	elapsed       time.Duration
+	ownCPU        time.Duration // until the start, and once it has stopped, since the start
+	stolenSince   func() float64
+	stolen        float64
+	memory        [][]float64 // by sample and node
 }
 
 func newMeter(ctx context.Context, nodes []cluster.Node) *meter {
-	m := &meter{nodes: nodes, before: scrapeAll(ctx, nodes), began: time.Now()}
+	m := &meter{nodes: nodes, before: scrapeAll(ctx, nodes), began: time.Now(), stolenSince: timeStolen()}
 	m.ownCPU, _ = ownUsage()
 	return m
 }
@@ -132,14 +142,20 @@ func scrapeAll(ctx context.Context, nodes []cluster.Node) []probe.Metrics {
 	return all
 }
 
-func (m *meter) report(ctx context.Context, txs, ownTxs int, r *Report) {
-	cpu, memory := ownUsage()
-	r.Own = Own{float64((cpu - m.ownCPU).Microseconds()) / float64(ownTxs), memory}
-	elapsed, before, after := time.Since(m.began), m.before, scrapeAll(ctx, m.nodes)
+func (m *meter) stop(ctx context.Context) {
+	cpu, _ := ownUsage()
+	m.ownCPU, m.stolen, m.elapsed = cpu-m.ownCPU, m.stolenSince(), time.Since(m.began)
+	m.after = scrapeAll(ctx, m.nodes)
+}
+
+func (m *meter) report(txs, ownTxs int, r *Report) {
+	_, memory := ownUsage()
+	r.Own = Own{float64(m.ownCPU.Microseconds()) / float64(ownTxs), memory, max(r.Own.Stolen, m.stolen)}
+	elapsed, before, after := m.elapsed, m.before, m.after
 	r.Machines = measureMachines(m.nodes, before, after)
 	counters := map[string]float64{} // of all roles, since a lane may be a node or part of a gateway
 	for _, role := range []cluster.Role{cluster.Gateway, cluster.Lane, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
-		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Counters: map[string]float64{}}
+		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Loops: map[string]float64{}, Counters: map[string]float64{}}
 		for i, node := range m.nodes {
 			if node.Role != role {
 				continue
@@ -165,6 +181,12 @@ func (m *meter) report(ctx context.Context, txs, ownTxs int, r *Report) {
 			}
 			grown := func(name string) float64 { return after[i][name] - before[i][name] }
 			u.Nodes++
+			for name := range after[i] {
+				if loop, ok := strings.CutPrefix(name, probe.MetricLoopBusy+" "); ok {
+					u.Loops[loop] = max(u.Loops[loop], grown(name)/elapsed.Seconds())
+				}
+			}
+			u.WrittenPerTx += grown(probe.MetricWritten) / float64(txs)
 			u.CPUMicrosPerTx += grown(probe.MetricCPU) * 1e6 / float64(txs)
 			u.SentBytesPerTx += grown(probe.MetricSent) / float64(txs)
 			u.MostSentPerTx = max(u.MostSentPerTx, grown(probe.MetricSent)/float64(txs))
@@ -188,17 +210,40 @@ func (r *Report) printUsage(w io.Writer) {
 		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "role\tnodes\tleft out\tCPU µs/tx\tbusiest, cores\tsent B/tx\tmost by one\tconnections in\tmost\tlargest, MiB\t  over time")
+	fmt.Fprintln(table, "role\tnodes\tleft out\tCPU µs/tx\tbusiest, cores\tsent B/tx\tmost by one\twritten B/tx\tconnections in\tmost\tlargest, MiB\t  over time")
 	for _, u := range r.Usage {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t  %v\n", u.Role, u.Nodes, u.LeftOut, u.CPUMicrosPerTx, u.BusiestCores,
-			u.SentBytesPerTx, u.MostSentPerTx, u.MeanConnections, u.MostConnections, u.LargestMemoryMiB, u.MemoryMiB)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t  %v\n", u.Role, u.Nodes, u.LeftOut, u.CPUMicrosPerTx, u.BusiestCores,
+			u.SentBytesPerTx, u.MostSentPerTx, u.WrittenPerTx, u.MeanConnections, u.MostConnections, u.LargestMemoryMiB, u.MemoryMiB)
 	}
 	fmt.Fprintln(table)
 	table.Flush()
+	r.printLoops(w)
+	r.printCPU(w)
 	labelled(w)("machines", "%v", r.Machines)
 	labelled(w)("each tx", "%v", r.PerTx)
 	voids := r.counted("weft_gateway_voids_total") + r.counted("weft_lane_voids_total")
 	labelled(w)("counted", "%.0f void attempts, %.0f entries recomputed", voids, r.counted("weft_host_recomputed_total"))
+}
+
+func (r *Report) printCPU(w io.Writer) {
+	var all float64
+	var roles []string
+	for _, u := range r.Usage {
+		all, roles = all+u.CPUMicrosPerTx, append(roles, fmt.Sprintf("%s %.0f", u.Role, u.CPUMicrosPerTx))
+	}
+	labelled(w)("CPU", "%.0f µs for each transaction: %s", all, strings.Join(roles, ", "))
+}
+
+func (r *Report) printLoops(w io.Writer) {
+	for _, u := range r.Usage {
+		var shares []string
+		for _, loop := range slices.Sorted(maps.Keys(u.Loops)) {
+			shares = append(shares, fmt.Sprintf("%s %.0f%%", loop, 100*u.Loops[loop]))
+		}
+		if len(shares) > 0 {
+			labelled(w)("loops", "%s: %s", u.Role, strings.Join(shares, ", "))
+		}
+	}
 }
 
 func (r *Report) counted(counter string) (sum float64) {

@@ -18,8 +18,12 @@ const leastRate = 50
 
 // Holds reports whether a run kept its p99 within the Limit, with every answer checked and right.
 func Holds(r *bench.Report) bool {
-	return !r.GaveUp && r.Waits.Count > 0 && r.Waits.P99 <= bench.Millis(Limit.Milliseconds()) &&
-		r.Mismatches.Count == 0 && r.Checked.Receipts >= r.Waits.Count-r.Waits.Failed
+	return !r.GaveUp && r.Waits.P99 <= bench.Millis(Limit.Milliseconds()) && AllRight(r)
+}
+
+// AllRight reports whether every answer of a run was checked and right.
+func AllRight(r *bench.Report) bool {
+	return r.Waits.Count > 0 && r.Mismatches.Count == 0 && r.Checked.Receipts >= r.Waits.Count-r.Waits.Failed
 }
 
 // A Search doubles the rate until a short trial fails, and halves the gap between the best trial and the

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,8 @@ type disk struct {
 	shadow *vfs.MemFS
 	dir    string
 	power  sync.RWMutex // held for writing once it is off
+
+	backlog backlog
 
 	condition             atomic.Pointer[Condition]
 	doomed                atomic.Bool  // see Condition.Mine
@@ -93,6 +96,9 @@ func newDisk(dir string) (*disk, error) {
 // powerOff stops all changes for good, and puts what survives in the folder's place.
 func (d *disk) powerOff(keepPercent int) error {
 	d.power.Lock()
+	if err := d.backlog.apply(); err != nil {
+		return err
+	}
 	survived := d.shadow.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 	if err := os.RemoveAll(d.dir); err != nil {
 		return err
@@ -109,7 +115,7 @@ func (d *disk) both(change func(vfs.FS) error) error {
 	if err := change(d.FS); err != nil {
 		return err
 	}
-	return change(d.shadow)
+	return errors.Join(d.backlog.apply(), change(d.shadow))
 }
 
 func (d *disk) open(open func(vfs.FS) (vfs.File, error)) (vfs.File, error) {
@@ -171,6 +177,8 @@ func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 		d.doomed.Store(true)
 	}
 	d.hang(reads)
+	d.power.RLock() // or the node would find its files missing while powerOff replaces them
+	defer d.power.RUnlock()
 	f, err := d.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
@@ -224,7 +232,7 @@ func (f *file) write(b []byte, offset int64, write func(vfs.File, []byte) (int, 
 	}
 	n, err := write(f.File, b)
 	if err == nil {
-		_, err = write(f.shadow, b)
+		err = f.disk.backlog.add(change{f.shadow, write, slices.Clone(b)})
 	}
 	return n, errors.Join(err, full)
 }
@@ -236,13 +244,16 @@ func (f *file) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
-	time.Sleep(syncTakes)
+	time.Sleep(syncTakes + f.disk.condition.Load().SyncsTake)
 	f.disk.hang(syncs)
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
-	return f.shadow.Sync()
+	return f.disk.backlog.add(change{file: f.shadow})
 }
 
 func (f *file) SyncData() error            { return f.Sync() }
 func (f *file) SyncTo(int64) (bool, error) { return false, nil }
-func (f *file) Close() error               { return errors.Join(f.File.Close(), f.shadow.Close()) }
+
+func (f *file) Close() error {
+	return errors.Join(f.File.Close(), f.disk.backlog.apply(), f.shadow.Close())
+}

@@ -36,7 +36,8 @@ type Condition struct {
 	DiskFull   bool
 	// While WritesHang, no change of the disk returns, and no sync. While ReadsHang, no read of a file does.
 	WritesHang, ReadsHang bool
-	SyncsHang             bool // the page cache still takes writes and serves reads
+	SyncsHang             bool          // the page cache still takes writes and serves reads
+	SyncsTake             time.Duration // if it is set, each takes so much longer
 	// If DiskBytes is set, the disk has that size, and TakenBytes of it are used by other things than the node's folder.
 	DiskBytes, TakenBytes int64
 	// Mine is the path of a file. The first node whose snapshot is read removes that file, and its disk hangs for good.

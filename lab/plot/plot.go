@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"weft.dev/weft/lab/bench"
 	"weft.dev/weft/lab/capacity"
 )
@@ -46,7 +48,7 @@ func Read(r io.Reader) (reports []*bench.Report, err error) {
 func P99ByLoad(reports []*bench.Report) string {
 	c := &chart{title: "p99 from send to receipt, ms", xLabel: "offered load, tx/s", logarithmic: true, limit: float64(capacity.Limit.Milliseconds())}
 	for _, r := range reports {
-		name, waits := r.Load.Workload, r.Waits
+		name, waits := nameOf(r), r.Waits
 		if r.Machines.Cores > 0 {
 			name += fmt.Sprintf(", %d cores", r.Machines.Cores)
 		}
@@ -58,6 +60,14 @@ func P99ByLoad(reports []*bench.Report) string {
 	return c.svg()
 }
 
+// nameOf tells apart the loads that must not share a line.
+func nameOf(r *bench.Report) string {
+	if r.CallRate > 0 {
+		return fmt.Sprintf("%s beside %s calls/s", r.Load.Workload, humanize.Commaf(r.CallRate))
+	}
+	return r.Load.Workload
+}
+
 // A trial is a load on a network of one size. It may have been run several times.
 type trial struct {
 	workload string
@@ -65,36 +75,48 @@ type trial struct {
 	rate     float64
 }
 
-// RateByCores draws, for each workload and number of cores, the highest rate at which most runs held.
-// It returns false if there is no such rate.
+// RateByCores draws, for each workload and number of cores, the highest rate at which most runs held,
+// and the most that any checked run carried, whatever its waits. It returns false if no checked run knew its cores.
 func RateByCores(reports []*bench.Report) (svg string, ok bool) {
 	lead := map[trial]int{}               // the runs that held, less those that did not
 	shortest := map[trial]time.Duration{} // of those that held
+	var carried []trial
 	for _, r := range reports {
-		t := trial{r.Load.Workload, r.Machines.Cores, r.Load.Rate}
-		switch {
-		case t.cores == 0 || len(r.Phases) > 0:
-		case capacity.Holds(r):
+		t := trial{nameOf(r), r.Machines.Cores, r.Load.Rate}
+		if t.cores == 0 || len(r.Phases) > 0 {
+			continue
+		}
+		if capacity.AllRight(r) {
+			carried = append(carried, trial{t.workload, t.cores, r.Rate})
+		}
+		if capacity.Holds(r) {
 			lead[t]++
 			shortest[t] = min(cmp.Or(shortest[t], r.Load.Duration), r.Load.Duration)
-		default:
+		} else {
 			lead[t]--
 		}
 	}
 	maps.DeleteFunc(lead, func(_ trial, lead int) bool { return lead <= 0 })
-	if len(lead) == 0 {
+	if len(carried) == 0 {
 		return "", false
 	}
-	held := slices.SortedFunc(maps.Keys(lead), func(a, b trial) int {
+	c := &chart{title: "tx/s", xLabel: "cores of the servers"}
+	var duration time.Duration
+	for _, t := range highest(slices.Collect(maps.Keys(lead))) {
+		c.add(t.workload+", held", point{float64(t.cores), t.rate})
+		duration = min(cmp.Or(duration, shortest[t]), shortest[t])
+		c.title = fmt.Sprintf("tx/s; held means p99 within %d ms for at least %.0f s", capacity.Limit.Milliseconds(), duration.Seconds())
+	}
+	for _, t := range highest(carried) {
+		c.add(t.workload+", the most carried, at any p99", point{float64(t.cores), t.rate})
+	}
+	return c.svg(), true
+}
+
+// highest keeps the highest rate for each workload and number of cores.
+func highest(trials []trial) []trial {
+	slices.SortFunc(trials, func(a, b trial) int {
 		return cmp.Or(cmp.Compare(a.workload, b.workload), cmp.Compare(a.cores, b.cores), cmp.Compare(b.rate, a.rate))
 	})
-	best := slices.CompactFunc(held, func(a, b trial) bool { return a.workload == b.workload && a.cores == b.cores })
-
-	c, duration := &chart{xLabel: "cores of the servers"}, shortest[best[0]]
-	for _, t := range best {
-		c.add(t.workload, point{float64(t.cores), t.rate})
-		duration = min(duration, shortest[t])
-	}
-	c.title = fmt.Sprintf("tx/s held, with p99 within %d ms for at least %.0f s", capacity.Limit.Milliseconds(), duration.Seconds())
-	return c.svg(), true
+	return slices.CompactFunc(trials, func(a, b trial) bool { return a.workload == b.workload && a.cores == b.cores })
 }

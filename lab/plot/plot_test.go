@@ -17,6 +17,7 @@ import (
 func run(cores int, rate, p99 float64) *bench.Report {
 	return &bench.Report{
 		Load:     workload.Config{Workload: "market", Rate: rate, Duration: time.Minute},
+		Rate:     rate,
 		Waits:    bench.Waits{Count: 1000, P99: bench.Millis(p99)},
 		Checked:  bench.Checked{Receipts: 1000},
 		Machines: bench.Machines{Cores: cores},
@@ -58,10 +59,11 @@ func TestOnlyARateThatMostRunsHeldIsDrawnAsHeld(t *testing.T) {
 	// The frame goes from 64 to 536 across, and from 260 up to 40.
 	wantIn(t, P99ByLoad(reports), `points="182,205 300,150 418,95 536,40"`, ">failed<", "market, 100 cores", "market, 200 cores")
 	svg, _ := RateByCores(reports)
-	wantIn(t, svg, `points="300,150 536,40"`, ">40,000<", "at least 60 s")
+	wantIn(t, svg, `points="300,150 536,40"`, `points="300,40 536,40"`, ">40,000<", "at least 60 s")
 
-	if _, ok := RateByCores([]*bench.Report{run(100, 1000, 101), run(0, 1000, 5)}); ok {
-		t.Error("it drew a run that did not hold, or one whose cores are unknown")
+	svg, _ = RateByCores([]*bench.Report{run(100, 1000, 101), run(0, 1000, 5)})
+	if wantIn(t, svg, "the most carried"); strings.Contains(svg, "held") {
+		t.Error("it drew as held a run that did not hold, or one whose cores are unknown")
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	MetricMemory      = "process_resident_memory_bytes"
 	MetricStarted     = "process_start_time_seconds"
 	MetricSent        = "weft_wire_sent_bytes_total"
+	MetricWritten     = "weft_node_written_bytes_total"
+	MetricLoopBusy    = "weft_node_loop_busy_seconds_total"
 	MetricConnections = "weft_wire_connections"
 )
 
@@ -28,6 +30,7 @@ const (
 )
 
 // Metrics is one node's counters and gauges, each summed over its labels.
+// Each loop also has an entry of its own: MetricLoopBusy, a space, and the name of the loop.
 type Metrics map[string]float64
 
 // Scrape reads a node's metrics from its ops port. It returns nil for a node that does not answer soon.
@@ -54,6 +57,9 @@ func Scrape(ctx context.Context, node cluster.Node) Metrics {
 	for name, family := range families {
 		for _, metric := range family.Metric {
 			m[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			if name == MetricLoopBusy {
+				m[name+" "+metric.Label[0].GetValue()] = metric.GetCounter().GetValue()
+			}
 		}
 	}
 	return m

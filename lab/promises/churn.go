@@ -1,13 +1,18 @@
 package main
 
 import (
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
 )
 
 // keepOn calls do until so many seconds have passed.
@@ -28,6 +33,30 @@ func churn(s *stage) {
 			strikes = append(strikes, s.later(major(victims[i]...), pick(s.r, brief), 0.05+s.r.Float64()))
 		}
 		together(strikes...)
+	})
+}
+
+// crowds adds bursts to churn. The reads are so many that gateways gather them, and the sends so slow that the lane divides its work.
+// Each burst waits for the last, so that the load fits the machine.
+func crowds(s *stage) {
+	for _, p := range s.do(launch.Status, s.gateways[0].name) {
+		if page, _ := testnet.Page(p.Ops, "/metrics", patience); !strings.Contains(page, `"pool-1"`) {
+			s.check(errors.New("the gateways have no second shard: see widen"))
+		}
+	}
+	c := s.client("crowd", false)
+	look := object{"to": s.eye, "data": hexutil.Bytes(s.look().data)}
+	reads := func() {
+		s.rest(0.5)
+		g := pick(s.random(), s.gateways)
+		inParallel(100, 100, func(int) {
+			r := s.random()
+			c.call(g, Needs{Any: true}, "eth_call", look, pick(r, []any{"latest", atPosition(s.recent(r).position), atPosition(s.earlier(r).position)}))
+		})
+	}
+	sends := func() { s.flood(600, floodRounds/4, 500*time.Millisecond); s.rest(3) }
+	s.during(Fault{What: "bursts of reads and of sends", Class: severe}, func() {
+		together(func() { s.keepOn(40, reads) }, func() { s.keepOn(40, sends) }, func() { s.rest(5); churn(s) })
 	})
 }
 

@@ -270,7 +270,7 @@ func falsify(r *Record, out io.Writer) error {
 
 // clone copies all that a lie may change in place.
 func (r *Record) clone() *Record {
-	c := &Record{Start: r.Start, ChainID: r.ChainID, Retention: r.Retention, Genesis: r.Genesis, Shared: r.Shared, Faults: slices.Clone(r.Faults), Notes: r.Notes}
+	c := &Record{Start: r.Start, ChainID: r.ChainID, Retention: r.Retention, Genesis: r.Genesis, Shared: r.Shared, Beside: r.Beside, Faults: slices.Clone(r.Faults), Notes: r.Notes}
 	for _, call := range r.Calls {
 		c.Calls = append(c.Calls, new(*call))
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -24,7 +25,7 @@ func loadOnly(ctx context.Context, o options) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Record{Seed: o.seed, Start: time.Now(), ChainID: file.ChainID, Groups: file.Groups, Retention: file.Retention(), Genesis: file.Genesis, Shared: o.shared}
+	r := &Record{Seed: o.seed, Start: time.Now(), ChainID: file.ChainID, Groups: file.Groups, Retention: file.Retention(), Genesis: file.Genesis, Shared: o.shared, Beside: o.beside}
 	r.adopt()
 	s := newStage(ctx, r, "", os.Stdout)
 	defer s.abort(nil)
@@ -78,6 +79,9 @@ func windowFlag(flags *flag.FlagSet, o *options, name, usage string, model Fault
 		f, from, to := model, 0.0, 0.0
 		if _, err := fmt.Sscanf(text, "%d:%f:%f", &f.Group, &from, &to); err != nil || f.Group < 0 || from >= to {
 			return errors.New("want " + usage)
+		}
+		if parts := strings.Split(text, ":"); len(parts) > 3 {
+			f.Nodes = strings.Split(parts[3], ",")
 		}
 		f.What, f.Began, f.Ended = "-"+name+" "+text, time.Duration(from*1e9), time.Duration(to*1e9)
 		if f.Grace > 0 {

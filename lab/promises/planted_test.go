@@ -21,11 +21,11 @@ var planted = []plantedBug{
 	{"nobody adopts a dead gateway's void attempts", "S1", "gateway-void", []edit{
 		{"gateway/submit/submit.go", "go p.adoptOrphans(ctx)", ""}}},
 	{"a witness that is slightly out of date is believed", "P2", "", []edit{
-		{"sequencer/order/order.go", "w.position > c.AsOf {", "w.position > c.AsOf+2 || w.position > c.AsOf && c.Kind != entry.Storage {"}}},
+		{"sequencer/order/order.go", "w.position > c.asOf {", "w.position > c.asOf+2 || w.position > c.asOf && c.key.Kind != entry.Storage {"}}},
 	{"latest is a little old", "R1", "", []edit{
 		{"gateway/ethapi/ref.go", "at = head.Point()", "at = head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
 	{"a read at a position sees the next", "P3", "", []edit{
-		{"host/schedule/versions.go", "writers[i].Entry.Position > p })", "writers[i].Entry.Position > p+1 })"}}},
+		{"host/schedule/versions.go", "g.writersOf(&k, p)", "g.writersOf(&k, p+1)"}}},
 	{"a range of logs lacks its first position", "E1", "", []edit{
 		{"gateway/ethapi/logs.go", "c.filter, from.First, to.Last)", "c.filter, from.First+1, to.Last)"}}},
 	{"the last nonce may be used again", "P4", "gateway-void", []edit{
@@ -33,7 +33,7 @@ var planted = []plantedBug{
 	{"a time-out is a refusal", "P4", "", []edit{
 		{"gateway/ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
 	{"hosts wait for a silent group", "P5", "lone-entry", []edit{
-		{"host/inputs.go", "if e.doesWithout(g) {", "if false {"},
+		{"host/inputs.go", "if e.env.Network.IsDown(g) {", "if false {"},
 		{"host/inputs.go", "overdue := time.AfterFunc(suspectAfter,", "overdue := time.AfterFunc(time.Hour,"}}},
 	{"a contract that is entered again misses its own write", "P6", "", []edit{
 		{"evm/world.go", "	sender      common.Address", "	sender, callee common.Address"},
@@ -60,11 +60,11 @@ var planted = []plantedBug{
 var hastyPruning = edit{"relay/sealed.go", "if len(nodes) == 0 {", "if true {"}
 
 // wrongPredictions changes what one of a lane's attempts in eight is predicted to write. Those after it are predicted on that, and first run on it.
-var wrongPredictions = edit{"lane/serial/chain.go", "		c.users++",
-	"if u := &a.uses[len(a.uses)-1]; u.write && c.key.Kind == entry.Storage && l.Counts.Runs%8 == 0 { u.out[31] ^= 1 }; c.users++"}
+var wrongPredictions = edit{"lane/serial/chain.go", "c.setUses(a, p.uses)",
+	"for i := range p.uses { if u := &p.uses[i]; u.write && u.cell.key.Kind == entry.Storage && (c.numbered+l.Counts.Reruns)%8 == 0 { u.out[31] ^= 1 } }; c.setUses(a, p.uses)"}
 
 // unconfirmed takes an ordered entry's first run as final, whatever its inputs turn out to be.
-var unconfirmed = edit{"attempt/finish/resolve.go", "|| !slices.Equal(r.work.Inputs, a.work.Inputs) {", "{"}
+var unconfirmed = edit{"attempt/finish/worker.go", "&& slices.Equal(a.early.Inputs, on.Inputs) {", "{"}
 
 // wrongRuns adds one to the gas of every entry that runs in the node that WEFT_WRONG names, whatever its role.
 var wrongRuns = []edit{

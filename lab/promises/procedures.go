@@ -80,7 +80,7 @@ var damagedData = mishap{what: "given damaged data, and away", forgets: true, do
 	for _, name := range names {
 		s.flipBitOf(name, rand.New(rand.NewPCG(s.record.Seed, uint64(d))), func(path string) bool {
 			folder, kind := filepath.Base(filepath.Dir(path)), filepath.Ext(path)
-			return folder == "segments" || (folder == "state" || folder == "relay") && (kind == ".sst" || kind == ".blob")
+			return folder == "segments" || (folder == "state" || folder == "relay") && (kind == ".sst" || kind == ".blob" || kind == ".seg" || kind == ".idx")
 		})
 	}
 	s.wait(d)

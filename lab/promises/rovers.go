@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/holiman/uint256"
 	"github.com/tidwall/gjson"
 )
 
@@ -110,7 +109,7 @@ func (l *load) trespass(c *client, r *rand.Rand) {
 		"too much initcode":  &types.DynamicFeeTx{Gas: params.MaxTxGas, Data: make([]byte, params.MaxInitCodeSize+1)},
 		"another chain's ID": &types.DynamicFeeTx{To: &to, Gas: 100_000, ChainID: new(big.Int).SetUint64(l.record.ChainID + 1)},
 		"blobs":              &types.BlobTx{To: to, Gas: 100_000, BlobHashes: []common.Hash{{1}}},
-		"delegations":        &types.SetCodeTx{To: to, Gas: 100_000, AuthList: []types.SetCodeAuthorization{{ChainID: *uint256.NewInt(1)}}},
+		"no authorization":   &types.SetCodeTx{To: to, Gas: 100_000},
 	}
 	for what, inner := range beyond {
 		chain := new(big.Int).SetUint64(cmp.Or(types.NewTx(inner).ChainId().Uint64(), l.record.ChainID))

@@ -25,11 +25,14 @@ type clients struct {
 	scale                  float64 // of the rates of all but the traders
 	rovers, probes, abuser bool
 	workload               workload.Config // of the traders, who stay away if its name is empty
+	// all adds the delegators and the explorer. Every run has them but the short runs of the slow tests, for which CI has no more time.
+	all bool
 }
 
 // with adds the clients that the command line asks for.
 func (c clients) with(more clients) clients {
 	c.scale, c.rovers, c.probes, c.abuser = cmp.Or(c.scale, 1)*more.scale, c.rovers || more.rovers, c.probes || more.probes, c.abuser || more.abuser
+	c.all = more.all
 	c.workload.Workload, c.workload.Rate, c.workload.Cache = cmp.Or(more.workload.Workload, c.workload.Workload), more.workload.Rate, more.workload.Cache
 	return c
 }

@@ -93,7 +93,7 @@ func (w *world) checkTimeOuts() {
 	for _, p := range w.predictors {
 		timeOuts := p.lane.finisher.Counts.TimeOuts
 		if p.gateway != nil {
-			counts := p.gateway.pool.Counts()
+			counts := p.gateway.counts()
 			timeOuts += counts.TimeOuts + counts.Reoffered + counts.Finisher.TimeOuts
 		}
 		if timeOuts > 0 {
@@ -155,7 +155,7 @@ func (w *world) replayOnOracle(facts []fact) (final state, positions map[common.
 	for _, e := range w.log.entries {
 		checkFacts(e.Position - 1)
 		o := w.history.outcomes[e.Position]
-		if o.Verdict == entry.Void {
+		if w.markDelegations(e, o.Verdict); o.Verdict == entry.Void {
 			continue
 		}
 		if earlier, ran := positions[e.Hash]; ran {
@@ -166,6 +166,7 @@ func (w *world) replayOnOracle(facts []fact) (final state, positions map[common.
 		must(tx.UnmarshalBinary(e.Raw))
 		msg := messageOf(&evm.Message{From: e.Sender, To: tx.To(), Nonce: tx.Nonce(), Gas: tx.Gas(), Data: tx.Data()})
 		msg.Value.SetFromBig(tx.Value())
+		msg.SetCodeAuthorizations = tx.SetCodeAuthorizations()
 		want, err := oracle.Apply(msg, verify.Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy})
 		if got := verify.ReceiptOf(&msg, o); err != nil || got != want {
 			failf("P2: position %d is %v; the oracle says %v, %v", e.Position, got, want, err)
@@ -194,9 +195,7 @@ func valueOn(oracle *verify.Oracle, senders map[common.Address]struct{}, k entry
 		}
 		return uint256.NewInt(nonce).Bytes32()
 	case entry.Code:
-		if db.GetCodeSize(k.Address) > 0 {
-			return db.GetCodeHash(k.Address)
-		}
+		return oracle.CodeValue(k.Address)
 	}
 	return common.Hash{}
 }
@@ -244,7 +243,7 @@ func (w *world) checkStore(h *host, all state) {
 		page, err := h.store.Scan(&protocol.ScanRequest{At: w.log.last(), Start: *next})
 		must(err)
 		for i, k := range page.Keys {
-			if got[k] = page.Values[i]; k.Kind == entry.Code {
+			if got[k] = page.Values[i]; k.Kind == entry.Code && entry.IsCodeHash(got[k]) {
 				_, err = h.store.Code(got[k])
 				must(err)
 			}

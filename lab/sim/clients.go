@@ -73,10 +73,10 @@ func (c *clients) submit(s *sender, tx *evm.Tx) *submission {
 			w.note("transaction is answered", g, tx.Hash, "after", w.now-sub.arrived, err)
 			reply(sub, answered)
 		}}
-		g.receive(r)
+		abandon := g.receive(r)
 		g.after(s.patience, func() {
 			if !done {
-				g.loop.post(func() { g.pool.Abandon(r, context.Canceled) })
+				abandon()
 			}
 		})
 	})
@@ -108,6 +108,18 @@ func (c *clients) send(s *sender, tx *evm.Tx) {
 			return
 		default:
 			c.sleep(pollEvery)
+		}
+	}
+}
+
+// repeatWithoutQuota sends a few transactions that have run to a gateway that has just started, and so does not know their senders' nonces.
+// It finds their client over its quota, and must give them their receipts all the same (P4).
+func (c *clients) repeatWithoutQuota(g *gateway) {
+	w := g.w
+	for range min(len(w.history.submissions), 4) {
+		if old := pick(w, w.history.submissions); old.outcome != nil {
+			w.mark("fault: a new gateway gets a duplicate that is over its quota", g, old.tx.Hash)
+			c.at(w.between(0, 50*ms), func() { c.submit(&sender{client: spentClient, gateways: []*gateway{g}, patience: 700 * ms}, old.tx) })
 		}
 	}
 }
@@ -147,13 +159,13 @@ func (c *clients) read() {
 // unfinished says what the network still owes, if anything.
 func (w *world) unfinished() string {
 	for _, g := range w.gateways {
-		if s := g.pool.Status(); s.Jobs > 0 || len(g.idle) < w.cores {
-			return fmt.Sprintf("%v is still at work: %v", g, s.InState)
+		if g.isAtWork() {
+			return fmt.Sprintf("%v is still at work: %v", g, g.status().InState)
 		}
 	}
 	for _, p := range w.predictors {
 		if p.lane.jobs() > 0 || p.fetches > 0 {
-			return fmt.Sprintf("the lane of %v is still at work: %+v", p, p.lane.serial.Status())
+			return fmt.Sprintf("the lane of %v is still at work: %+v", p, p.lane.status())
 		}
 	}
 	switch {

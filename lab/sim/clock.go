@@ -75,6 +75,7 @@ type node struct {
 	side       int           // of the partition
 	skew       time.Duration // of the wall clock
 	leader     int           // the index of the sequencer that it asks first
+	health     health
 
 	// connects is set if its messages are never repeated without its knowledge, and in most seeds keep their order.
 	connects    bool
@@ -102,6 +103,7 @@ func (n *node) crash() {
 	wasUp := n.up
 	n.up, n.paused, n.held = false, false, nil
 	n.life++
+	n.health = health{}
 	for p := range n.processes {
 		p.kill()
 	}

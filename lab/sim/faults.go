@@ -38,6 +38,7 @@ func (w *world) planFaults() {
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
 			w.slowWitnesses, w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
 			w.pauseGateway, w.crashLane, w.pauseLane, w.severLane, w.severGateway, w.severGateway, w.fillLog, w.failCalls, w.evictCode, w.forgetAcknowledged,
+			w.wrongFinisher, w.wrongRunner, w.changeRunners, w.changeRunners,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -57,6 +58,9 @@ func (w *world) heal() {
 	w.weather = weather{}
 	clear(w.severed)
 	w.stopped = nil
+	for _, h := range slices.Concat(w.groups...) {
+		h.rebuildIfFaulty()
+	}
 	for _, n := range w.nodes {
 		n.side = 0
 		n.resume()
@@ -134,7 +138,7 @@ func (w *world) whenBusy(strike func(what string, lane *node)) {
 	var look func()
 	look = func() {
 		for _, p := range w.predictors {
-			switch s := p.lane.serial.Status(); {
+			switch s := p.lane.status(); {
 			case !p.up || p.paused || s.Unfinished == 0:
 			case s.Queued > 0:
 				strike("a lane with a backlog", p.node)

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/evm"
@@ -17,21 +19,27 @@ const (
 	orphanAge, adoptEvery = 600 * ms, 200 * ms
 	signatureTime         = 50 * time.Microsecond
 	overQuota             = "over quota"
+	spentClient           = "spent" // has no quota left
 	inspectEvery          = 20 * ms
 )
 
 // A gateway drives the real txpool.Pool, as package submit does in production. Its node has a standby lane too.
 type gateway struct {
 	*predictor
-	loop   *loop
-	pool   *txpool.Pool
+	shards []*shard
+	pools  txpool.Shards // those of the shards
 	runner *dryrun.Runner
 
-	idle      []*txpool.Worker
-	inlineGas uint64 // as much of its finisher's as has been charged
-
+	handOvers  int             // on their way between shards
 	arrivals   []time.Duration // within sheddingTime
 	crowdedFor time.Duration   // more have been waiting than it has room for
+}
+
+// A shard is one of a gateway's pools, with its loop and its cores.
+type shard struct {
+	loop *loop
+	pool *txpool.Pool
+	idle []*txpool.Worker
 }
 
 func newGateway(w *world, i int) *gateway {
@@ -44,34 +52,77 @@ func newGateway(w *world, i int) *gateway {
 func (g *gateway) begin() {
 	w := g.w
 	*g = gateway{predictor: g.predictor, runner: dryrun.On(source{g.predictor}, chainID)}
-	g.loop = newLoop(g.node, g.flush)
-	config := txpool.Config{Name: g.name, ChainID: chainID, Seed: w.rand.Uint64(), Cache: g.cache, Cores: w.cores, Waiting: w.waiting}
+	config := txpool.Config{Name: g.name, ChainID: chainID, Cache: g.cache, Cores: w.cores, Waiting: w.waiting, Admit: g.admit}
 	if w.quotas {
-		config.Admit, config.Charged = g.admit, g.payer
+		config.Charged = g.payer
 	}
-	g.pool = txpool.New(config, &g.loop.clock, gatewayWorld{remote{g.predictor, g.loop}})
-	for range w.cores {
-		worker := txpool.NewWorker(chainID, g.cache)
-		worker.Interprets = true
-		g.idle = append(g.idle, worker)
+	for range w.shards {
+		s := new(shard)
+		s.loop = newLoop(g.node, s.flush)
+		config.Seed, config.Post = w.rand.Uint64(), func(event func()) {
+			w.mark("pool hands work to another shard")
+			g.handOvers++
+			s.loop.post(func() {
+				g.handOvers--
+				event()
+			})
+		}
+		s.pool = txpool.New(config, &s.loop.clock, gatewayWorld{remote{g.predictor, s.loop}, s})
+		for range w.cores {
+			worker := txpool.NewWorker(chainID, g.cache)
+			worker.Interprets = true
+			s.idle = append(s.idle, worker)
+		}
+		g.shards, g.pools = append(g.shards, s), append(g.pools, s.pool)
 	}
+	txpool.Join(g.pools...)
 	g.every(inspectEvery, g.inspect)
 	g.spawn(g.adoptOrphans)
+	w.clients.repeatWithoutQuota(g)
 	if w.moves {
 		g.spawn(g.driveMoves)
 	}
 }
 
-func (g *gateway) flush() time.Duration {
-	g.loop.chargeRepairs(&g.inlineGas, g.pool.Counts().Finisher)
-	return g.pool.Flush()
+func (s *shard) flush() time.Duration { return s.pool.Flush() }
+
+func (g *gateway) postToAll(event func(*shard)) {
+	for _, s := range g.shards {
+		s.loop.post(func() { event(s) })
+	}
+}
+
+func (g *gateway) hear(updates []byte) {
+	news := txpool.NewsOf(updates)
+	g.postToAll(func(s *shard) { s.pool.Hear(news) })
+}
+
+func (g *gateway) status() (sum txpool.Status) {
+	for _, pool := range g.pools {
+		sum.Add(pool.Status())
+	}
+	return sum
+}
+
+func (g *gateway) counts() (sum txpool.Counts) {
+	for _, pool := range g.pools {
+		sum.Add(pool.Counts())
+	}
+	return sum
+}
+
+// isAtWork reports whether a shard has a job or a busy core, or is about to be handed something.
+func (g *gateway) isAtWork() bool {
+	return g.status().Jobs > 0 || g.handOvers > 0 || slices.ContainsFunc(g.shards, func(s *shard) bool { return len(s.idle) < g.w.cores })
 }
 
 func (g *gateway) addMarks() {
-	c, marks := g.pool.Counts(), g.w.report.Marks
+	c, marks := g.counts(), g.w.report.Marks
 	marks["pool misses a block"] += int(c.Late)
 	marks["pool retries a void attempt"] += int(c.Voids)
 	marks["pool offers a transaction"] += int(c.Offers)
+	marks["pool keeps a chain at its gateway"] += int(c.Stayed)
+	marks["pool has a result from the gateway of the original"] += int(c.Joined)
 	marks["pool adopts an orphan"] += int(c.Adopted)
 	marks["pool brakes for a group that lags"] += int(c.Brakes)
 	marks["pool loads a page"] += int(c.Pages)
@@ -80,16 +131,19 @@ func (g *gateway) addMarks() {
 }
 
 // gatewayWorld is the txpool.World of a gateway.
-type gatewayWorld struct{ remote }
+type gatewayWorld struct {
+	remote
+	shard *shard
+}
 
 // Work keeps a core for as long as the tasks' gas takes.
 func (o gatewayWorld) Work(tasks []*txpool.Task, done func()) {
-	w, g := o.w, o.gateway
-	if len(g.idle) == 0 {
-		failf("%v uses more cores than it has", g)
+	w, s := o.w, o.shard
+	if len(s.idle) == 0 {
+		failf("%v uses more cores than it has", o.gateway)
 	}
-	worker := g.idle[len(g.idle)-1]
-	g.idle = g.idle[:len(g.idle)-1]
+	worker := s.idle[len(s.idle)-1]
+	s.idle = s.idle[:len(s.idle)-1]
 	o.loop.charge(time.Duration(len(tasks)) * eventTime)
 	o.background(func() {
 		for _, t := range tasks {
@@ -105,21 +159,40 @@ func (o gatewayWorld) Work(tasks []*txpool.Task, done func()) {
 			t.Took = w.now - began
 		}
 	}, func() {
-		g.idle = append(g.idle, worker)
+		s.idle = append(s.idle, worker)
 		done()
 	})
 }
 
 func (g *gateway) report(report *protocol.ReportRequest) {
-	g.loop.post(func() {
-		g.loop.charge(time.Duration(len(report.Finished)+len(report.Returned)) * eventTime)
-		g.pool.Report(report)
+	g.postToAll(func(s *shard) {
+		s.loop.charge(time.Duration(len(report.Finished)+len(report.Returned)) * eventTime)
+		s.pool.Report(report)
 	})
 }
 
+// TellBacklog loses and repeats news, as the weather has it.
+func (o gatewayWorld) TellBacklog(name string, news *protocol.BacklogNews) {
+	w := o.w
+	for _, to := range w.gateways {
+		if to == o.gateway || name != "" && name != to.name {
+			continue
+		}
+		send := func() {
+			o.send(to.node, func() { to.postToAll(func(s *shard) { s.pool.HearBacklog(news) }) })
+		}
+		if !w.chance(w.weather.errors) {
+			o.loop.later(send)
+		}
+		if w.chance(w.weather.duplication) {
+			o.after(w.between(0, longestDelay), send)
+		}
+	}
+}
+
 // admit stands for a team's quota.
-func (g *gateway) admit(string, *evm.Tx, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
-	if g.w.chance(0.03) {
+func (g *gateway) admit(client string, _ *evm.Tx, _ *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+	if client == spentClient || g.w.quotas && g.w.chance(0.03) {
 		return nil, &protocol.Refusal{Message: overQuota, Retry: true}
 	}
 	charged := false
@@ -137,34 +210,34 @@ func (g *gateway) payer(string, *evm.Tx) protocol.Payer {
 	return protocol.Payer{Team: pick(g.w, []string{"", cluster.Anonymous})}
 }
 
-func (g *gateway) receive(r *txpool.Request) {
+func (g *gateway) receive(r *txpool.Request) (abandon func()) {
 	g.arrivals = append(g.arrivals, g.w.now)
-	g.loop.post(func() { g.pool.Receive(r) })
+	home := g.shards[g.pools.Home(r.Tx.Hash)]
+	home.loop.post(func() { home.pool.Receive(r) })
+	return func() { home.loop.post(func() { home.pool.Abandon(r, context.Canceled) }) }
 }
 
 func (g *gateway) adoptOrphans() {
 	request := &protocol.OrphansRequest{Gateway: g.name, AgeMs: uint32(orphanAge.Milliseconds())}
 	for ; ; g.sleep(adoptEvery) {
 		if orphans := readLeader(g.node, func(m *order.Machine) *protocol.OrphansReply { return m.Orphans(request) }); len(orphans.Entries) > 0 {
-			g.loop.post(func() { g.pool.AdoptAll(orphans) })
+			g.postToAll(func(s *shard) { s.pool.AdoptAll(orphans) })
 		}
 	}
 }
 
 // inspect demands that the pool is consistent, and that no more transactions wait in it than its operator allows.
 func (g *gateway) inspect() {
-	if err := g.pool.Check(); err != nil {
-		failf("%v: %v", g, err)
-	}
+	g.checkPools()
 	for len(g.arrivals) > 0 && g.w.now-g.arrivals[0] > sheddingTime {
 		g.arrivals = g.arrivals[1:]
 	}
-	s, waiting := g.pool.Status(), 0
+	s, waiting := g.status(), 0
 	for _, state := range [...]string{"core", "nonce", "group", "hosts", "credit", "retry"} {
 		waiting += s.InState[state]
 	}
 	// A transaction that is in the log can't be shed, and a small one counts for less than one of Waiting.
-	if most := len(g.arrivals) + 3*g.w.waiting + len(g.w.log.unfinished); waiting <= most {
+	if most := len(g.arrivals) + 3*(g.w.waiting+len(g.shards)-1) + len(g.w.log.unfinished); waiting <= most {
 		g.crowdedFor = 0
 	} else if g.crowdedFor += inspectEvery; g.crowdedFor > sheddingTime/4 {
 		failf("%v has %d transactions waiting, though there is room for only %d: %v", g, waiting, most, s.InState)
@@ -173,8 +246,19 @@ func (g *gateway) inspect() {
 
 // checkEmpty lets time pass for a pool that has nothing to do, which must then hold nothing.
 func (g *gateway) checkEmpty() {
-	g.loop.idle()
-	if s, err := g.pool.Status(), g.pool.Check(); err != nil || s.Jobs+s.Backlog+s.Bytes > 0 {
-		failf("%v is idle, but still holds %+v: %v", g, s, err)
+	for _, s := range g.shards {
+		s.loop.idle()
+	}
+	g.checkPools()
+	if s := g.status(); s.Jobs+s.Backlog+s.Bytes > 0 {
+		failf("%v is idle, but still holds %+v", g, s)
+	}
+}
+
+func (g *gateway) checkPools() {
+	for _, pool := range g.pools {
+		if err := pool.Check(); err != nil {
+			failf("%v: %v", g, err)
+		}
 	}
 }

@@ -12,11 +12,13 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/host/compare"
+	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 )
 
 const (
@@ -46,11 +48,17 @@ type host struct {
 	cores        [hostCores]time.Duration // when each is free
 	code         map[common.Hash][]byte
 	currentUntil time.Duration
-	wantedUntil  time.Duration                 // somebody has lately waited for it
-	suspected    map[entry.Group]time.Duration // until when each is not asked for inputs
-	paging       bool                          // through the settlements that it lacks
-	expected     entry.Position                // the highest that somebody has waited for
-	rouse        func()                        // ends a rest; nil unless it is resting
+	wantedUntil  time.Duration  // somebody has lately waited for it
+	paging       bool           // through the settlements that it lacks
+	expected     entry.Position // the highest that somebody has waited for
+	rouse        func()         // ends a rest; nil unless it is resting
+
+	rota           *runner.Rota
+	outbox         *runner.Outbox
+	runner, source *host          // the group's as this host sees it, and that of the last results
+	faulty         bool           // it is to compute an entry wrongly, or has
+	wrongAt        entry.Position // that entry
+	firstWrong     entry.Position // the earliest that it has ever computed wrongly
 }
 
 func newHost(w *world, g entry.Group, replica int) *host {
@@ -67,12 +75,16 @@ func (h *host) boot() {
 		must(h.store.Apply([]protocol.Result{{Outcome: h.w.file.GenesisOutcome(h.group)}}, 0))
 	}
 	h.graph, h.code, h.currentUntil, h.rouse = nil, map[common.Hash][]byte{}, 0, nil
-	h.watchers, h.advancing, h.suspected = schedule.Watchers{}, nil, map[entry.Group]time.Duration{}
+	h.rota, h.runner = runner.NewRota(h.name), h
+	h.watchers, h.advancing = schedule.Watchers{}, nil
 	h.spawn(func() {
 		if h.w.chance(0.5) {
 			h.copyResults()
 		}
 		h.graph, h.comparer = schedule.New(h.group, h.stored()), compare.New(h.group)
+		h.outbox = runner.NewOutbox(h.stored(), h.store.Lineage())
+		h.comparer.Found = h.outbox.Judge
+		h.graph.SetLineage(h.store.Lineage())
 		h.every(storeEvery, h.storeResults)
 		h.every(syncEvery, func() { must(h.store.Sync()) })
 		h.every(forgetEvery, h.forget)
@@ -81,7 +93,9 @@ func (h *host) boot() {
 }
 
 func (h *host) halt() {
-	h.disk.losePower()
+	if h.disk.losePower(); h.faulty {
+		h.disk, h.faulty, h.wrongAt = newDisk(), false, 0
+	}
 	h.store.Condemn(fmt.Errorf("%v has crashed", h)) // so that closing does not sync
 	_ = h.store.Close()                              // its files are no longer the disk's
 }
@@ -95,7 +109,7 @@ func (h *host) stored() entry.Position {
 func (h *host) copyResults() {
 	after := h.stored()
 	reply, s := ask(h.node, h.w.groups[h.group], func(peer *host) (*protocol.OutcomesReply, status) {
-		if peer.stored() <= after {
+		if peer.stored() <= after || peer.faulty {
 			return nil, silent
 		}
 		results, through, err := peer.store.Results(after, 0, 1<<20)
@@ -127,10 +141,11 @@ func (h *host) execute(t *schedule.Task) {
 	if t.Doomed {
 		w.mark("host voids an entry because of the sender's previous", h, o.Position)
 	}
-	w.history.ran(h, o)
-	h.graph.Finish(t, o)
-	for _, watcher := range h.watchers.AnsweredBy(t) {
-		watcher.Tell(o)
+	if !h.spoil(t, o) {
+		w.history.ran(h, o)
+	}
+	if h.graph.Finish(t, o); t.Outcome == nil {
+		w.mark("host prefers its own run to a settlement", h, o.Position)
 	}
 	h.work()
 }
@@ -139,6 +154,7 @@ func (h *host) execute(t *schedule.Task) {
 func (w *world) withExecutor(use func(*execute.Executor)) {
 	if len(w.executors) == 0 {
 		w.executors = append(w.executors, execute.New(chainID))
+		w.executors[0].UseTraces(w.traces)
 	}
 	x := w.executors[len(w.executors)-1]
 	w.executors = w.executors[:len(w.executors)-1]
@@ -172,23 +188,41 @@ func (h *host) storeResults() {
 	tasks, through := h.graph.Prefix()
 	results := make([]protocol.Result, len(tasks))
 	for i, t := range tasks {
+		if t.IsAccepted() {
+			results[i] = *t.Result
+			h.checkAccepted(t)
+			h.comparer.Accepted(t.Position)
+			h.outbox.Pass(t.Outcome)
+			continue
+		}
 		results[i] = protocol.ResultOf(t.Entry, t.Outcome, h.group)
-		h.comparer.Ran(compare.Result{Outcome: t.Outcome})
+		results[i].Encoded = stored.AppendResult(nil, &results[i])
+		h.outbox.Add(h.w.now, &results[i], h.compareResult(t))
 	}
+	h.outbox.Advance(through)
 	h.compareSettlements()
 	must(h.store.Apply(results, through))
 	h.graph.Stored(len(tasks))
 	h.announce()
+	if h.graph.Diverged() != 0 {
+		h.leaveRunner()
+	}
 }
 
-// compareSettlements takes settlements straight from the ledger. No node here runs an entry wrongly, so none may differ.
+// compareSettlements takes settlements straight from the ledger. Only those of a wrong finisher may differ.
 func (h *host) compareSettlements() {
 	for _, p := range h.comparer.Awaited(0, math.MaxInt) {
 		if n, ok := h.w.log.notes[p]; ok {
-			h.comparer.Settled(&n.Settlement)
+			h.comparer.Settled(h.w.noteFor(&n.Settlement))
 		}
 	}
-	if _, differences := h.comparer.Compare(); len(differences) > 0 {
-		failf("P2: %v finds a settlement that differs from its result: %+v", h, differences[0])
+	_, differences := h.comparer.Compare()
+	for _, d := range differences {
+		if !h.w.wrongNotes[d.Position] {
+			failf("P2: %v finds a settlement that differs from its result: %+v", h, d)
+		}
+		if h.runner != h && d.Suspect != 0 {
+			h.w.mark("host that is not the runner objects to a settlement", h, d.Position)
+		}
 	}
 }

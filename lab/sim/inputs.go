@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,41 +13,61 @@ import (
 
 const (
 	standbyAfter              = 100 * ms
-	suspectedFor              = 200 * ms
 	shortestRest, longestRest = 40 * ms, 200 * ms
 	// maxUnsettled is small, so that some settlements have to wait for their turn.
 	maxUnsettled = 16
 )
 
-// follow takes the group's entries, and the settlements of those that it holds.
+// follow takes the group's entries or, from its runner, their results.
 func (h *host) follow() {
 	for ; ; h.rest() {
-		after, wanted := h.graph.Watermark(), h.graph.Unsettled(maxUnsettled)
-		head, s := ask(h.node, h.w.sequencers, relay(after, func(head protocol.Head) protocol.Head { return head }))
-		if s != answered {
+		runner := h.chooseRunner()
+		if runner != h {
+			h.takeResults(runner)
+		}
+		if runner == h || h.expected > h.graph.Watermark() || h.w.now+currentFor/2 >= h.currentUntil {
+			h.takeEntries(nil, 0)
+		}
+	}
+}
+
+// takeEntries takes the group's entries, and the settlements of those that it holds.
+// If through is not 0 it stops there, and leaves out the entries whose results the runner has told.
+func (h *host) takeEntries(told []schedule.Told, through entry.Position) {
+	after, wanted := h.graph.Watermark(), h.graph.Unsettled(maxUnsettled)
+	head, s := ask(h.node, h.w.sequencers, relay(max(after, through), func(head protocol.Head) protocol.Head { return head }))
+	if s != answered {
+		return
+	}
+	h.placement, h.currentUntil = h.w.log.placements[head.Placements], h.w.now+currentFor
+	tellUpTo := func(p entry.Position) {
+		for ; len(told) > 0 && told[0].Position <= p; told = told[1:] {
+			h.graph.Tell(&told[0])
+		}
+	}
+	tellUpTo(after)
+	for _, p := range wanted {
+		h.settle(h.w.log.settlement(p, head))
+	}
+	// A real host asks for all at once, so here it does not rest between pages.
+	h.paging = len(wanted) == maxUnsettled && !slices.Equal(wanted, h.graph.Unsettled(maxUnsettled))
+	last := max(cmp.Or(through, head.Position), after)
+	for _, e := range h.w.log.entries[after:last] {
+		if isSkipped := len(told) > 0 && told[0].Position == e.Position && told[0].IsConfirmed(); isSkipped || !e.Involves(h.group) {
+			tellUpTo(e.Position)
 			continue
 		}
-		h.placement, h.currentUntil = h.w.log.placements[head.Placements], h.w.now+currentFor
-		for _, p := range wanted {
-			h.settle(h.w.log.settlement(p, head))
+		h.comparer.Expect(e)
+		t := h.graph.Hold(e, nil)
+		if tellUpTo(e.Position); !e.Exact() {
+			h.settle(h.w.log.settlement(e.Position, head))
 		}
-		// A real host asks for all at once, so here it does not rest between pages.
-		h.paging = len(wanted) == maxUnsettled && !slices.Equal(wanted, h.graph.Unsettled(maxUnsettled))
-		for _, e := range h.w.log.entries[after:head.Position] {
-			if !e.Involves(h.group) {
-				continue
-			}
-			h.comparer.Expect(e)
-			t := h.graph.Hold(e, nil)
-			if !e.Exact() {
-				h.settle(h.w.log.settlement(e.Position, head))
-			}
-			h.watchers.Start(h.graph, t)
-		}
-		h.graph.Advance(head.Position)
-		h.announce()
-		h.work()
+		h.watchers.Start(h.graph, t)
 	}
+	h.graph.Advance(last)
+	h.graph.ToldThrough(through)
+	h.work()
+	h.announce()
 }
 
 func (h *host) standingBy() bool { return !h.first && h.w.now >= h.wantedUntil }
@@ -104,27 +125,31 @@ func (h *host) settle(note *entry.Settlement) {
 		h.w.mark("settlement is late", h, note.Position)
 	case h.graph.Settle(note):
 		h.w.mark("host has inputs from the log", h, note.Position)
-		if ready, _ := h.work(); !slices.Contains(ready, t) {
-			h.w.mark("host prefers its own run to a settlement", h, note.Position)
-		}
+		h.work()
 	case len(note.Inputs) == 0 && t.Inputs == nil && t.Outcome == nil:
 		h.w.mark("host has a settlement without inputs", h, note.Position)
 	}
 }
 
 func (h *host) forget() {
+	h.watchers.DropUnwanted(h.graph)
 	h.graph.Forget()
+	h.outbox.Forget(h.w.now)
 	maps.DeleteFunc(h.watchers, func(_ entry.Position, all []schedule.Watcher) bool {
 		return h.w.now-all[0].Since.Sub(time.Time{}) > time.Second
 	})
-	if _, urged := h.work(); len(urged) > 0 {
+	if urged := h.work(); len(urged) > 0 {
 		h.w.mark("host gives up on the log", h, urged[0].Entry.Position)
 	}
 }
 
 // work starts whatever a change to the graph has uncovered.
-func (h *host) work() (ready, urged []*schedule.Task) {
-	ready, urged = h.graph.Ready(nil), h.graph.Urged()
+func (h *host) work() (urged []*schedule.Task) {
+	h.graph.Prefix()
+	for _, answer := range h.watchers.Answered(h.graph) {
+		answer.Tell(answer.Outcome)
+	}
+	ready, urged := h.graph.Ready(nil), h.graph.Urged()
 	for _, t := range urged {
 		h.spawn(func() { h.askLead(t) })
 	}
@@ -134,25 +159,11 @@ func (h *host) work() (ready, urged []*schedule.Task) {
 	for _, t := range ready {
 		h.spawn(func() { h.execute(t) })
 	}
-	return ready, urged
+	return urged
 }
 
 func (h *host) askOutcome(g entry.Group, p entry.Position) (*entry.Outcome, bool) {
-	return askUnlessSuspected(h.node, h.suspected, g, &protocol.AwaitRequest{Position: p})
-}
-
-// askUnlessSuspected does not wait for a group that has lately been silent, as neither a real host nor package peers does.
-func askUnlessSuspected(from *node, suspected map[entry.Group]time.Duration, g entry.Group, request *protocol.AwaitRequest) (*entry.Outcome, bool) {
-	w := from.w
-	if w.now < suspected[g] {
-		return nil, false
-	}
-	asked := w.now
-	o, ok := askOutcome(from, g, request)
-	if !ok && w.now-asked >= time.Duration(len(w.groups[g]))*patience { // none of its hosts said a word
-		suspected[g] = w.now + suspectedFor
-	}
-	return o, ok
+	return askUnlessDown(h.node, g, &protocol.AwaitRequest{Position: p})
 }
 
 func (h *host) askLead(t *schedule.Task) {

@@ -2,35 +2,47 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
 )
 
-// A lane drives the real serial.Lane and its finish.Finisher, each on a loop of its own, as package lane does in production.
+// A lane drives real serial.Lanes and their finish.Finisher, each on a loop of its own, as package lane does in production.
 type lane struct {
 	*predictor
-	predicting, finishing *loop
-	serial                *serial.Lane
-	finisher              *finish.Finisher
+	loops     []*serialLoop
+	division  *serial.Division
+	finishing *loop
+	finisher  *finish.Finisher
+}
 
-	lapAt     time.Duration // how much its loop had worked by the last lap
-	inlineGas uint64        // as much of the finisher's as has been charged
+// A serialLoop is one of those serial.Lanes, and its serial.World.
+type serialLoop struct {
+	remote
+	serial *serial.Lane
+	lapAt  time.Duration // how much its loop had worked by the last lap
 }
 
 func newLane(p *predictor) *lane {
 	l := &lane{predictor: p}
-	l.predicting, l.finishing = newLoop(p.node, func() time.Duration { return l.serial.Flush() }), newLoop(p.node, l.flushFinisher)
-	config := serial.Config{ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict}
-	if p.w.cores > 1 {
-		config.Cores = &laneCores{loop: l.predicting, worked: make([]time.Duration, p.w.cores)}
+	var lanes []*serial.Lane
+	for range p.w.laneLoops {
+		o := new(serialLoop)
+		o.remote = remote{p, newLoop(p.node, func() time.Duration { return o.serial.Flush() })}
+		config := serial.Config{ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict, Penalty: p.w.penalty}
+		if p.w.cores > 1 {
+			config.Workers = &laneWorkers{loop: o.loop, trains: make([]step.FIFO[laneTrain], p.w.cores)}
+		}
+		o.serial = serial.New(config, &o.loop.clock, o)
+		l.loops, lanes = append(l.loops, o), append(lanes, o.serial)
 	}
-	l.serial = serial.New(config, &l.predicting.clock, laneWorld{remote{p, l.predicting}})
-	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes}
+	l.division, l.finishing = serial.Divide(lanes), newLoop(p.node, l.flushFinisher)
+	l.division.Restless = true
+	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes, SpareCores: p.w.cores - 1}
 	l.finisher = finish.New(finishing, &l.finishing.clock, remote{p, l.finishing})
 	p.every(inspectEvery, l.inspect)
 	return l
@@ -39,57 +51,64 @@ func newLane(p *predictor) *lane {
 func (l *lane) flushFinisher() time.Duration {
 	if events := l.finisher.Events(); len(events) > 0 {
 		l.finishing.later(func() {
-			l.predicting.post(func() {
-				l.predicting.charge(time.Duration(len(events)) * eventTime)
-				l.serial.Handle(events)
-			})
+			for i, own := range l.division.Split(events) {
+				o := l.loops[i]
+				o.loop.post(func() {
+					o.loop.charge(time.Duration(len(own)) * eventTime)
+					o.serial.Handle(own)
+				})
+			}
 		})
 	}
-	l.finishing.chargeRepairs(&l.inlineGas, l.finisher.Counts)
 	return l.finisher.Flush()
 }
 
-// chargeRepairs charges for the runs that a finisher has made within its steps, as far as that has not been done.
-func (l *loop) chargeRepairs(charged *uint64, counts finish.Counts) {
-	if counts.InlineGas > *charged {
-		l.charge(l.node.w.timeOf(counts.InlineGas - *charged))
-		*charged = counts.InlineGas
-	}
-}
-
 func (l *lane) hear(page []byte) {
-	if updates := l.serial.Sift(page); len(updates) > 0 {
-		l.predicting.post(func() { l.serial.Hear(updates) })
+	for _, o := range l.loops {
+		if updates := o.serial.Sift(page); len(updates) > 0 {
+			o.loop.post(func() { o.serial.Hear(updates) })
+		}
 	}
 }
 
 func (l *lane) take(request *protocol.OfferRequest) {
-	offers := make([]*serial.Offer, len(request.Offers))
+	offers := make([][]*serial.Offer, len(l.loops))
 	for i := range request.Offers {
-		var err error
-		offers[i], err = l.serial.Decode(&request.Offers[i])
+		offer, loop, err := l.division.Decode(&request.Offers[i])
 		must(err)
-		l.w.note("offer arrives", l, "from", request.Gateway, offers[i].Hash)
+		offers[loop] = append(offers[loop], offer)
+		l.w.note("offer arrives", l, "from", request.Gateway, offer.Hash, "for loop", loop)
 	}
-	l.predicting.post(func() {
-		l.predicting.charge(time.Duration(len(offers)) * eventTime)
-		l.serial.Take(request.Gateway, offers)
-	})
+	for i, o := range l.loops {
+		o.loop.post(func() {
+			o.loop.charge(time.Duration(len(offers[i])) * eventTime)
+			o.serial.Take(request.Gateway, offers[i])
+		})
+	}
+}
+
+func (l *lane) status() (s serial.Status) {
+	for _, o := range l.loops {
+		s.Add(o.serial.Status())
+	}
+	return s
 }
 
 // jobs counts the transactions that the lane has yet to finish or return.
 func (l *lane) jobs() int {
-	s := l.serial.Status()
+	s := l.status()
 	return s.Queued + s.SetAside + s.Unfinished
 }
 
 // inspect demands that the lane is consistent.
 func (l *lane) inspect() {
-	if err := l.serial.Check(); err != nil {
-		failf("the lane of %v: %v", l, err)
+	for _, o := range l.loops {
+		if err := o.serial.Check(); err != nil {
+			failf("the lane of %v: %v", l, err)
+		}
 	}
 	for _, other := range l.w.predictors {
-		if other != l.predictor && other.up && other.lane.serial.Status().Unfinished > 0 && l.serial.Status().Unfinished > 0 {
+		if other != l.predictor && other.up && other.lane.status().Unfinished > 0 && l.status().Unfinished > 0 {
 			l.w.mark("two lanes are at work at once", l, other)
 		}
 	}
@@ -97,21 +116,34 @@ func (l *lane) inspect() {
 
 // checkEmpty lets time pass for a lane that has nothing to do, which must then hold nothing.
 func (l *lane) checkEmpty() {
-	l.predicting.idle()
-	if err := l.serial.Check(); err != nil || !l.serial.IsEmpty() {
-		failf("the lane of %v is idle, but still holds %+v: %v", l, l.serial.Status(), err)
+	if n := l.finisher.Counts.Misforeseen; n > 0 { // only now, since that must do no harm
+		failf("the lane of %v has foreseen wrongly what %d entries write", l, n)
+	}
+	for _, o := range l.loops {
+		o.loop.idle()
+		if err := o.serial.Check(); err != nil || !o.serial.IsEmpty() {
+			failf("the lane of %v is idle, but still holds %+v: %v", l, o.serial.Status(), err)
+		}
 	}
 }
 
 func (l *lane) addMarks() {
-	c, marks := l.serial.Counts, l.w.report.Marks
+	var c serial.Counts
+	for _, o := range l.loops {
+		c.Add(o.serial.Counts)
+	}
+	marks := l.w.report.Marks
+	marks["lane finishes a transaction in another loop"] += int(c.Finished - l.loops[0].serial.Counts.Finished)
 	marks["lane finishes a transaction"] += int(c.Finished)
+	marks["lane takes the short path"] += int(c.Short)
+	marks["lane has a void on the short path"] += int(c.ShortVoids)
 	marks["lane goes ahead on a guess"] += int(c.Guesses)
 	marks["lane runs a transaction ahead"] += int(c.RunsAhead)
 	marks["lane keeps a run that was made ahead"] += int(c.Stood)
 	marks["lane walks its chain"] += int(c.Walks)
 	marks["lane runs an attempt again"] += int(c.Reruns)
 	marks["lane sets a transaction aside"] += int(c.StepsAside)
+	marks["lane waits for a write"] += int(c.Listened)
 	marks["lane holds for a transaction"] += int(c.Holds)
 	marks["lane sends a scout"] += int(c.Scouts)
 	marks["lane reserves a transaction's keys"] += int(c.Reservations)
@@ -128,72 +160,87 @@ func (w *world) addFinisherMarks(c finish.Counts) {
 	marks := w.report.Marks
 	marks["finisher repairs a run"] += int(c.Repairs)
 	marks["finisher asks the leader for inputs"] += int(c.Looked)
+	marks["finisher replays a run"] += int(c.Replays)
 	marks["finisher asks the hosts"] += int(c.FromHosts)
+	marks["finisher runs a borrowed entry"] += int(c.BorrowedRuns)
 	marks["finisher times out"] += int(c.TimeOuts)
 }
 
-// laneWorld is the serial.World of a lane.
-type laneWorld struct{ remote }
-
-func (o laneWorld) Submit(attempts []*finish.Attempt) {
+func (o *serialLoop) Submit(attempts []*finish.Attempt) {
 	l := o.lane
 	o.loop.later(func() {
 		l.finishing.post(func() {
 			for _, a := range attempts {
 				l.finishing.charge(eventTime)
+				l.spoilInput(a)
 				l.finisher.Submit(a)
 			}
 		})
 	})
 }
 
-func (o laneWorld) Reserve(keys []entry.Key) {
+func (o *serialLoop) Reserve(keys []entry.Key) {
 	l := o.lane
 	o.loop.later(func() { l.finishing.post(func() { l.finisher.Reserve(keys) }) })
 }
 
-func (o laneWorld) Lap(gas uint64) time.Duration {
+func (o *serialLoop) Lap(gas uint64) time.Duration {
 	if gas > 0 {
 		o.loop.charge(o.w.timeOf(gas))
 	}
-	took := o.loop.worked - o.lane.lapAt
-	o.lane.lapAt = o.loop.worked
+	took := o.loop.worked - o.lapAt
+	o.lapAt = o.loop.worked
 	return took
 }
 
-// laneCores are the serial.Cores of a lane. Its loop waits for the one that has most to do.
-type laneCores struct {
+// laneWorkers are the serial.Workers of a lane. Steps of its loop, and other workers' runs, fall between a train's runs and its return.
+type laneWorkers struct {
 	loop   *loop
-	worked []time.Duration // in the call of Each that is under way
+	trains []step.FIFO[laneTrain] // of each worker. The first is being run
 }
 
-func (c *laneCores) Count() int { return len(c.worked) }
-
-func (c *laneCores) Each(n int, do func(core, i int)) {
-	clear(c.worked)
-	for _, i := range c.loop.node.w.rand.Perm(n) {
-		do(slices.Index(c.worked, slices.Min(c.worked)), i)
-	}
-	c.loop.charge(slices.Max(c.worked))
+type laneTrain struct {
+	run  func(serial.Lap)
+	done func()
 }
 
-func (c *laneCores) Lap(core int, gas uint64) (took time.Duration) {
-	if gas > 0 {
-		took = c.loop.node.w.timeOf(gas)
+func (k *laneWorkers) Count() int { return len(k.trains) }
+
+func (k *laneWorkers) Spare(run func()) { k.loop.node.after(runTime, run) }
+
+func (k *laneWorkers) Start(worker int, run func(serial.Lap), done func()) {
+	trains := &k.trains[worker]
+	if trains.Push(laneTrain{run, done}); trains.Len() == 1 {
+		k.loop.node.after(k.loop.node.w.between(0, ms/10), func() { k.runFirst(trains) })
 	}
-	c.worked[core] += took
-	return took
+}
+
+func (k *laneWorkers) runFirst(trains *step.FIFO[laneTrain]) {
+	var worked time.Duration
+	trains.Peek().run(func(gas uint64) (took time.Duration) {
+		if gas > 0 {
+			took = k.loop.node.w.timeOf(gas)
+		}
+		worked += took
+		return took
+	})
+	k.loop.node.after(worked, func() {
+		if k.loop.post(trains.Pop().done); trains.Len() > 0 {
+			k.runFirst(trains)
+		}
+	})
 }
 
 var reasonMarks = map[protocol.Reason]string{
-	protocol.TryAgain: "for no fault of its own", protocol.NonceTaken: "whose nonce is taken", protocol.NonceOffered: "whose nonce it has already",
+	protocol.AuthorityHeld: "that waits for an authorization",
+	protocol.TryAgain:      "for no fault of its own", protocol.NonceTaken: "whose nonce is taken", protocol.NonceOffered: "whose nonce it has already",
 	protocol.NonceEarly:  "whose nonce is early",
 	protocol.GroupAbsent: "whose group is absent", protocol.OverBudget: "that is over its budget", protocol.CodeMissing: "whose code the log lacks",
 	protocol.KeysMove: "whose keys move", protocol.LogFull: "since the log is full",
 }
 
 // Report may be lost, late or repeated, unless it is for the node's own gateway.
-func (o laneWorld) Report(name string, report *protocol.ReportRequest) {
+func (o *serialLoop) Report(name string, report *protocol.ReportRequest) {
 	w, to := o.w, o.w.predictorNamed(name)
 	for _, r := range report.Returned {
 		w.mark("lane returns a transaction "+reasonMarks[r.Reason], o, "to", name, "ticket", r.Ticket)
@@ -245,7 +292,7 @@ func (o gatewayWorld) Offer(name string, request *protocol.OfferRequest, done fu
 			broken()
 		}
 	}
-	if name == o.name && o.gateway.pool.Status().Lane.Node != name {
+	if name == o.name && o.gateway.status().Lane.Node != name {
 		w.mark("gateway bypasses the lane", o)
 	}
 	o.loop.later(func() {

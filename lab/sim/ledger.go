@@ -78,13 +78,17 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 		w.mark("entry", e.Position, "nonce", e.Nonce, "of", e.Sender, "groups", e.Groups, e.Hash)
 		if !e.IsStep() {
 			w.attempted(e)
-			if len(l.attempts[e.Hash]) == 1 && decodeProposal(proposal).Crowded {
+			if len(l.attempts[e.Hash]) == 1 && isCrowded(proposal) {
 				w.mark("crowded log takes a transaction", e.Position)
 				l.certain = append(l.certain, e.Position)
 			}
 		}
 		if p, ok := e.Placement(); ok {
-			w.mark("move switches", p.Range, "to", p.Group)
+			if p.Range.Share.IsSet() {
+				w.mark("move of a share switches", p.Range, "to", p.Group)
+			} else {
+				w.mark("move switches", p.Range, "to", p.Group)
+			}
 			l.placements = append(l.placements, l.placement().With(p))
 		} else if len(e.Moves) > 0 && !e.IsStep() {
 			w.mark("move mirrors a transaction", e.Position)
@@ -93,6 +97,13 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 			w.mark("entry chained to the sender's previous", e.Previous)
 		}
 	}
+}
+
+func isCrowded(record []byte) bool {
+	var header protocol.Proposal
+	_, err := header.UnmarshalMsg(record)
+	must(err)
+	return header.Crowded
 }
 
 // measureChains follows each unsettled entry back through its writers and its sender's previous attempt.

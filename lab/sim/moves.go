@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -23,17 +25,27 @@ func (w *world) planMoves() {
 		{First: sender, Last: sender}, {First: common.Address{byte(w.rand.IntN(256))}, Last: common.MaxAddress},
 	}
 	for range 2 + w.rand.IntN(10) {
-		request := protocol.MoveRequest{Range: pick(w, ranges), To: entry.Group(w.rand.IntN(len(w.groups)))}
-		c.at(w.between(300*ms, 3000*ms), func() {
-			c.requestMove(request)
-			if request.Cancel = w.chance(0.25); request.Cancel {
-				c.sleep(w.between(0, 200*ms))
-				if c.requestMove(request) {
-					w.mark("move is cancelled", request.Range)
-				}
-			}
-		})
+		w.planMove(pick(w, ranges), 300*ms, 3000*ms)
 	}
+	// These are as a split's. They come early, since the log refuses them once another move has pinned their addresses.
+	for range 1 + w.rand.IntN(3) {
+		r := pick(w, ranges)
+		r.Share = entry.ShareOf(r.First, w.file.Groups)
+		w.planMove(r, 100*ms, 1000*ms)
+	}
+}
+
+func (w *world) planMove(r entry.Range, earliest, latest time.Duration) {
+	c, request := &w.clients, protocol.MoveRequest{Range: r, To: entry.Group(w.rand.IntN(len(w.groups)))}
+	c.at(w.between(earliest, latest), func() {
+		c.requestMove(request)
+		if request.Cancel = w.chance(0.25); request.Cancel {
+			c.sleep(w.between(0, 200*ms))
+			if c.requestMove(request) {
+				w.mark("move is cancelled", request.Range)
+			}
+		}
+	})
 }
 
 func (n *node) requestMove(request protocol.MoveRequest) (taken bool) {
@@ -71,7 +83,7 @@ func (h *host) page(move protocol.MoveState, head protocol.Head) (*protocol.Move
 	page := &protocol.MovePage{After: move.Last, Scanned: move.Scanned, Start: move.Next, Next: found.Next}
 	size, copying := 2+h.w.rand.IntN(20), move.Phase == protocol.Copying
 	for i, k := range found.Keys {
-		if !move.Range.Contains(k.Address) {
+		if move.Range.EndsBefore(k.Address) {
 			page.Next = nil
 			break
 		}
@@ -79,11 +91,11 @@ func (h *host) page(move protocol.MoveState, head protocol.Head) (*protocol.Move
 			page.Next = &k
 			break
 		}
-		if !copying && h.w.log.placements[head.Placements].GroupOf(k.Address) == h.group {
+		if !move.Range.Contains(k.Address) || !copying && h.w.log.placements[head.Placements].GroupOf(k.Address) == h.group {
 			continue
 		}
 		page.Claims = append(page.Claims, entry.Claim{Key: k, Witness: entry.Witness{Value: found.Values[i], AsOf: head.Position}})
-		if copying && k.Kind == entry.Code {
+		if copying && k.Kind == entry.Code && entry.IsCodeHash(found.Values[i]) {
 			code, err := h.store.Code(found.Values[i])
 			must(err)
 			page.Code = append(page.Code, code)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/detector"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 type weather struct {
 	loss, duplication, lateness float64
 	notes                       spoilage
+	wrongNotes                  float64       // how many settlements differ from their entries' outcomes
+	runnersTurn                 time.Duration // unless it is 0, each group has another runner so often
 	errors                      float64       // how many of gateways' and lanes' calls fail, though they have had their effect
 	witnessDelay                time.Duration // added to each fetch from slowGroup
 	slowGroup                   entry.Group
@@ -78,8 +81,12 @@ func call[T any](from, to *node, timeout time.Duration, serve func(reply func(T,
 		from.send(to, func() {
 			serve(func(v T, got status) {
 				to.send(from, func() {
+					if from.life != life {
+						return
+					}
+					from.health.table.Heard(from.w.now, from.health.row(to), detector.Report{})
 					switch {
-					case from.life != life || over:
+					case over:
 					case got == holding:
 						s = busy
 						from.after(holdFor, wake)

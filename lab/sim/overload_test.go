@@ -45,7 +45,7 @@ func TestNewClientIsServedByAnOverloadedGateway(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
 				t.Parallel()
 				w, longestQueue := scripted(seed, c.scenario), 0
-				w.cores, w.gasTime, w.waiting = 1, 100*time.Nanosecond, c.waiting
+				w.shards, w.cores, w.gasTime, w.waiting = 1, 1, 100*time.Nanosecond, c.waiting
 				w.script = func() {
 					clients, g := &w.clients, w.gateways[0]
 					clients.gateways = w.gateways[:1]
@@ -54,7 +54,7 @@ func TestNewClientIsServedByAnOverloadedGateway(t *testing.T) {
 					clients.planFlood(time.Second)
 					clients.planSteady(time.Second, 2500*ms, 3*ms, clients.mix.toil(10*ms, false))
 					clients.planPassersBy(1500 * ms)
-					g.every(inspectEvery, func() { longestQueue = max(longestQueue, g.pool.Status().InState["core"]) })
+					g.every(inspectEvery, func() { longestQueue = max(longestQueue, g.status().InState["core"]) })
 					w.planFaults()
 				}
 				report := w.run()
@@ -83,10 +83,10 @@ func TestBacklogShrinksWhileTheLoadGoesOn(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := scripted(seed, outage)
-			w.cores, w.gasTime, w.waiting = 4, cost/stirGas, 100_000
+			w.shards, w.cores, w.gasTime, w.waiting = 1, 4, cost/stirGas, 100_000
 			backlog := func() (jobs int) {
 				for _, g := range w.gateways {
-					jobs += g.pool.Status().Jobs
+					jobs += g.status().Jobs
 				}
 				return jobs
 			}

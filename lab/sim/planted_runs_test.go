@@ -14,7 +14,7 @@ import (
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range planted {
 		t.Run(bug.name, func(t *testing.T) {
-			sweep := exec.CommandContext(t.Context(), plant.Build(t, t.TempDir(), bug.edits), "sim", "--seeds", "500")
+			sweep := exec.CommandContext(t.Context(), plant.Build(t, t.TempDir(), bug.edits), "sim", "--seed", "1", "--seeds", "500")
 			output, _ := sweep.StdoutPipe()
 			if err := sweep.Start(); err != nil {
 				t.Fatal(err)

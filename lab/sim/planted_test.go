@@ -16,6 +16,7 @@ const (
 )
 
 var (
+	wrongReplays = edits{{"evm/execute/recording.go", "rec.changes[at.change].After = value", "value[31]++; rec.changes[at.change].After = value"}}
 	unnamedBlock = edits{
 		{"attempt/predict/run.go", "if r.Result.ReadTime {", "if false {"},
 		{"attempt/predict/run.go", "if r.Result.ReadNumber {", "if false {"},
@@ -31,19 +32,31 @@ var planted = []struct {
 }{
 	{"attempts do not name their block, and voids have no bound", "a livelock", slices.Concat(unnamedBlock, endlessVoids)},
 	{"attempts do not name their block", "a livelock", unnamedBlock},
-	{"a run on predicted inputs is final", ": P", edits{{finisher + "resolve.go", " || !slices.Equal(r.work.Inputs, a.work.Inputs) {", " {"}}},
-	{"a predicted input passes for its witness", ": P", edits{{finisher + "resolve.go", "a.work.Inputs[i] = c.Value", "_ = c.Value"}}},
-	{"a predicted input passes for another node's output", ": P", edits{{finisher + "resolve.go", "q.take(output)", "q.take(protocol.Output{Verdict: output.Verdict, Value: a.Inputs[max(q.claim, 0)]})"}}},
-	{"the sender's previous verdict is not compared", ": P", edits{{finisher + "resolve.go", "r.work.Doomed != a.work.Doomed || ", ""}}},
+	{"a run on predicted inputs is final", ": P", edits{{finisher + "worker.go", " && slices.Equal(a.early.Inputs, on.Inputs) {", " {"}}},
+	{"a predicted input passes for its witness", ": P", edits{{finisher + "worker.go", "w.inputs[i] = a.Claims[i].Value", "if w.inputs[i] = a.Claims[i].Value; a.Inputs != nil { w.inputs[i] = a.Inputs[i] }"}}},
+	{"a predicted input passes for another node's output", ": P", edits{{finisher + "questions.go", "case output.Verdict != 0:",
+		"case output.Verdict != 0: a := q.attempt; for i := range a.Inputs { if a.Claims[i].Key == q.source.Key { output.Value = a.Inputs[i] } }"}}},
+	{"a void entry passes on its witness", ": P", edits{{"sequencer/feed/outputs.go", "case e.Claims[i].Writer == 0:", "case true:"}}},
+	{"a borrowed entry is run on its witnesses", ": P", edits{{finisher + "borrow.go", "case c.Writer == 0:", "case true:"}}},
+	{"an admission's inputs are passed over", ": P", edits{{finisher + "worker.go", "w.inputs[i] = value", "_, _ = i, value"}}},
+	{"an input that is not to be had is taken from its witness", ": P", edits{{finisher + "worker.go", "case basis == final:", "case true:"}}},
+	{"a replay is wrong", "foreseen wrongly", wrongReplays},
+	{"a replay is wrong, and passes for a final output", ": P", slices.Concat(wrongReplays, edits{{finisher + "worker.go", "case r.isFinal.Load() && r.effects.give(&found, claim):",
+		"case r.isFinal.Load() && (r.isForeseen.Load() && r.foreseen.give(&found, claim) || r.effects.give(&found, claim)):"}})},
+	{"the sender's previous verdict is not compared", ": P", edits{{finisher + "worker.go", "a.early.Doomed == on.Doomed && ", ""}}},
 	{"a prediction passes for a witness", "P2: a witness", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
 	{"an entry may emit more logs than it claimed", "log indices", edits{{"evm/execute/execute.go", "len(r.Logs) > int(s.entry.LogRoom())", "false"}}},
 	{"any attempt may claim very many logs", "log indices", edits{{"sequencer/order/order.go", "a.LogClaim > limits.OrdinaryLogs", "false"}}},
-	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "a.Entry.NoDeploy = pending[i].Entry.NoDeploy", ""}}},
+	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "e.NoDeploy = void.unpack().NoDeploy", ""}}},
+	{"a runner's result counts whatever came before it", "only one computation", edits{{"host/schedule/told.go", "t.told.Before != g.lineage", "false"}}},
+	{"a runner gives out a result that differs from its settlement", "only one computation", edits{{"host/compare/compare.go", "		return Differs", "		return Confirmed"}}},
 	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.staying.admits(", "case true || r.staying.admits("}}},
-	{"credit that returns wakes nobody", "holds credit", edits{{pool + "credit.go", "p.grant(next, f)\n\t\tp.wake(next)", "p.grant(next, f)"}}},
-	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "c.users--", ""}}},
+	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "l.chain.release(a.uses)", ""}}},
+	{"a lane's repair passes no output on", "the lane of", edits{{laneLoop + "repair.go", "l.chain.passOnWrites(a)", ""}}},
+	{"a worker's run always stands", "the lane of", edits{{laneLoop + "strand.go", "stands := p.stands()", "stands := true"}}},
+	{"credit that returns wakes nobody", "holds credit", edits{{pool + "window.go", "grant(next, w)\n\t\tp.wake(next)", "grant(next, w)"}}},
 	{"the leader keeps counting what a restarted follower once acknowledged", "which it knows only", edits{
 		{"sequencer/consensus/recovery.go", "if f, ok := n.follower(peer); ok {", "if f, ok := n.follower(peer); ok && false {"}}},
 }

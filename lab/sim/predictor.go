@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -22,7 +24,6 @@ type predictor struct {
 	head    protocol.Head
 	fetches int // of witnesses, under way
 
-	suspected map[entry.Group]time.Duration // until when each is not waited for to give an outcome
 }
 
 func (w *world) newPredictor(name string) *predictor {
@@ -43,7 +44,7 @@ func (w *world) predictorNamed(name string) *predictor {
 }
 
 func (p *predictor) boot() {
-	*p = predictor{node: p.node, gateway: p.gateway, codes: map[common.Hash][]byte{}, suspected: map[entry.Group]time.Duration{}}
+	*p = predictor{node: p.node, gateway: p.gateway, codes: map[common.Hash][]byte{}}
 	p.cache = cache.New(p.w.rand.Uint64(), codes{p})
 	p.lane = newLane(p)
 	if p.gateway != nil {
@@ -79,10 +80,13 @@ func (c codes) Add(hash common.Hash, code []byte) (evicted bool) {
 // followUpdates loses some pages, and gives a wrong value now and then. No answer may depend on them.
 func (p *predictor) followUpdates() {
 	w := p.w
-	for after := (protocol.Cursor{}); ; p.sleep(w.between(0, 2*ms)) {
+	if len(w.history.submissions) > 0 && w.chance(0.5) { // a node that has restarted then knows nothing of the recent log
+		p.sleep(w.between(0, 300*ms))
+	}
+	for after := uint64(0); ; p.sleep(w.between(0, 2*ms)) {
 		request := &protocol.UpdatesRequest{Seed: p.cache.Seed, After: after}
 		page, _ := askLeader(p.node, func(s *sequencer, reply func(*protocol.UpdatesReply, status)) { s.updates(request, reply) })
-		after = page.Next
+		after = page.Seq
 		if len(page.Updates) == 0 || w.chance(w.weather.errors) {
 			continue
 		}
@@ -97,7 +101,7 @@ func (p *predictor) followUpdates() {
 		p.cache.Hear(updates)
 		p.lane.hear(updates)
 		if g := p.gateway; g != nil {
-			g.loop.post(func() { g.pool.Hear(updates) })
+			g.hear(updates)
 		}
 	}
 }
@@ -122,6 +126,18 @@ func (p *predictor) mispredict(run *predict.Run) {
 		}
 		w.mark("fault: a prediction has a wrong value", p)
 		return
+	}
+}
+
+// spoilInput now and then changes the predicted value of a slot that an attempt writes, on its way to the finisher.
+// By then the attempt's maker has compared its prediction with the witnesses, and can't mend it.
+func (p *predictor) spoilInput(a *finish.Attempt) {
+	for i := range a.Inputs {
+		if c := &a.Claims[i]; c.Kind == entry.Storage && c.Write && p.w.chance(p.w.mispredictions/float64(len(a.Inputs))) {
+			a.Inputs = slices.Clone(a.Inputs)
+			a.Inputs[i][31] ^= 1
+			p.w.mark("fault: a predicted input reaches the finisher wrong", p)
+		}
 	}
 }
 

@@ -54,7 +54,7 @@ func TestSavedTransactionEndsWhileHeavyCallsMoveItsKeys(t *testing.T) {
 	reservations := 0
 	for seed := uint64(1); seed <= 3; seed++ {
 		w := scripted(seed, healthy)
-		w.cores, w.gasTime, w.waiting = 4, 5*time.Nanosecond, 100_000
+		w.shards, w.cores, w.gasTime, w.waiting = 1, 4, 5*time.Nanosecond, 100_000
 		w.script = func() {
 			stir := callKnot(callKnot(program.New(), "toil", big.NewInt(1_600_000), false), "stir", big.NewInt(1))
 			chase := callKnot(callKnot(program.New(), "toil", big.NewInt(12_000_000), false), "digest").Op(vm.PUSH0, vm.MLOAD, vm.NUMBER, vm.ADD, vm.BALANCE)
@@ -86,7 +86,7 @@ func TestBurstThatReadsTheBlockEndsWhileTheLoadGoesOn(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
 				t.Parallel()
 				w := scripted(seed, healthy)
-				w.cores, w.gasTime, w.waiting = 6, 20*time.Nanosecond, 100_000
+				w.shards, w.cores, w.gasTime, w.waiting = 1, 6, 20*time.Nanosecond, 100_000
 				w.script = func() {
 					code := callKnot(program.New(), "toil", big.NewInt(c.gas), false).Op(vm.NUMBER)
 					if c.hot {
@@ -102,6 +102,36 @@ func TestBurstThatReadsTheBlockEndsWhileTheLoadGoesOn(t *testing.T) {
 					t.Fatal(err)
 				}
 			})
+		}
+	}
+}
+
+// Steady calls change a digest in all four loops, and a hold stops only one of those. One call reads a balance that follows the digest.
+func TestSavedTransactionEndsWhileOtherLoopsMoveItsKeys(t *testing.T) {
+	t.Parallel()
+	const lasts = 4 * time.Second
+	marks := map[string]int{"lane reserves a transaction's keys": 0, "lane takes the short path": 0}
+	for seed := uint64(1); seed <= 2; seed++ {
+		w := scripted(seed, healthy)
+		w.shards, w.cores, w.gasTime, w.waiting, w.laneLoops, w.penalty = 1, 4, 5*time.Nanosecond, 100_000, 4, 4
+		w.script = func() {
+			chase := callKnot(callKnot(program.New(), "toil", big.NewInt(8_000_000), false), "digest").Op(vm.PUSH0, vm.MLOAD, vm.BALANCE)
+			w.clients.planSteady(0, lasts, 2*ms, func(tx *types.LegacyTx) {
+				tx.To, tx.Data = &theCast().knots[0], theCast().knot.Call("stir", big.NewInt(1))
+			})
+			w.clients.planDemand(300*ms, lasts-300*ms, "chaser", creation(chase))
+		}
+		report := w.run()
+		if report.Err != nil {
+			t.Errorf("seed %d: %v", seed, report.Err)
+		}
+		for mark := range marks {
+			marks[mark] += report.Marks[mark]
+		}
+	}
+	for mark, count := range marks {
+		if count == 0 {
+			t.Errorf("in no seed the %s", mark)
 		}
 	}
 }

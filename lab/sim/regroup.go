@@ -22,8 +22,13 @@ func (w *world) replayOnGroups(groups int) {
 	library := func(hash common.Hash) ([]byte, bool) { return w.log.code[hash], true }
 	sameChange := func(a, b entry.Change) bool { return a.Key == b.Key && a.Before == b.Before && a.After == b.After }
 
+	var decoded order.Record
 	for _, proposal := range w.log.proposals {
-		batch, _ := machine.Apply(decodeProposal(proposal))
+		must(decoded.Prepare(proposal, machine.View()))
+		machine.ApplyRecord(&decoded)
+		packed := decoded.Batch()
+		batch, err := packed.Unpack()
+		must(err)
 		for _, e := range batch.Entries {
 			for _, g := range e.Groups {
 				graph := graphs[g]

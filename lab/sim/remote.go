@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/order/logtest"
 )
 
 // A remote is the network as one of a node's loops sees it: a fetch.Hosts and a finish.World.
@@ -44,19 +45,31 @@ func fallible[T any](o remote, call func() (T, error), done func(T, error)) {
 	}, func() { done(value, err) })
 }
 
-func (o remote) Hung(g entry.Group) { o.w.mark("group is reported as hung", o, g) }
+func (o remote) Overdue(g entry.Group) (answered func()) {
+	o.w.mark("group is reported as hung", o, g)
+	return func() {}
+}
+
+// IsDown notices at once that no host of a group is within reach. Now and then it is wrong.
+func (o remote) IsDown(g entry.Group) bool {
+	answers := func(h *host) bool { return h.up && !h.paused && h.side == o.side }
+	return slices.ContainsFunc(o.w.groups[g], answers) == o.w.chance(o.w.weather.errors)
+}
 
 // Execute has as many cores as it needs.
-func (o remote) Execute(runs []*finish.Run, done func()) {
-	o.loop.charge(time.Duration(len(runs)) * eventTime)
-	o.background(func() {
-		for _, r := range runs {
-			o.w.withExecutor(r.Run)
-			if r.Outcome != nil {
-				o.spend(o.w.timeOf(r.Outcome.GasUsed))
+func (o remote) Execute(w *finish.Worker) {
+	o.loop.charge(eventTime)
+	o.loop.later(func() {
+		o.spawn(func() {
+			for w.Next(func() { o.loop.post(func() {}) }) {
+				began, gas := o.w.now, uint64(0)
+				if o.w.withExecutor(func(x *execute.Executor) { gas = w.Run(x) }); gas > 0 {
+					o.spend(o.w.timeOf(gas))
+				}
+				w.Charge(o.w.now - began)
 			}
-		}
-	}, done)
+		})
+	})
 }
 
 func (o remote) Outputs(request *protocol.OutputsRequest, done func(*protocol.OutputsReply, error)) {
@@ -73,6 +86,17 @@ func (o remote) Outputs(request *protocol.OutputsRequest, done func(*protocol.Ou
 	}, done)
 }
 
+// Entries gives short pages, so that a chain takes several.
+func (o remote) Entries(request *protocol.EntriesRequest, done func(*protocol.EntriesReply, error)) {
+	fallible(o, func() (*protocol.EntriesReply, error) {
+		return insist(o.node, o.w.sequencers, relay(slices.Max(request.Positions), func(head protocol.Head) *protocol.EntriesReply {
+			return logtest.WithSources(request.Positions, 16, func(p entry.Position) (*entry.Entry, *entry.Settlement) {
+				return o.w.log.entries[p-1], o.w.log.settlement(p, head)
+			})
+		})), nil
+	}, done)
+}
+
 func (o remote) GroupOf(address common.Address) entry.Group { return o.placement().GroupOf(address) }
 
 func (o remote) Samples() []common.Address { return o.placement().Samples() }
@@ -82,6 +106,7 @@ var statusMarks = map[protocol.Status]string{
 	protocol.Stale: "has a stale witness", protocol.UnknownCode: "needs its code",
 	protocol.OtherBlock: "is for another block", protocol.Spoiled: "follows one that has no position",
 	protocol.Inexact: "must be exact", protocol.Full: "finds the log full",
+	protocol.OtherDelegations: "has assumed other delegations", protocol.NonceHeld: "waits for a nonce that is held",
 }
 
 func (o remote) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
@@ -108,6 +133,9 @@ func (o remote) Submit(request *protocol.SubmitRequest, done func(*protocol.Subm
 				w.mark("submission "+statusMarks[a.Status], o, hash)
 			} else {
 				w.note("submission is placed", o, hash, "at", a.Place.Position)
+			}
+			if len(a.Inputs) > 0 {
+				w.mark("finisher has an input with its admission", o, hash)
 			}
 			if ambiguous {
 				w.mark("submission went unanswered", o, hash)
@@ -183,7 +211,7 @@ func (o gatewayWorld) Find(hash common.Hash, seq uint64, done func(*entry.Place,
 
 var errMoved = errors.New("a key has moved")
 
-func (o remote) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
+func (o remote) Witness(group entry.Group, wants []protocol.Want, _ bool, done func(*protocol.WitnessReply, error)) {
 	wants = slices.Clone(wants)
 	for i := range wants { // a host that has not yet heard of a move is to wait for it
 		_, since := o.placement().At(wants[i].Key.Address, entry.Forever)
@@ -235,22 +263,20 @@ func (o gatewayWorld) Balance(address common.Address, done func(entry.Witness, e
 	}, done)
 }
 
-func (o gatewayWorld) Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error)) {
+func (o gatewayWorld) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
 	fallible(o.remote, func() (*protocol.ProgressReply, error) {
-		var best entry.Position
-		for _, h := range o.w.groups[group] {
-			reached, _ := call(o.node, h.node, patience, func(reply func(entry.Position, status)) { reply(h.progress(), answered) })
-			if best = max(best, reached); best >= max(enough, 1) {
-				break
-			}
-		}
-		return &protocol.ProgressReply{Light: best, Heavy: best}, nil
+		reached, _ := askGroup(o.node, group, func(h *host, reply func(entry.Position, status)) { reply(h.progress(), answered) })
+		return &protocol.ProgressReply{Light: reached, Heavy: reached}, nil
 	}, done)
 }
 
 func (o remote) Outcome(at *entry.Place, done func(*entry.Outcome, error)) {
 	place := *at
-	fallible(o, func() (*entry.Outcome, error) { return protocol.ReceiptPart.Of(o.outcome(&place)), nil }, done)
+	fallible(o, func() (*entry.Outcome, error) {
+		answer := protocol.ReceiptPart.Of(o.outcome(&place))
+		answer.Answerer = entry.NodeIDOf("a host")
+		return answer, nil
+	}, done)
 }
 
 // outcome asks the lead, then the other participants or, if all are silent, has a bystander recompute the entry.
@@ -258,7 +284,7 @@ func (p *predictor) outcome(at *entry.Place) *entry.Outcome {
 	request := &protocol.AwaitRequest{Position: at.Position}
 	for ; ; p.sleep(4 * pollEvery) {
 		for i, group := range at.Groups {
-			if o, ok := askUnlessSuspected(p.node, p.suspected, group, request); ok {
+			if o, ok := askUnlessDown(p.node, group, request); ok {
 				if i > 0 {
 					p.w.mark("gateway has an outcome from another participant than the lead", p, at.Position)
 				}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/feed"
@@ -33,6 +34,7 @@ type sequencer struct {
 	log     *raftlog.Log
 	raft    *consensus.Node
 	order   *order.Machine // nil until the first record
+	decoded order.Record
 	feed    *feed.Feed
 	polls   []func() // for its updates
 	unsaved []*consensus.Write
@@ -163,14 +165,28 @@ func (s *sequencer) apply(record consensus.Record) {
 		must(err)
 		s.w.mark("sequencer restores a snapshot", s)
 	case len(record.Data) > 0:
-		proposal := decodeProposal(record.Data)
-		batch, replies := s.order.Apply(proposal)
+		likely := s.order.View()
+		if record.Index%2 == 0 { // as if the record had been prepared long ago
+			likely = order.GenesisView(s.w.file.Groups)
+		}
+		must(s.decoded.Prepare(record.Data, likely))
+		_, replies := s.order.ApplyRecord(&s.decoded)
+		packed := s.decoded.Batch()
+		batch, err := packed.Unpack()
+		must(err)
 		if s.leads != 0 {
-			s.publish(proposal, batch)
+			s.publish(&s.decoded.Proposal, packed)
 		}
 		s.w.logged(s, record.Data, batch)
 		for i, call := range s.rounds[record.LogEnd] {
-			call.reply(replies[i], answered)
+			s.feed.TellInputs(call.request, replies[i])
+			for k := 0; k < len(replies[i].Admissions) && record.Index%4 == 0; k++ { // as if the entries were too large
+				replies[i].Admissions[k].Inputs = nil
+			}
+			sent := new(protocol.SubmitReply) // the next record overwrites the admissions
+			_, err := sent.UnmarshalMsg(packing.AppendMessage(nil, replies[i]))
+			must(err)
+			call.reply(sent, answered)
 		}
 		if encode := s.order.Snapshot(); encode != nil && s.w.chance(0.7) {
 			s.after(s.w.syncTime(), func() {
@@ -181,8 +197,8 @@ func (s *sequencer) apply(record consensus.Record) {
 	}
 }
 
-func (s *sequencer) publish(proposal *protocol.Proposal, batch *entry.Batch) {
-	s.feed.Add(proposal, batch, s.order.IsHot)
+func (s *sequencer) publish(proposal *protocol.Proposal, batch *entry.PackedBatch) {
+	s.feed.Add(proposal.Requests, batch)
 	polls := s.polls
 	s.polls = nil
 	for _, answer := range polls {
@@ -196,15 +212,8 @@ func (s *sequencer) updates(request *protocol.UpdatesRequest, reply func(*protoc
 		reply(page, answered)
 		return
 	}
-	next := &protocol.UpdatesRequest{Seed: request.Seed, After: page.Next}
+	next := &protocol.UpdatesRequest{Seed: request.Seed, After: page.Seq}
 	s.polls = append(s.polls, func() { reply(s.feed.Read(next), answered) })
-}
-
-func decodeProposal(data []byte) *protocol.Proposal {
-	p := new(protocol.Proposal)
-	_, err := p.UnmarshalMsg(data)
-	must(err)
-	return p
 }
 
 func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, status)) {
@@ -219,9 +228,7 @@ func (s *sequencer) propose() {
 	for _, call := range calls {
 		proposal.Requests = append(proposal.Requests, call.request)
 	}
-	data, err := proposal.MarshalMsg(nil)
-	must(err)
-	if end, err := s.raft.Propose(data); err == nil && s.leads != 0 {
+	if end, err := s.raft.Propose(new(protocol.ProposalEncoder).Encode(proposal)); err == nil && s.leads != 0 {
 		s.rounds[end] = calls
 	}
 	s.inbox = nil

@@ -12,7 +12,9 @@ import (
 
 // This file has a host's answers to other nodes.
 
-func (h *host) current() bool { return h.w.now < h.currentUntil }
+func (h *host) current() bool { return h.hearsLog() && !h.faulty }
+
+func (h *host) hearsLog() bool { return h.w.now < h.currentUntil }
 
 // progress goes by the entries that have been run, since a simulated host has no queue of them.
 func (h *host) progress() entry.Position {
@@ -37,7 +39,7 @@ func (h *host) await(request *protocol.AwaitRequest, reply func(*entry.Outcome, 
 	}
 	h.called()
 	p := request.Position
-	t := h.graph.Task(p)
+	t := h.graph.Find(p)
 	if t != nil && t.Depth == 0 && p <= h.stored() && h.w.chance(h.w.amnesia) {
 		t = nil
 	}
@@ -69,7 +71,7 @@ func (h *host) storedOutcome(p entry.Position) (*entry.Outcome, status) {
 
 func (h *host) watch(p entry.Position, tell func(*entry.Outcome)) {
 	h.watchers[p] = append(h.watchers[p], schedule.Watcher{Tell: tell, Since: time.Time{}.Add(h.w.now)})
-	if t := h.graph.Task(p); t != nil {
+	if t := h.graph.Find(p); t != nil {
 		h.watchers.Start(h.graph, t)
 		h.work()
 	} else {
@@ -93,7 +95,7 @@ func (h *host) versions(wants []protocol.Want, newest bool, reply func(*protocol
 	}
 	try = func() bool {
 		answer, missing := h.witnesses(wants, newest)
-		switch t := h.graph.Task(missing); {
+		switch t := h.graph.Find(missing); {
 		case missing == 0:
 			reply(answer, answered)
 		case missing > h.graph.Watermark():

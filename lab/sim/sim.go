@@ -20,6 +20,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -91,11 +92,13 @@ type world struct {
 	amnesia     float64          // how often a host answers from its disk what it still has in memory
 
 	// Each gateway's, and lane's:
-	cores          int
+	shards, cores  int           // of each gateway; of each shard
 	gasTime        time.Duration // for each unit of gas
 	waiting        int           // as in txpool.Config
 	quotas         bool          // some transactions are refused before their first attempt
 	mispredictions float64       // how many runs get a value wrong
+	penalty        int           // as in serial.Config
+	laneLoops      int
 
 	nodes      []*node // all that can fail
 	sequencers []*sequencer
@@ -104,6 +107,10 @@ type world struct {
 	predictors []*predictor // the gateways, and then the lane nodes
 	clients    clients
 	executors  []*execute.Executor // idle ones
+	// The executors share no traces with other seeds, since whether a run can be recorded depends on what has been compiled.
+	traces *compiled.Cache
+
+	wrongNotes map[entry.Position]bool // for each settlement that a host has compared
 
 	log        ledger
 	history    history
@@ -118,10 +125,17 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
 	w.file.Anonymous = &cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: cluster.Unlimited}
 	w.log, w.severed = newLedger(w.file.Groups), map[[2]*node]int{}
+	w.wrongNotes = map[entry.Position]bool{}
 	w.followEvery, w.amnesia = pick(w, []time.Duration{10 * ms, 50 * ms, 50 * ms}), pick(w, []float64{0, 1})
 	w.hostsLag, w.inOrder = w.chance(0.4), w.chance(0.8)
+	w.traces = compiled.NewCache()
+	w.laneLoops = max(int(seed%7)-3, 1)
+	w.shards, w.penalty = 1+int(seed%3), []int{0, 1, 1, 4, 32}[seed%5]
 	w.cores, w.gasTime = 1+w.rand.IntN(4), pick(w, []time.Duration{2, 10, 20, 100})*time.Nanosecond
 	w.waiting, w.quotas = pick(w, []int{2, 20, 100_000}), w.chance(0.2)
+	if hasStampede(seed) {
+		w.cores, w.gasTime, w.waiting = 4, 10*time.Nanosecond, 100_000
+	}
 	w.mispredictions = pick(w, []float64{0, 0, 0.02, 0.2})
 	for i := range pick(w, []int{3, 3, 5}) {
 		w.sequencers = append(w.sequencers, newSequencer(w, uint64(i+1)))

@@ -21,10 +21,12 @@ func TestSeeds(t *testing.T) {
 		"retry claims more logs", "entry has fewer logs than it claimed", "block claims very many logs", "retry fails because it may not deploy",
 		"gateway has an outcome from a bystander", "gateway bypasses the lane", "two lanes are at work at once",
 		"pool misses a block", "pool retries a void attempt", "pool offers a transaction", "pool adopts an orphan", "pool times out",
-		"lane node finishes a transaction", "lane goes ahead on a guess", "lane walks its chain", "lane runs an attempt again",
+		"lane node finishes a transaction", "lane takes the short path", "lane finishes a transaction in another loop", "lane waits for a write", "lane has a void on the short path", "lane goes ahead on a guess", "lane walks its chain", "lane runs an attempt again",
 		"lane runs a transaction ahead", "lane keeps a run that was made ahead",
 		"lane sets a transaction aside", "lane holds for a transaction", "lane misses a block", "lane retries a void attempt",
 		"finisher repairs a run", "finisher has an input from the leader", "finisher asks the hosts", "finisher times out",
+		"finisher has an input with its admission", "finisher replays a run", "fault: a predicted input reaches the finisher wrong",
+		"finisher runs a borrowed entry",
 		"fault: a prediction has a wrong value", "fault: an update has a wrong value",
 		"fault: crash of a lane at work", "fault: pause of a lane at work", "fault: a lane at work is cut off from some nodes",
 		"fault: crash of a lane with a backlog", "fault: pause of a lane with a backlog", "fault: a lane with a backlog is cut off from some nodes",
@@ -33,11 +35,13 @@ func TestSeeds(t *testing.T) {
 		"host catches up by results", "host gets an empty disk", "host gets an old disk",
 		"host has an input from another participant", "host recomputes an entry", "host tells an outcome from its disk",
 		"host voids an entry because of the sender's previous",
-		"move is cancelled", "move mirrors a transaction", "move switches", "host is asked for a key that has moved",
+		"move is cancelled", "move mirrors a transaction", "move switches", "move of a share switches", "host is asked for a key that has moved",
 		"sequencer gets an empty disk", "sequencer gets an old disk", "sequencer has recovered from a lost disk",
 		"fault: the only holder of saved entries is cut off", "sequencer restores a snapshot", "sequencer sends a snapshot",
 		"host has inputs from the log", "host has inputs from the lead", "host does without the lead", "host gives up on the log",
 		"host prefers its own run to a settlement", "host has a settlement without inputs", "host recomputes an entry from its settlement",
+		"host has another runner", "host stores its runner's result", "host stores its runner's result for an entry that it holds",
+		"fault: runners keep changing", "host that is not the runner objects to a settlement", "host finds that its runner is wrong",
 		"host stands by", "host that stands by is called", "settlement is late", "settlement is lost",
 		"gateway has an outcome from another participant than the lead",
 		"submission is a duplicate", "submission has a used nonce", "submission needs its code",
@@ -47,7 +51,7 @@ func TestSeeds(t *testing.T) {
 		"follower restarts after acknowledging what is not yet committed",
 	}
 	for reason, words := range reasonMarks {
-		if reason != protocol.KeysMove { // which has a test of its own
+		if reason != protocol.KeysMove && reason != protocol.AuthorityHeld { // which have tests of their own
 			unreached = append(unreached, "lane returns a transaction "+words)
 		}
 	}

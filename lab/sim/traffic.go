@@ -41,6 +41,12 @@ func (c *clients) planTraffic() {
 	if w.report.Seed%7 == 5 && len(w.gateways) > 1 && w.gasTime >= 10*time.Nanosecond {
 		c.planTwoMarkets(rush)
 	}
+	if hasStampede(w.report.Seed) {
+		c.planStampede(rush)
+	}
+	if hasWallets(w.report.Seed) {
+		c.planWallets(rush)
+	}
 }
 
 // newSender takes the next account. It sends through one gateway, or scatters its nonces over all.
@@ -121,6 +127,20 @@ func (c *clients) planTwoMarkets(start time.Duration) {
 		}
 		for nonce := range 32 {
 			c.plan(start+time.Duration(nonce*senders+i)*every, s, uint64(nonce), func() kind { return trade })
+		}
+	}
+}
+
+func hasStampede(seed uint64) bool { return seed%16 == 9 }
+
+// planStampede calls the tally in bursts, faster than one core can run that, so that a finisher records and replays.
+func (c *clients) planStampede(start time.Duration) {
+	const senders, bursts, apart = 96, 6, 150 * ms
+	add := func(tx *types.LegacyTx) { tx.To, tx.Data = &tally, []byte{byte(c.w.rand.IntN(256))} }
+	for i := range senders {
+		s := c.newSender(fmt.Sprint("stampede-", i%4))
+		for nonce := range bursts {
+			c.plan(start+time.Duration(nonce)*apart, s, uint64(nonce), func() kind { return add })
 		}
 	}
 }

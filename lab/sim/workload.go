@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
@@ -57,12 +59,23 @@ var theCast = sync.OnceValue(func() *cast {
 	return c
 })
 
+// The tally adds its call's first byte to a sum, and logs that. Unlike a knot's, its keys and hashes never depend on
+// the calls before, so its runs can be replayed. About one sum in sixteen takes another branch, and so fails a replay.
+var tally = common.Address{0xc1}
+
+func tallyCode() []byte {
+	p := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.PUSH0, vm.BYTE, vm.PUSH0, vm.SLOAD, vm.ADD, vm.PUSH1, 1, vm.ADD)
+	p.Op(vm.DUP1, vm.PUSH0, vm.SSTORE, vm.DUP1, vm.PUSH0, vm.MSTORE, vm.PUSH1, 32, vm.PUSH0, vm.LOG0, vm.PUSH1, 15, vm.AND)
+	return p.Push(p.Size()+4).Op(vm.JUMPI, vm.STOP, vm.JUMPDEST).Bytes()
+}
+
 // genesis leaves the last senders without an account.
 func genesis() map[common.Address]cluster.Account {
 	c, all := theCast(), map[common.Address]cluster.Account{}
 	for _, knot := range c.knots {
 		all[knot] = cluster.Account{Nonce: 1, Code: c.code}
 	}
+	all[tally] = cluster.Account{Nonce: 1, Code: tallyCode()}
 	for _, sender := range c.senders[:6] {
 		all[sender] = cluster.Account{Balance: (*hexutil.Big)(big.NewInt(startingWei))}
 	}
@@ -169,11 +182,11 @@ func (m *mix) path() (path []common.Address) {
 	return path
 }
 
-func (m *mix) sign(sender int, nonce uint64, fill kind) *evm.Tx {
+func (m *mix) sign(sender int, nonce uint64, fill kind, authorizations ...types.SetCodeAuthorization) *evm.Tx {
 	m.made++ // as the price, it makes rivals differ
 	data := &types.LegacyTx{Nonce: nonce, To: new(m.knot()), Gas: txGas, GasPrice: big.NewInt(m.made)}
 	fill(data)
-	raw, err := types.MustSignNewTx(theCast().keys[sender], signer, data).MarshalBinary()
+	raw, err := types.MustSignNewTx(theCast().keys[sender], signer, withAuthorizations(data, authorizations)).MarshalBinary()
 	must(err)
 	tx, err := evm.Decode(raw, theCast().senders[sender])
 	must(err)

@@ -21,7 +21,7 @@ import (
 func Init(t *testing.T, flags ...string) *Net {
 	t.Helper()
 	n := newNet(t)
-	n.Dir, n.machines = t.TempDir(), map[string]*launch.Control{}
+	n.Dir, n.machines = t.TempDir(), map[string]*exec.Cmd{}
 	var machines []string
 	subnet := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(250))
 	for i := range 5 {
@@ -35,24 +35,36 @@ func Init(t *testing.T, flags ...string) *Net {
 	n.Must(err)
 	n.Network = &devnet.Network{Control: &launch.Control{ClusterFile: path}, File: file}
 
+	n.Must(os.CopyFS(filepath.Join(n.Dir, "etc"), os.DirFS(filepath.Join(out, "machines"))))
 	for _, machine := range machines {
-		up := exec.Command(n.Binary(), "up", "--cluster", filepath.Join(out, "machines", machine, cluster.FileName), "--machine", machine, "--dir", filepath.Join(n.Dir, machine))
-		up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
-		n.Must(up.Start())
-		t.Cleanup(func() {
-			if control := n.machines[machine]; control != nil {
-				_, _ = control.Do(context.Background(), launch.Kill, launch.All)
-			}
-			_ = up.Process.Signal(os.Interrupt)
-			_ = up.Wait()
-		})
+		n.Up(machine, filepath.Join(n.Dir, "etc", machine))
 	}
 	for _, member := range file.Nodes {
 		n.AwaitReady(member.Name)
 	}
-	for _, machine := range machines {
-		n.machines[machine], err = launch.Attach(filepath.Join(n.Dir, machine))
-		n.Must(err)
-	}
 	return n
+}
+
+// Up runs weft up for a machine of a network from Init, given the folder that stands for its /etc/weft.
+func (n *Net) Up(machine, home string) {
+	n.T.Helper()
+	dir := filepath.Join(n.Dir, machine)
+	up := exec.Command(n.Binary(), "up", "--cluster", filepath.Join(home, cluster.FileName), "--machine", machine, "--dir", dir)
+	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
+	n.Must(up.Start())
+	n.machines[machine] = up
+	n.T.Cleanup(func() {
+		if control, err := launch.Attach(dir); err == nil && up.ProcessState == nil {
+			_, _ = control.Do(context.Background(), launch.Kill, launch.All)
+		}
+		_ = up.Process.Signal(os.Interrupt)
+		_ = up.Wait()
+	})
+}
+
+// KillMachine kills a machine's weft up, and with it the nodes.
+func (n *Net) KillMachine(machine string) {
+	n.T.Helper()
+	n.Must(n.machines[machine].Process.Kill())
+	_ = n.machines[machine].Wait() // it was killed
 }

@@ -27,7 +27,7 @@ func Launch(config devnet.Config, links *Links) (*devnet.Network, error) {
 	if links == nil {
 		return devnet.Launch(config)
 	}
-	config.Env = append(slices.Clone(config.Env), fault.Variable+"="+links.listener.Addr().String())
+	config.Env = append(slices.Clone(config.Env), links.Variable())
 	network, err := devnet.Launch(config)
 	if err == nil {
 		links.Introduce(network.File.Nodes)
@@ -43,6 +43,13 @@ func LaunchFile(file *cluster.File, links *Links, config devnet.Config) (*devnet
 		return nil, err
 	}
 	return Launch(config, links)
+}
+
+// SpreadOverZones deals the nodes to three zones, so each zone gets a third of each role and of each group.
+func SpreadOverZones(nodes []cluster.Node) {
+	for i := range nodes {
+		nodes[i].Zone = fmt.Sprint("zone-", i%3)
+	}
 }
 
 // ServeIfNode returns at once, unless the launcher has started this program as a node. Then it runs that node, and exits.

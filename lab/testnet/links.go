@@ -60,6 +60,9 @@ func NewLinks() (*Links, error) {
 	return l, nil
 }
 
+// Variable is the setting in a node's environment that makes it take its faults from here.
+func (l *Links) Variable() string { return fault.Variable + "=" + l.listener.Addr().String() }
+
 // Close lets nothing more pass.
 func (l *Links) Close() {
 	l.listener.Close()

@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -65,6 +66,24 @@ func (n *Net) Operate(args ...string) string {
 	output, err := n.TryOperate(args...)
 	n.Must(err)
 	return output
+}
+
+// OperateUntil kills a command once it has printed some words, and returns all that it has printed.
+func (n *Net) OperateUntil(words string, args ...string) (said string) {
+	n.T.Helper()
+	program := n.Binary()
+	ctx, cancel := context.WithTimeout(n.T.Context(), Patience)
+	command := exec.CommandContext(ctx, program, append(args, "--cluster", n.ClusterFile)...)
+	defer func() { cancel(); _ = command.Wait() }()
+	output, err := command.StdoutPipe()
+	n.Must(err)
+	n.Must(command.Start())
+	for lines := bufio.NewScanner(output); !strings.Contains(said, words); said += lines.Text() + "\n" {
+		if !lines.Scan() {
+			n.T.Fatalf("weft %v ended without saying %q:\n%s", args, words, said)
+		}
+	}
+	return said
 }
 
 // Page returns a page of a node's ops port, or why there is none.

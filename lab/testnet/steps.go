@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
@@ -103,4 +104,24 @@ func (n *Net) Health(name string) *protocol.HealthReply {
 	said, err := protocol.Health.Call(n.T.Context(), n.Operator.Member(name).Peer, &protocol.None{})
 	n.Must(err)
 	return said
+}
+
+// AwaitChecked waits until each host of a group has stored some result, and a second computation has confirmed what they have stored by then.
+// Until then a replica that lacks those results does not copy them, but runs their entries itself.
+func (n *Net) AwaitChecked(g entry.Group) {
+	n.T.Helper()
+	hosts := n.DialAs(n.Hosts(g)[0]).Hosts(g)
+	stock := func(host *peers.Member) *protocol.StockReply {
+		said, err := protocol.Stock.Call(n.T.Context(), host.Peer, &protocol.StockRequest{})
+		n.Must(err)
+		return said
+	}
+	var end entry.Position
+	for _, host := range hosts {
+		n.Until(host.Name+" has stored a result", func() bool { return stock(host).Results > 0 })
+		end = max(end, stock(host).Stored)
+	}
+	for _, host := range hosts {
+		n.Until(host.Name+" has checked its results", func() bool { return stock(host).Checked >= end })
+	}
 }

@@ -14,6 +14,8 @@ import (
 	"context"
 	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -40,12 +42,13 @@ type Net struct {
 	Dir      string
 	Operator *peers.Network // calls nodes with the operator's certificate
 	Links    *Links         // nil without WithLinks
+	Ports    node.Ports     // keeps ports from other tests' networks, until the next Launch
 	Crashes  atomic.Int64   // how often a node has ended by itself
 
 	Binary   func() string // the path of weft, which is built at the first call
 	nodes    string        // the program that the nodes run
 	mayExit  func(launch.Process) bool
-	machines map[string]*launch.Control // only in a network from Init
+	machines map[string]*exec.Cmd // only in a network from Init
 }
 
 // An Option is a way in which a network differs from that of weft dev.
@@ -81,6 +84,7 @@ func NodesMayExitWith(words string) Option {
 
 func newNet(t *testing.T) *Net {
 	n := &Net{T: t}
+	t.Cleanup(n.Ports.Release)
 	n.Binary = sync.OnceValue(func() string {
 		path, err := devnet.Build(t.Context(), t.TempDir())
 		n.Must(err)
@@ -119,6 +123,7 @@ func (n *Net) Launch(config devnet.Config) {
 			n.T.Errorf("%s crashed (%s):\n%s", p.Name, p.Exit, p.LogTail(30))
 		}
 	}
+	n.Ports.Release()
 	network, err := Launch(config, n.Links)
 	n.Must(err)
 	n.T.Cleanup(func() {
@@ -130,6 +135,16 @@ func (n *Net) Launch(config devnet.Config) {
 	})
 	n.Network, n.Dir = network, config.Dir
 	n.Operator = n.Dial()
+}
+
+// Stop ends every process. It keeps their ports, which a backup or the log's list of nodes may name.
+func (n *Net) Stop() {
+	n.Network.Stop()
+	if file, err := cluster.Load(n.ClusterFile); err == nil { // a test may have damaged it
+		for _, member := range file.Nodes {
+			n.Ports.Keep(member)
+		}
+	}
 }
 
 // describe logs why nodes are not ready.
@@ -173,7 +188,9 @@ func (n *Net) Do(action launch.Action, targets ...string) []launch.Process {
 	n.T.Helper()
 	control := n.Control
 	if n.machines != nil {
-		control = n.machines[n.Node(targets[0]).Machine()]
+		var err error
+		control, err = launch.Attach(filepath.Join(n.Dir, n.Node(targets[0]).Machine()))
+		n.Must(err)
 	}
 	processes, err := control.Do(context.Background(), action, strings.Join(targets, ","))
 	n.Must(err)

@@ -34,6 +34,8 @@ func TestTheFirstReleasesNetworkOpensUnchanged(t *testing.T) {
 	n.expectSavedToRun()
 	n.expectTeams()
 	n.expectAnswers(stored.LastBlock)
+	n.expectProofs(stored.LastBlock)
+	n.expectAnExplorer()
 	n.Operate("verify")
 
 	// Now every folder holds both versions, and the Raft log has records of both after a snapshot of version 1.
@@ -91,6 +93,8 @@ func TestTheFirstReleasesBackupRecoversAlone(t *testing.T) {
 	n := resume(t, stored, recoverFrom(t, stored))
 	n.expectBlockHashesAcrossTheSwitch()
 	n.expectAnswers(stored.BackupBlock)
+	n.expectProofs(stored.BackupBlock)
+	n.expectAnExplorer()
 	n.expectKeys()
 	n.Operate("verify")
 }

@@ -41,9 +41,9 @@ var nextRelease = []plant.Edit{
 	},
 	{
 		"sequencer/order/order.go",
-		"e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]",
-		fmt.Sprintf("if m.head.Rules >= %d { i = slices.Index(e.Groups, slices.Min(e.Groups)) }\n", next) +
-			"e.Groups[0], e.Groups[i] = e.Groups[i], e.Groups[0]",
+		"e.Groups[0], e.Groups[lead] = e.Groups[lead], e.Groups[0]",
+		fmt.Sprintf("if m.head.Rules >= %d { lead = slices.Index(e.Groups, slices.Min(e.Groups)) }\n", next) +
+			"e.Groups[0], e.Groups[lead] = e.Groups[lead], e.Groups[0]",
 	},
 }
 
@@ -209,7 +209,9 @@ func (r *rehearsal) expectNewRulesFromOnePosition() {
 		for at.Seq < head.Seq {
 			reply, err := peers.Ask(r.T.Context(), []*peers.Member{source}, protocol.Tail, &protocol.TailRequest{After: at.Seq}, time.Second)
 			r.Must(err)
-			for _, b := range reply.Batches {
+			batches, err := reply.Batches.Unpack()
+			r.Must(err)
+			for _, b := range batches {
 				if b.Parent != at.Hash || b.Seq == head.Seq && b.Hash != head.Hash {
 					r.T.Fatalf("the log of %s forks at batch %d", source.Name, b.Seq)
 				}

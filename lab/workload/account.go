@@ -13,6 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/lab/workload/protocols"
 )
 
 // Account is a key and its address. The keys follow from a seed: never let one hold anything of value.
@@ -24,8 +26,7 @@ type Account struct {
 // deriveAccounts returns the first n accounts of a seed's series of that name. Their keys are
 // consecutive numbers, so that each public key costs a point addition and not a multiplication.
 func deriveAccounts(seed uint64, name string, n int) []Account {
-	var first secp256k1.ModNScalar
-	first.SetByteSlice(crypto.Keccak256(binary.BigEndian.AppendUint64([]byte(name), seed)))
+	first := firstKeyOf(seed, name)
 	accounts := make([]Account, n)
 	const batch = 1024
 	var workers errgroup.Group
@@ -44,6 +45,11 @@ func deriveAccounts(seed uint64, name string, n int) []Account {
 	return accounts
 }
 
+func firstKeyOf(seed uint64, name string) (key secp256k1.ModNScalar) {
+	key.SetByteSlice(crypto.Keccak256(binary.BigEndian.AppendUint64([]byte(name), seed)))
+	return key
+}
+
 // Tx is a transaction before it is signed.
 type Tx struct {
 	From  *Account
@@ -53,7 +59,9 @@ type Tx struct {
 	Gas   uint64
 	Data  []byte
 
-	trade *trade // for a Guesser
+	// These two are for a Guesser.
+	trade   *trade
+	payment *protocols.Payment
 }
 
 // Sign returns the transaction's bytes, as a legacy transaction. Its hash is their Keccak-256.

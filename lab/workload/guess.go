@@ -4,18 +4,19 @@ import (
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/lab/workload/protocols"
 )
 
-// A Guesser works out, without an EVM, what swaps do to the slots that they share: reserves, the pools' balances and
-// the fee totals. That lets the oracle run a pool's swaps side by side. The oracle believes none of it.
+// A Guesser works out, without an EVM, what swaps and payments do to the slots that they share: reserves, balances, approvals
+// and the fee totals. That lets the oracle run a pool's swaps side by side. The oracle believes none of it.
 type Guesser struct {
 	plan     *Plan
 	oracle   *verify.Oracle
-	changed  map[slot]uint256.Int
+	changed  map[slot]change
+	steps    int           // the calls of Before so far
 	balances []common.Hash // by pool: the slot in which a token keeps what that pool has gained
 	guesses  []verify.Guess
 }
@@ -23,6 +24,12 @@ type Guesser struct {
 type slot struct {
 	address common.Address
 	index   common.Hash
+}
+
+// A change is the value that a step probably left in a slot.
+type change struct {
+	value uint256.Int
+	step  int
 }
 
 // trade is what a transaction does to pools.
@@ -44,9 +51,9 @@ var (
 
 // Guesser returns a guesser that starts from an oracle's state.
 func (p *Plan) Guesser(oracle *verify.Oracle) *Guesser {
-	g := &Guesser{plan: p, oracle: oracle, changed: map[slot]uint256.Int{}}
+	g := &Guesser{plan: p, oracle: oracle, changed: map[slot]change{}}
 	for _, pool := range p.Pools {
-		g.balances = append(g.balances, crypto.Keccak256Hash(common.LeftPadBytes(pool.Address[:], 32), make([]byte, 32)))
+		g.balances = append(g.balances, BalanceSlot(pool.Address))
 	}
 	return g
 }
@@ -59,64 +66,126 @@ func (g *Guesser) Restart() {
 
 // Before guesses what tx will find after the transactions given since Restart. If tx commits, it joins them.
 func (g *Guesser) Before(tx *Tx, commits bool, time uint64) []verify.Guess {
-	if tx.trade == nil {
-		return nil
+	g.steps++
+	first, step := len(g.guesses), guessedStep{g, commits, uint32(time)}
+	if tx.trade != nil {
+		step.trade(tx.trade)
 	}
-	p, first, path := g.plan, len(g.guesses), tx.trade.path
-	update := func(s slot, change func(*uint256.Int)) {
-		value, changed := g.changed[s]
-		if changed {
-			g.guesses = append(g.guesses, verify.Guess{Address: s.address, Slot: s.index, Value: value.Bytes32()})
-		}
-		if !commits {
-			return
-		}
-		if !changed {
-			value.SetBytes32(g.oracle.Slot(s.address, s.index).Bytes())
-		}
-		change(&value)
-		g.changed[s] = value
-	}
-
-	var amount uint256.Int
-	if tx.trade.amount != nil {
-		amount.SetFromBig(tx.trade.amount)
-	}
-	update(slot{address: p.feesOf(path[0])}, func(total *uint256.Int) { total.Add(total, new(uint256.Int).Div(&amount, uint256.NewInt(1000))) })
-	for i := 1; i < len(path); i++ {
-		n, tokenIn, tokenOut := p.poolOf[[2]int{path[i-1], path[i]}], p.Tokens[path[i-1]], p.Tokens[path[i]]
-		packed := slot{address: p.Pools[n].Address}
-		if p.uniswap != nil {
-			packed.index = uniswapReserves
-		}
-		var before reserves
-		var out uint256.Int
-		update(packed, func(word *uint256.Int) {
-			before = unpack(word)
-			after := before
-			if out = after.swap(max(tokenIn.Cmp(tokenOut), 0), &amount); p.uniswap != nil {
-				after.time = uint32(time)
-			} else if tx.trade.poke {
-				after.time++
-			}
-			*word = after.pack()
-		})
-		update(slot{tokenIn, g.balances[n]}, func(gained *uint256.Int) { gained.Add(gained, &amount) })
-		update(slot{tokenOut, g.balances[n]}, func(gained *uint256.Int) { gained.Sub(gained, &out) })
-		if p.uniswap != nil && before.time != uint32(time) {
-			for side, index := range uniswapPrices {
-				update(slot{packed.address, index}, func(sum *uint256.Int) { sum.Add(sum, before.priceSince(side, uint32(time))) })
-			}
-		}
-		amount = out
+	if tx.payment != nil {
+		step.pay(tx.From.Address, tx.payment)
 	}
 	return g.guesses[first:]
+}
+
+// guessedStep adds one transaction to a Guesser.
+type guessedStep struct {
+	*Guesser
+	commits bool
+	time    uint32
+}
+
+// update guesses what the step finds in a slot, and notes what it leaves there.
+func (g guessedStep) update(s slot, apply func(*uint256.Int)) {
+	last, changed := g.changed[s]
+	// The oracle knows better what a finished step left, and what others have done to the slot since.
+	unfinished := changed && g.steps-last.step <= verify.MaxInPipeline
+	if unfinished {
+		g.guesses = append(g.guesses, verify.Guess{Address: s.address, Slot: s.index, Value: last.value.Bytes32()})
+	}
+	if !g.commits {
+		return
+	}
+	if !unfinished {
+		last.value.SetBytes32(g.oracle.Slot(s.address, s.index).Bytes())
+	}
+	apply(&last.value)
+	g.changed[s] = change{last.value, g.steps}
+}
+
+func (g guessedStep) add(s slot, amount *uint256.Int) {
+	g.update(s, func(value *uint256.Int) { value.Add(value, amount) })
+}
+
+func (g guessedStep) subtract(s slot, amount *uint256.Int) { g.add(s, new(uint256.Int).Neg(amount)) }
+
+func (g guessedStep) trade(t *trade) {
+	p, path := g.plan, t.path
+	var amount uint256.Int
+	if t.amount != nil {
+		amount.SetFromBig(t.amount)
+	}
+	g.add(slot{address: p.feesOf(path[0])}, new(uint256.Int).Div(&amount, uint256.NewInt(1000)))
+	for i := 1; i < len(path); i++ {
+		n, tokenIn, tokenOut := p.poolOf[[2]int{path[i-1], path[i]}], p.Tokens[path[i-1]], p.Tokens[path[i]]
+		var out uint256.Int
+		if side := sideOf(tokenIn, tokenOut); p.uniswap != nil {
+			out = g.swapOnUniswap(p.Pools[n].Address, side, &amount)
+		} else {
+			out = g.swapOnLeanPool(p.Pools[n].Address, side, &amount, t.poke)
+		}
+		g.add(slot{tokenIn, g.balances[n]}, &amount)
+		g.subtract(slot{tokenOut, g.balances[n]}, &out)
+		amount = out
+	}
+}
+
+func (g guessedStep) pay(sender common.Address, p *protocols.Payment) {
+	amount := uint256.MustFromBig(p.Amount)
+	if p.Minted {
+		g.add(slot{p.Token.Address, p.Token.Supply()}, amount)
+		return
+	}
+	g.transfer(p.Token, sender, p.To, amount)
+	if p.Router == (common.Address{}) {
+		return
+	}
+	if p.Token.Stablecoin {
+		g.subtract(slot{p.Token.Address, p.Token.Approval(sender, p.Router)}, amount)
+	}
+	out := g.swapOnUniswap(p.To, sideOf(p.Token.Address, p.Bought.Address), amount)
+	g.transfer(p.Bought, p.To, sender, &out)
+}
+
+func (g guessedStep) transfer(token protocols.Ledger, from, to common.Address, amount *uint256.Int) {
+	g.subtract(slot{token.Address, token.Balance(from)}, amount)
+	g.add(slot{token.Address, token.Balance(to)}, amount)
+}
+
+// sideOf returns which of a pool's two reserves is that of the token that is paid in.
+func sideOf(tokenIn, tokenOut common.Address) int { return max(tokenIn.Cmp(tokenOut), 0) }
+
+func (g guessedStep) swapOnLeanPool(pool common.Address, side int, amount *uint256.Int, poke bool) (out uint256.Int) {
+	g.update(slot{address: pool}, func(word *uint256.Int) {
+		r := unpack(word)
+		if out = r.swap(side, amount); poke {
+			r.time++
+		}
+		*word = r.pack()
+	})
+	return out
+}
+
+func (g guessedStep) swapOnUniswap(pair common.Address, side int, amount *uint256.Int) (out uint256.Int) {
+	var before reserves
+	g.update(slot{pair, uniswapReserves}, func(word *uint256.Int) {
+		before = unpack(word)
+		after := before
+		out = after.swap(side, amount)
+		after.time = g.time
+		*word = after.pack()
+	})
+	if before.time != g.time {
+		for side, index := range uniswapPrices {
+			g.add(slot{pair, index}, before.priceSince(side, g.time))
+		}
+	}
+	return out
 }
 
 // Series says which earlier transactions one probably depends on, as a verify.Step does. On real bytecode those are
 // its own part's: a protocol's transactions contend with each other, and seldom with another protocol's.
 func (g *Guesser) Series(d *Drawn) int {
-	if g.plan.protocols == nil || d.Attack || g.plan.protocols.Uncontended(d.Part) {
+	if g.plan.protocols == nil || d.Attack || d.Setup || protocols.Guessable(d.Part) {
 		return 0
 	}
 	return 1 + int(d.Part)

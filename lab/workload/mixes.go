@@ -94,12 +94,7 @@ func (s *Stream) tokens(most int64) *big.Int {
 	return amount.Mul(amount, big.NewInt(params.Ether))
 }
 
-func (s *Stream) address(sender int) common.Address {
-	if sender >= len(s.plan.Accounts) {
-		return s.plan.attackers[sender-len(s.plan.Accounts)].Address
-	}
-	return s.plan.Accounts[sender].Address
-}
+func (s *Stream) address(sender int) common.Address { return s.account(sender).Address }
 
 func (s *Stream) apps(n int) []common.Address {
 	apps := make([]common.Address, n)

@@ -38,6 +38,10 @@ type Config struct {
 	Contracts int           `json:"contracts"`         // tokens, pools, fee contracts and apps together
 	Uniswap   string        `json:"uniswap,omitempty"` // a folder with npm's @uniswap/v2-core and v2-periphery; empty for the lean pool
 
+	// Holders, if not zero, is how many accounts lab/holders has given a balance of the hot token. Users are then drawn from all of them.
+	Holders int  `json:"holders,omitempty"`
+	Even    bool `json:"even,omitempty"` // every holder is as likely as any other
+
 	// After Duration, the load goes on at ThenRate for ThenFor, if that is not zero.
 	ThenRate float64       `json:"thenRate,omitempty"`
 	ThenFor  time.Duration `json:"thenForNs,omitempty"`
@@ -97,6 +101,7 @@ type Plan struct {
 	Setup    [][]Tx
 
 	Accounts           []Account
+	Held               *Holders // nil unless there are Holders
 	Tokens, Fees, Apps []common.Address
 	Pools              []Pool // Pools[0] is the hot pool
 
@@ -134,6 +139,10 @@ func NewPlan(config Config) (*Plan, error) {
 		attackers: deriveAccounts(config.Seed, "attacker", config.Attack.senders()),
 		deployers: deriveAccounts(config.Seed, "deployer", ownContracts+2*owners+32),
 		Setup:     make([][]Tx, stageCount),
+	}
+	if config.Holders > 0 {
+		p.Held = NewHolders(config.Seed, config.Holders)
+		p.Held.noteDrawn(p.Accounts)
 	}
 	if config.Uniswap != "" {
 		var err error
@@ -196,6 +205,10 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a workload needs at least %d contracts", minContracts)
 	case c.Senders < payers:
 		return fmt.Errorf("a workload needs at least %d senders", payers)
+	case (c.Holders != 0 || c.Even) && (c.Holders < c.Senders || c.Holders > MostHolders):
+		return fmt.Errorf("the holders must be at least as many as the senders, and at most %d", MostHolders)
+	case c.Holders != 0 && (protocols.Has(c.Workload) || c.PaysForGas()):
+		return errors.New("holders need free gas, and a workload on the project's own contracts")
 	case c.OldSlots < 0:
 		return errors.New("the number of old slots must not be negative")
 	case c.Workload == "fill" && c.Fill == nil:
@@ -277,6 +290,9 @@ func (p *Plan) deployMarket(setupAt common.Address, count int) {
 	tokenCount := max(count/30, 8)
 	for range min(tokenCount/2, 20) {
 		p.Fees = append(p.Fees, p.deploy(fees.Deploy()))
+	}
+	if p.Held != nil {
+		p.deployers[0] = *p.Held.deployer // of the hot token
 	}
 	for i := range tokenCount {
 		p.Tokens = append(p.Tokens, p.deploy(token.Deploy(p.feesOf(i), venues)))

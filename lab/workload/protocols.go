@@ -49,7 +49,7 @@ func (p *Plan) layProtocols() error {
 	for _, calls := range load.Setup {
 		stage := make([]Tx, len(calls))
 		for i, c := range calls {
-			stage[i] = Tx{From: &p.Accounts[c.From], Nonce: uint64(p.setupNonces[c.From]), To: c.To, Value: c.Value, Gas: c.Gas, Data: c.Data}
+			stage[i] = Tx{From: &p.Accounts[c.From], Nonce: uint64(p.setupNonces[c.From]), To: c.To, Value: c.Value, Gas: c.Gas, Data: c.Data, payment: c.Payment}
 			p.setupNonces[c.From]++
 		}
 		p.Setup = append(p.Setup, stage)

@@ -277,6 +277,31 @@ var traits = map[string]func(*testing.T, *Plan, history){
 			h.want(t, "are "+part, least, most, func(r ran) bool { return int(r.Part) == i })
 		}
 	},
+	"peak": func(t *testing.T, plan *Plan, h history) {
+		pool, dollar, parts := plan.Landmarks()["pool"], plan.Landmarks()["token"], Parts("peak")
+		for i, part := range parts[:len(parts)-2] {
+			h.want(t, "are "+part, 0.01, 0.06, func(r ran) bool { return int(r.Part) == i })
+		}
+		h.want(t, "are of the eight protocols", 0.17, 0.25, func(r ran) bool { return int(r.Part) < len(parts)-2 })
+		h.want(t, "swap on the one pool", 0.17, 0.22, func(r ran) bool {
+			syncs := r.events("Sync(uint112,uint112)")
+			return parts[r.Part] == "pool" && len(syncs) == 1 && syncs[0].Address == pool
+		})
+		isPayment := func(r ran) bool { return parts[r.Part] == "transfers" && *r.To == dollar && len(r.logs) == 1 }
+		h.want(t, "pay in dollars", 0.55, 0.63, isPayment)
+		paid, received, busiest := map[*Account]bool{}, map[common.Hash]int{}, common.Hash{}
+		for _, r := range h {
+			if isPayment(r) {
+				payee := r.logs[0].Topics[2]
+				paid[r.From] = true
+				if received[payee]++; received[payee] > received[busiest] {
+					busiest = payee
+				}
+			}
+		}
+		h.want(t, "pay one account", 0.045, 0.075, func(r ran) bool { return isPayment(r) && r.logs[0].Topics[2] == busiest })
+		h.want(t, "swap for a user who also pays", 0.1, 0.22, func(r ran) bool { return parts[r.Part] == "pool" && paid[r.From] })
+	},
 }
 
 func reverted(r ran) bool { return !r.ok }
@@ -352,6 +377,41 @@ func TestProtocolsReplayOnManyCoresAsOnOneWhateverTheSeries(t *testing.T) {
 		if name == "one for all" && repeated > len(all)/10 {
 			t.Errorf("%s: %d of %d ran twice", name, repeated, len(all))
 		}
+	}
+}
+
+func TestPeakReplaysOnManyCoresAsOnOneWhateverIsGuessed(t *testing.T) {
+	needBytecode(t)
+	plan, serial := setUp(t, eightSeconds(small("peak")))
+	parallel := runSetup(t, plan)
+	guesser, pipeline := plan.Guesser(parallel), parallel.Pipeline(4)
+	defer pipeline.Close()
+	ofThePool := 0
+	for i, d := range drawAll(plan) {
+		step, pool := verify.Step{Message: d.Message(), Block: blockAt(d.At), Series: guesser.Series(d)}, plan.Landmarks()["pool"]
+		reserves := serial.Slot(pool, uniswapReserves)
+		want, _ := serial.Apply(d.Message(), step.Block)
+		step.Guesses = guesser.Before(&d.Tx, want.OK, step.Block.Time)
+		for _, guess := range step.Guesses {
+			if guess.Address != pool || guess.Slot != uniswapReserves {
+				continue
+			}
+			if ofThePool++; guess.Value != reserves {
+				t.Fatalf("transaction %d finds the reserves %v, and not %v as guessed", i, reserves, guess.Value)
+			}
+		}
+		if n := len(step.Guesses); n > 0 && i%3 == 0 {
+			step.Guesses[i/3%n].Value = common.Hash{}
+		}
+		step.Done = func(got *verify.Result) {
+			if got.Err != nil || got.Receipt != want {
+				t.Errorf("transaction %d gave %v, %v, and not %v", i, got.Receipt, got.Err, want)
+			}
+		}
+		pipeline.Add(step)
+	}
+	if ofThePool == 0 {
+		t.Error("the pool's reserves were never guessed")
 	}
 }
 

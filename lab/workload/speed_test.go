@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -145,25 +146,46 @@ func BenchmarkDrawAndSignProtocols(b *testing.B) {
 	forEachProtocol(b, func(b *testing.B, config Config) { drawAndSign(b, fullSize(config)) })
 }
 
-// BenchmarkReplay is the rate at which bench can check market on eight cores.
+// BenchmarkReplay is the rate at which bench can check a load, and how many values each transaction adds to the oracle's state.
+// Give it a count, such as -benchtime 300000x.
 func BenchmarkReplay(b *testing.B) {
 	needBytecode(b)
-	config := fullSize(small("market"))
-	config.Rate, config.OldSlots = 25_000, 1_000_000
-	plan, oracle := setUp(b, config)
-	stream, guesser, pipeline, repeated := plan.Stream(), plan.Guesser(oracle), oracle.Pipeline(8), 0.0
-	defer pipeline.Close()
-	for b.Loop() {
-		d := stream.Next()
-		pipeline.Add(verify.Step{Message: d.Message(), Block: blockAt(d.At), Series: guesser.Series(d), Done: func(r *verify.Result) {
-			if r.RanTwice {
-				repeated++
+	for _, name := range []string{"peak", "market"} {
+		b.Run(name, func(b *testing.B) {
+			config := fullSize(small(name))
+			config.Rate, config.OldSlots = 60_000, 100_000
+			plan, first := setUp(b, config)
+			// The guesses need the receipts' status, so the load is run once for that.
+			stream := plan.Stream()
+			var load []*Drawn
+			var commits []bool
+			for b.Loop() {
+				d := stream.Next()
+				receipt, _ := first.Apply(d.Message(), blockAt(d.At))
+				load, commits = append(load, d), append(commits, receipt.OK)
 			}
-		}})
-		if d.Index%8192 == 0 {
-			pipeline.Drain()
-		}
+			oracle := runSetup(b, plan)
+			values, began, count := oracle.Values(), time.Now(), float64(len(load))
+			guesser, pipeline, repeated := plan.Guesser(oracle), oracle.Pipeline(runtime.GOMAXPROCS(0)), 0.0
+			for i, d := range load {
+				block := blockAt(d.At)
+				pipeline.Add(verify.Step{
+					Message: d.Message(), Block: block, Guesses: guesser.Before(&d.Tx, commits[i], block.Time), Series: guesser.Series(d),
+					Done: func(r *verify.Result) {
+						if r.RanTwice {
+							repeated++
+						}
+					},
+				})
+				if i%8192 == 0 {
+					pipeline.Drain()
+					guesser.Restart()
+				}
+			}
+			pipeline.Close()
+			b.ReportMetric(count/time.Since(began).Seconds(), "tx/s")
+			b.ReportMetric(100*repeated/count, "%twice")
+			b.ReportMetric(float64(oracle.Values()-values)/count, "values/tx")
+		})
 	}
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
-	b.ReportMetric(100*repeated/float64(b.N), "%twice")
 }

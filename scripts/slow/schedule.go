@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,9 +28,13 @@ type cost struct{ seconds, cpuSeconds float64 }
 // unknownCost gives a test that was never recorded a set to itself, and an early start.
 var unknownCost = cost{seconds: 60, cpuSeconds: 60 * coresInSet}
 
+// needsIdleCores matches tests that use little CPU, but whose nodes time each other. A neighbour's burst of work would slow the wrong node.
+var needsIdleCores = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog`)
+
 // shares is how much of its set a test takes. Tests that share a set keep at most 60% of its cores busy, on average.
-func (c cost) shares() int {
-	switch cores := c.cpuSeconds / c.seconds; {
+func (t *test) shares() int {
+	switch cores := t.expected.cpuSeconds / t.expected.seconds; {
+	case needsIdleCores.MatchString(t.name):
 	case cores < 0.6:
 		return wholeSet / 4
 	case cores < 1.2:
@@ -53,17 +58,17 @@ func schedule(tests []*test, sets []string, run func(t *test, cores string) resu
 			for set, cores := range sets {
 				passedOver := false
 				waiting = slices.DeleteFunc(waiting, func(t *test) bool {
-					if taken[set]+t.expected.shares() > wholeSet || passedOver && set == emptiest {
+					if taken[set]+t.shares() > wholeSet || passedOver && set == emptiest {
 						passedOver = true
 						return false
 					}
-					taken[set] += t.expected.shares()
+					taken[set] += t.shares()
 					go func() { endings <- ended{run(t, cores), set} }()
 					return true
 				})
 			}
 			e := <-endings
-			taken[e.set] -= e.expected.shares()
+			taken[e.set] -= e.shares()
 			if !yield(e.result) {
 				return
 			}

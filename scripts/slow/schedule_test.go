@@ -27,9 +27,9 @@ func TestEachTestRunsOnceAndABusyTestHasItsCoresToItself(t *testing.T) {
 			}
 		}
 		for r := range schedule(tests, []string{"0-3", "4-7"}, func(one *test, cores string) result {
-			take(cores, one.expected.shares())
+			take(cores, one.shares())
 			time.Sleep(time.Duration(one.expected.seconds) * time.Second)
-			take(cores, -one.expected.shares())
+			take(cores, -one.shares())
 			return result{test: one}
 		}) {
 			ran[r.test]++

@@ -17,14 +17,16 @@ import (
 
 const (
 	shards = 256
-	// A shard keeps two generations of up to so many witnesses, and two of code that exists.
-	generationKeys = 2048
-	sitesPerShard  = 256
+	// Keys share so many counters of their changes. See View.
+	versions      = 1 << 15
+	sitesPerShard = 256
 
-	// A key stays hot for so long after a write that the sequencers have called hot, and after it has spoiled a prediction.
+	// A key stays hot for so long after a write that has found it so, and after it has spoiled a prediction.
 	hotFor             = time.Second
 	misleadingFor      = 2 * time.Minute
 	misleadingPerShard = 64
+	// A whole contract stays hot only until it has sent so many of this node's transactions to the lane that had no other reason to go.
+	mostDiverted = 10_000
 
 	// ReservedFor is how long a key counts as reserved after the last news of that. A shard has room for its part of several transactions' keys.
 	ReservedFor      = time.Second
@@ -42,54 +44,28 @@ type Cache struct {
 	Codes Codes
 	Seed  uint64 // of its tags
 
-	now     atomic.Int64  // a time.Duration
-	horizon atomic.Uint64 // witnesses from before this position are of no more use
-	shards  [shards]shard
-	images  images
-
 	reservedUntil atomic.Int64 // after this time.Duration no key is
+
+	// A key's version grows, under its shard's lock, whenever anything is learned of the key.
+	versions [versions]atomic.Uint32
+	shards   [shards]shard
+	images   images
+	hearer   hearer
+
+	now     atomic.Uint64 // a time.Duration
+	horizon atomic.Uint64 // witnesses from before this position are of no more use
 }
 
 type shard struct {
 	sync.Mutex
+	misleadingUntil, reservedUntil expiring
+
 	witnesses, code generations
 	guesses         guessTable
 	sites           [sitesPerShard]siteRecord
-
-	misleadingUntil, reservedUntil expiring
 }
 
-// generations is a map that forgets half of itself at a time.
-type generations struct {
-	young, old         map[uint64]witnessed // by tag
-	youngUpTo, oldUpTo entry.Position       // the newest witness in each
-}
-
-type witnessed struct {
-	key entry.Key
-	entry.Witness
-}
-
-func (g *generations) find(k *entry.Key, tag uint64) (entry.Witness, bool) {
-	w, ok := g.young[tag]
-	if !ok {
-		w, ok = g.old[tag]
-	}
-	return w.Witness, ok && w.key == *k
-}
-
-func (g *generations) add(k *entry.Key, tag uint64, w entry.Witness, horizon entry.Position) {
-	if g.young == nil || len(g.young) >= generationKeys || g.oldUpTo < horizon && len(g.young) > 0 {
-		g.young, g.old, g.youngUpTo, g.oldUpTo = g.old, g.young, 0, g.youngUpTo
-		if g.young == nil {
-			g.young = map[uint64]witnessed{}
-		}
-		clear(g.young)
-	}
-	g.young[tag], g.youngUpTo = witnessed{*k, w}, max(g.youngUpTo, w.AsOf)
-}
-
-// New returns an empty cache. Clients must not learn the seed.
+// New returns an empty cache. Clients must not learn the seed, and all nodes of a network should have the same: a sequencer hashes the updates anew for each other seed.
 func New(seed uint64, codes Codes) *Cache {
 	c := &Cache{Seed: seed, Codes: codes}
 	for i := range c.shards {
@@ -100,22 +76,35 @@ func New(seed uint64, codes Codes) *Cache {
 
 // dropOvertaken is called, under its shard's lock, for a guess that is being forgotten. An older witness of its key would then pass for current.
 func (c *Cache) dropOvertaken(g *guess) {
-	news := max(g.valueAt, g.writer)
-	if news < entry.Position(c.horizon.Load()) { // such a witness is of no use anyway
+	newest := max(g.valueAt, g.writer)
+	if newest < entry.Position(c.horizon.Load()) { // such a witness is of no use anyway
 		return
 	}
 	witnesses := &c.shards[g.tag%shards].witnesses
-	for _, generation := range [...]map[uint64]witnessed{witnesses.young, witnesses.old} {
-		if generation[g.tag].AsOf < news {
-			delete(generation, g.tag)
-		}
+	witnesses.young.dropBefore(g.tag, newest)
+	witnesses.old.dropBefore(g.tag, newest)
+}
+
+// Advance tells the cache the time, and the position before which nobody wants a witness. Several loops may call it: neither figure goes back.
+func (c *Cache) Advance(now time.Duration, horizon entry.Position) {
+	raise(&c.now, uint64(now))
+	raise(&c.horizon, uint64(horizon))
+}
+
+func raise(n *atomic.Uint64, to uint64) {
+	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); {
+		old = n.Load()
 	}
 }
 
-// Advance tells the cache the time, and the position before which nobody wants a witness.
-func (c *Cache) Advance(now time.Duration, horizon entry.Position) {
-	c.now.Store(int64(now))
-	c.horizon.Store(uint64(horizon))
+func (c *Cache) time() time.Duration { return time.Duration(c.now.Load()) }
+
+// lockToChange returns the shard of a key that is about to change. The caller unlocks it.
+func (c *Cache) lockToChange(tag uint64) *shard {
+	s := &c.shards[tag%shards]
+	s.Lock()
+	c.versions[tag%versions].Add(1)
+	return s
 }
 
 // Tag returns what stands for a key here, and in this node's updates.
@@ -138,40 +127,47 @@ type Known struct {
 // IsBeingWritten reports whether an entry that writes the key has yet to be settled.
 func (k *Known) IsBeingWritten() bool { return k.Writer > k.ValueAt }
 
-// Look returns what is known of a key.
+// Look returns what is known of a key. A goroutine that looks often uses a View.
 func (c *Cache) Look(k *entry.Key, tag uint64) (known Known) {
+	known.Hot = c.look(k, tag, &known) > c.time()
+	return known
+}
+
+// look sets all but known.Hot.
+func (c *Cache) look(k *entry.Key, tag uint64, known *Known) (hotUntil time.Duration) {
 	s := &c.shards[tag%shards]
 	s.Lock()
 	defer s.Unlock()
-	now := time.Duration(c.now.Load())
-	known.Hot = s.misleadingUntil[tag] > now
+	*known, hotUntil = Known{}, s.misleadingUntil[tag]
 	if k.Kind == entry.Code {
-		if w, ok := s.code.find(k, tag); ok {
-			return Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w, Witnessed: true, Hot: known.Hot}
+		if w := s.code.find(k, tag); w != nil {
+			*known = Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w.Witness, Witnessed: true}
+			return hotUntil
 		}
 	}
-	if w, ok := s.witnesses.find(k, tag); ok {
-		known = Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w, Witnessed: true, Hot: known.Hot}
+	if w := s.witnesses.find(k, tag); w != nil {
+		*known = Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w.Witness, Witnessed: true}
 	}
 	if g := s.guesses.find(tag); g != nil {
-		known.Writer, known.Hot = g.writer, known.Hot || g.hotUntil > now
+		if known.Writer = g.writer; !g.isMild || IsVariable(k) {
+			hotUntil = max(hotUntil, g.hotUntil.time())
+		}
 		if g.valueAt > known.ValueAt {
 			known.Value, known.ValueAt, known.Seen = g.value, g.valueAt, true
 		}
 	}
-	return known
+	return hotUntil
 }
 
-// Witness takes a host's word on a key. Code that exists must be as of entry.Forever.
+// Witness takes a host's word on a key. A hash of code must be as of entry.Forever.
 func (c *Cache) Witness(k *entry.Key, tag uint64, w entry.Witness) {
-	s := &c.shards[tag%shards]
-	s.Lock()
+	s := c.lockToChange(tag)
 	defer s.Unlock()
 	if w.AsOf == entry.Forever {
 		s.code.add(k, tag, w, 0)
 		return
 	}
-	if old, ok := s.witnesses.find(k, tag); !ok || old.AsOf < w.AsOf {
+	if old := s.witnesses.find(k, tag); old == nil || old.AsOf < w.AsOf {
 		s.witnesses.add(k, tag, w, entry.Position(c.horizon.Load()))
 	}
 	s.guesses.findOrAdd(tag).learn(w.Value, w.AsOf)
@@ -179,41 +175,26 @@ func (c *Cache) Witness(k *entry.Key, tag uint64, w entry.Witness) {
 
 // Learn takes a key's value as of a position, from anywhere but a witness.
 func (c *Cache) Learn(tag uint64, value common.Hash, asOf entry.Position) {
-	s := &c.shards[tag%shards]
-	s.Lock()
+	s := c.lockToChange(tag)
 	defer s.Unlock()
 	s.guesses.findOrAdd(tag).learn(value, asOf)
 }
 
 // LearnWriter takes the news that an entry has claimed to write a key, as an update would bring it.
 func (c *Cache) LearnWriter(tag uint64, position entry.Position) {
-	s := &c.shards[tag%shards]
-	s.Lock()
+	s := c.lockToChange(tag)
 	defer s.Unlock()
 	g := s.guesses.findOrAdd(tag)
 	g.writer = max(g.writer, position)
 }
 
-// Hear takes a page of the sequencers' updates.
-func (c *Cache) Hear(updates []byte) {
-	now := time.Duration(c.now.Load())
-	for u := range entry.Updates(updates) {
-		s := &c.shards[u.Tag%shards]
-		s.Lock()
-		switch g := s.guesses.findOrAdd(u.Tag); u.News {
-		case entry.Claimed:
-			g.writer = max(g.writer, u.Position)
-		case entry.ClaimedHot:
-			g.writer, g.hotUntil = max(g.writer, u.Position), max(g.hotUntil, now+hotFor)
-		case entry.Written:
-			g.learn(u.Value, u.Position)
-		case entry.Misleading:
-			s.misleadingUntil.note(u.Tag, now, misleadingFor, misleadingPerShard)
-		case entry.Reserved:
-			s.reservedUntil.note(u.Tag, now, ReservedFor, reservedPerShard)
-			c.reservedUntil.Store(int64(now + ReservedFor))
-		}
-		s.Unlock()
+// NoteDiverted takes the tag of a contract's code, if a transaction goes to the lane only because that whole contract is hot.
+// So a popular contract that was blamed by mistake costs the lane a bounded amount of work.
+func (c *Cache) NoteDiverted(tag uint64) {
+	s := c.lockToChange(tag)
+	defer s.Unlock()
+	if until, ok := s.misleadingUntil[tag]; ok {
+		s.misleadingUntil[tag] = until - misleadingFor/mostDiverted
 	}
 }
 
@@ -237,9 +218,12 @@ func (e *expiring) note(tag uint64, now, lasts time.Duration, room int) {
 // IsReserved reports whether a lane has lately asked for the writers of a key.
 func (c *Cache) IsReserved(k *entry.Key) bool { return c.WasReserved(k, ReservedFor) }
 
+// HasReserved reports whether IsReserved may be true of any key.
+func (c *Cache) HasReserved() bool { return c.reservedUntil.Load() > int64(c.time()) }
+
 // WasReserved is IsReserved for news that is younger than an age, of ReservedFor at most.
 func (c *Cache) WasReserved(k *entry.Key, within time.Duration) bool {
-	now := c.now.Load() + int64(ReservedFor-within)
+	now := int64(c.time() + ReservedFor - within)
 	if c.reservedUntil.Load() <= now {
 		return false
 	}
@@ -251,9 +235,16 @@ func (c *Cache) WasReserved(k *entry.Key, within time.Duration) bool {
 }
 
 // NextNonce returns the nonce after a sender's last attempt, if that has been heard of, and else 0.
-func (c *Cache) NextNonce(sender common.Address) uint64 {
+func (c *Cache) NextNonce(sender common.Address) (next uint64, hasDelegated bool) {
 	k := protocol.SenderKey(sender)
-	return protocol.NonceOf(c.Look(&k, c.Tag(&k)).Value)
+	tag := c.Tag(&k)
+	s := &c.shards[tag%shards]
+	s.Lock()
+	defer s.Unlock()
+	if g := s.guesses.find(tag); g != nil {
+		return protocol.NonceOf(g.value), protocol.HasDelegated(g.value)
+	}
+	return 0, false
 }
 
 // A Site is a point in a function at which it reads a contract.
@@ -276,7 +267,7 @@ func (c *Cache) Guess(k *entry.Key, known *Known, site Site) common.Hash {
 	if known.Seen && known.ValueAt >= known.Writer && known.Writer != 0 { // the updates have kept it current
 		return known.Value
 	}
-	if loaded, ok := c.images.guess(k, known.Seen, time.Duration(c.now.Load())); ok {
+	if loaded, ok := c.images.guess(k, known.Seen, c.time()); ok {
 		return loaded
 	}
 	if known.Seen || k.Kind != entry.Storage {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,10 +19,29 @@ const (
 
 // A guess is the last news of a key. Its tag can be another key's, which only makes it wrong.
 type guess struct {
-	tag             uint64
-	value           common.Hash
-	valueAt, writer entry.Position // as in Known
-	hotUntil        time.Duration
+	tag uint64 // 0 if the place is free. It is stored atomically, for prefetch
+	news
+}
+
+type news struct {
+	value              common.Hash
+	valueAt, writer    entry.Position // as in Known
+	hotUntil           moment
+	heat               uint8
+	isMild             bool  // at its last claim, it had too little heat for so busy a log
+	heatedIn, heatedBy uint8 // the last bits of the block of its last claim, and some of the tag of that claim's sender
+}
+
+// A moment is a time in sixteenths of a second, which lasts for eight years.
+type moment uint32
+
+func momentOf(t time.Duration) moment { return moment(t / (time.Second / 16)) }
+
+func (m moment) time() time.Duration { return time.Duration(m) * (time.Second / 16) }
+
+func (g *guess) replace(with guess) {
+	atomic.StoreUint64(&g.tag, with.tag)
+	g.news = with.news
 }
 
 func (g *guess) learn(value common.Hash, asOf entry.Position) {
@@ -37,24 +57,38 @@ type bucket [guessWays]guess
 // It grows by linear hashing, one bucket at a time. All shards of all gateways fill at the same
 // pace, so tables that doubled would all stop at once, to take hundreds of megabytes of page faults.
 type guessTable struct {
-	pages           []*[bucketsPerPage]bucket
-	buckets, stored uint
-	onForget        func(*guess) // may be nil
+	pages    [maxBuckets / bucketsPerPage][]bucket // not pointers to arrays: to check one for nil would load another line from memory
+	size     atomic.Uint32                         // in buckets. It grows only once the new bucket's page is there, for prefetch
+	stored   uint
+	onForget func(*guess) // may be nil
 }
 
 func (t *guessTable) bucket(i uint) *bucket { return &t.pages[i/bucketsPerPage][i%bucketsPerPage] }
 
+func (t *guessTable) buckets() uint { return uint(t.size.Load()) }
+
+// prefetch loads a tag's bucket into the processor's cache. It alone needs no lock.
+func (t *guessTable) prefetch(tag uint64) {
+	if t.buckets() > 0 {
+		b := t.bucket(t.indexOf(tag))
+		for i := range b {
+			atomic.LoadUint64(&b[i].tag)
+		}
+	}
+}
+
 func (t *guessTable) indexOf(tag uint64) uint {
-	mask := uint(1)<<bits.Len(t.buckets) - 1
+	buckets := t.buckets()
+	mask := uint(1)<<bits.Len(buckets) - 1
 	i := uint(tag/shards) & mask
-	if i >= t.buckets {
+	if i >= buckets {
 		i &= mask >> 1
 	}
 	return i
 }
 
 func (t *guessTable) find(tag uint64) *guess {
-	if t.buckets == 0 {
+	if t.buckets() == 0 {
 		return nil
 	}
 	b := t.bucket(t.indexOf(tag))
@@ -70,7 +104,7 @@ func (t *guessTable) findOrAdd(tag uint64) *guess {
 	if g := t.find(tag); g != nil {
 		return g
 	}
-	if t.stored++; 2*t.stored > 3*t.buckets && t.buckets < maxBuckets {
+	if t.stored++; 2*t.stored > 3*t.buckets() && t.buckets() < maxBuckets {
 		t.split()
 	}
 	b := t.bucket(t.indexOf(tag))
@@ -83,25 +117,26 @@ func (t *guessTable) findOrAdd(tag uint64) *guess {
 	if oldest.tag != 0 && t.onForget != nil {
 		t.onForget(oldest)
 	}
-	*oldest = guess{tag: tag}
+	oldest.replace(guess{tag: tag})
 	return oldest
 }
 
 // split adds a bucket, and moves the guesses that now belong there.
 func (t *guessTable) split() {
-	added := t.buckets
-	if t.buckets++; added%bucketsPerPage == 0 {
-		t.pages = append(t.pages, new([bucketsPerPage]bucket))
+	added := t.buckets()
+	if added%bucketsPerPage == 0 {
+		t.pages[added/bucketsPerPage] = make([]bucket, bucketsPerPage)
 	}
-	if added == 0 {
+	to := t.bucket(added)
+	*to = bucket{} // to read new memory before writing it would fault twice
+	if t.size.Add(1) == 1 {
 		return
 	}
-	var moved bucket
 	from := t.bucket(added - 1<<(bits.Len(added)-1))
 	for i, g := range from {
 		if g.tag != 0 && t.indexOf(g.tag) == added {
-			moved[i], from[i] = g, guess{}
+			to[i].replace(g)
+			from[i].replace(guess{})
 		}
 	}
-	*t.bucket(added) = moved // to read new memory before writing it would fault twice
 }

@@ -24,13 +24,13 @@ func TestGuessesOutliveTheGrowthOfTheirTable(t *testing.T) {
 		return kept
 	}
 	for len(tags) < 10*maxBuckets {
-		before := table.buckets
+		before := table.buckets()
 		tags = append(tags, random.Uint64()|1<<63)
 		table.findOrAdd(tags[len(tags)-1]).valueAt = entry.Position(len(tags))
-		if table.buckets > min(before+1, maxBuckets) {
-			t.Fatalf("the table grew from %d buckets to %d", before, table.buckets)
+		if table.buckets() > min(before+1, maxBuckets) {
+			t.Fatalf("the table grew from %d buckets to %d", before, table.buckets())
 		}
-		if len(tags)%1000 == 0 && table.buckets < maxBuckets && keptOf(0) < len(tags)*9/10 {
+		if len(tags)%1000 == 0 && table.buckets() < maxBuckets && keptOf(0) < len(tags)*9/10 {
 			t.Fatalf("%d of %d are kept", keptOf(0), len(tags))
 		}
 	}
@@ -55,5 +55,13 @@ func TestAnUpdateDoesNotOverrideAWitnessForTheSamePosition(t *testing.T) {
 	c.Learn(tag, wrong, right.AsOf+1)
 	if known := c.Look(k, tag); known.Value != wrong || known.Witness != right {
 		t.Errorf("after a later update the value is %v, and the witness %v", known.Value, known.Witness)
+	}
+}
+
+func TestTheCacheRemembersThatATransactionWasOrdered(t *testing.T) {
+	c, k := New(1, nil), &entry.Key{Kind: entry.Logs}
+	c.Hear((&entry.Update{Tag: c.Tag(k), Position: 5, News: entry.Ordered}).Append(nil))
+	if known := c.Look(k, c.Tag(k)); known.Writer != 5 {
+		t.Errorf("a gateway would take a copy of the transaction for a new one: %+v", known)
 	}
 }

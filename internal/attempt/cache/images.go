@@ -52,7 +52,7 @@ func (c *Cache) AddPage(address common.Address, reply *protocol.SlotsReply, firs
 		m = &Image{codeHash: reply.CodeHash}
 		all.byAddress[address] = m
 	}
-	m.pages, m.loadedAt = append(m.pages, page{reply.Slots, reply.Next}), time.Duration(c.now.Load())
+	m.pages, m.loadedAt = append(m.pages, page{reply.Slots, reply.Next}), c.time()
 	return m
 }
 
@@ -67,7 +67,7 @@ func (c *Cache) DropImage(address common.Address) {
 func (c *Cache) Remembered(k entry.Key) (value common.Hash, ok bool) {
 	known := c.Look(&k, c.Tag(&k))
 	if !known.Witnessed {
-		if loaded, ok := c.images.guess(&k, known.Seen, time.Duration(c.now.Load())); ok {
+		if loaded, ok := c.images.guess(&k, known.Seen, c.time()); ok {
 			return loaded, true
 		}
 	}

@@ -18,6 +18,9 @@ import (
 )
 
 const (
+	// The node's table of health is asked about the group of a fetch that is watchAfter old, and again every watchEvery.
+	watchAfter = 25 * time.Millisecond
+	watchEvery = watchAfter / 2
 	// A group that leaves a fetch unanswered for suspectAfter is taken to be down, whatever else it answers.
 	suspectAfter = 250 * time.Millisecond
 	// After hungAfter more, other groups are asked to recompute its entries. A group that is only busy would gain nothing from that.
@@ -26,20 +29,23 @@ const (
 	CheckAfter = suspectAfter
 	// retryAfter is the pause after a fetch that has failed.
 	retryAfter = 5 * time.Millisecond
-	watchEvery = 25 * time.Millisecond
+	// retryCodeAfter is the same for code.
+	retryCodeAfter = 25 * time.Millisecond
 )
 
 // Hosts are those of the whole network. No method blocks or calls back before it returns.
 type Hosts interface {
 	GroupOf(common.Address) entry.Group
-	// Witness keeps trying the group's hosts. An error means that a key has moved.
-	Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error))
+	// Witness keeps trying the group's hosts. An error means that a key has moved. A prompt fetch should not make a host wait, so it may travel with others.
+	Witness(group entry.Group, wants []protocol.Want, prompt bool, done func(*protocol.WitnessReply, error))
 	// Code adds a contract's code to the cache, unless its group is down and no relay has it.
 	Code(code protocol.CodeRef, done func(error))
 	// Slots tries only once. What it returns is only guessed from, and may be anything but code under another's hash.
 	Slots(group entry.Group, request *protocol.SlotsRequest, done func(*protocol.SlotsReply, error))
-	// Hung is told again and again of a group that has long given no witness. It may still answer pings.
-	Hung(entry.Group)
+	// IsDown is what the table of health says of a group that is being waited for.
+	IsDown(entry.Group) bool
+	// Overdue has the whole node do without a group that has long given no witness, until answered is called. It may still answer pings.
+	Overdue(entry.Group) (answered func())
 }
 
 // A Fetcher is not safe for concurrent use.
@@ -59,10 +65,17 @@ type Fetcher struct {
 	groups    []*group
 	wanted    []*group // those with a fetch to send
 	suspected int
-	keys      map[entry.Key]*Fetch // being fetched, and prompt
+	keys      map[uint64]asked // by tag: those that are being fetched, and prompt
 	code      map[common.Hash]*Fetch
 	sent      step.FIFO[*Fetch] // not yet answered or given up on, oldest first, or not yet seen to be
+	watchAt   time.Duration     // when the late ones are next looked at
 	loads     loads
+}
+
+// asked is a key's place in a fetch.
+type asked struct {
+	fetch *Fetch
+	index int
 }
 
 type group struct {
@@ -71,6 +84,7 @@ type group struct {
 	prompt, patient *Fetch
 	unanswered      int // prompt fetches that have been given up on. It is suspected while there are any
 	suspectedAt     time.Duration
+	endOverdue      func()         // from Hosts.Overdue; nil unless it is suspected
 	reached         entry.Position // by its newest witness
 	address         common.Address // the last that it was asked about
 }
@@ -84,9 +98,22 @@ type Fetch struct {
 
 	group   *group
 	wants   []protocol.Want
+	tags    []uint64 // of the wants
 	prompt  bool
 	sentAt  time.Duration
 	waiters []*waiter
+}
+
+// newFetch makes one allocation for a fetch of a few keys, as most are.
+func newFetch(g *group, prompt bool) *Fetch {
+	f := new(struct {
+		Fetch
+		fewWants   [4]protocol.Want
+		fewTags    [4]uint64
+		fewWaiters [2]*waiter
+	})
+	f.Fetch = Fetch{group: g, prompt: prompt, wants: f.fewWants[:0], tags: f.fewTags[:0], waiters: f.fewWaiters[:0]}
+	return &f.Fetch
 }
 
 type waiter struct {
@@ -96,7 +123,7 @@ type waiter struct {
 
 // New returns a fetcher with nothing to do.
 func New(clock *step.Clock, log *predict.Log, c *cache.Cache, hosts Hosts) *Fetcher {
-	f := &Fetcher{clock: clock, log: log, cache: c, hosts: hosts, keys: map[entry.Key]*Fetch{}, code: map[common.Hash]*Fetch{}}
+	f := &Fetcher{clock: clock, log: log, cache: c, hosts: hosts, keys: map[uint64]asked{}, code: map[common.Hash]*Fetch{}}
 	f.loads.byAddress, f.loads.queued = map[common.Address]*contract{}, map[uint64]int{}
 	return f
 }
@@ -142,9 +169,9 @@ func (f *Fetcher) IsOverdue(address common.Address) bool {
 
 // Want has a key's witness fetched, unless that is under way. The witness is no older than after.
 func (f *Fetcher) Want(k *entry.Key, after entry.Position) *Fetch {
-	prompt := after <= f.log.Recent
-	if fetch := f.keys[*k]; prompt && fetch != nil && !fetch.Over {
-		return fetch
+	prompt, tag := after <= f.log.Recent, f.cache.Tag(k)
+	if a := f.keys[tag]; prompt && a.fetch != nil && !a.fetch.Over && a.fetch.wants[a.index].Key == *k {
+		return a.fetch
 	}
 	g := f.groupOf(k.Address)
 	g.address = k.Address
@@ -156,12 +183,13 @@ func (f *Fetcher) Want(k *entry.Key, after entry.Position) *Fetch {
 		next = &g.prompt
 	}
 	if *next == nil {
-		*next = &Fetch{group: g, prompt: prompt}
+		*next = newFetch(g, prompt)
 	}
 	fetch := *next
 	fetch.wants = append(fetch.wants, protocol.Want{Key: *k, After: max(after, f.log.Recent)})
+	fetch.tags = append(fetch.tags, tag)
 	if prompt {
-		f.keys[*k] = fetch
+		f.keys[tag] = asked{fetch, len(fetch.tags) - 1}
 	}
 	if len(fetch.wants) == limits.Claims {
 		f.send(fetch)
@@ -176,11 +204,6 @@ func (f *Fetcher) WantProgress(address common.Address, after entry.Position) *Fe
 		return nil
 	}
 	return f.Want(&entry.Key{Address: address, Kind: entry.Nonce}, after)
-}
-
-// WantCaughtUp has a group that has been asked before give a witness as of the log's present end.
-func (f *Fetcher) WantCaughtUp(g entry.Group) *Fetch {
-	return f.Want(&entry.Key{Address: f.groups[g].address, Kind: entry.Nonce}, f.log.Head.Position)
 }
 
 // CheckOn asks for a witness only to see whether the address's group gives one. It returns nil if that is suspected already.
@@ -211,6 +234,7 @@ func (fetch *Fetch) end() {
 			w.then()
 		}
 	}
+	clear(waiters)
 }
 
 // Flush sends the questions that have gathered, and returns when the next step is due.
@@ -220,7 +244,7 @@ func (f *Fetcher) Flush() time.Duration {
 		for _, fetch := range [...]*Fetch{g.prompt, g.patient} {
 			if fetch != nil {
 				f.send(fetch)
-				due = min(due, fetch.sentAt+suspectAfter)
+				due = min(due, fetch.sentAt+watchAfter)
 			}
 		}
 		g.prompt, g.patient = nil, nil
@@ -232,7 +256,7 @@ func (f *Fetcher) Flush() time.Duration {
 func (f *Fetcher) send(fetch *Fetch) {
 	fetch.sentAt = f.clock.Now()
 	f.sent.Push(fetch)
-	f.hosts.Witness(fetch.group.id, fetch.wants, func(reply *protocol.WitnessReply, err error) {
+	f.hosts.Witness(fetch.group.id, fetch.wants, fetch.prompt, func(reply *protocol.WitnessReply, err error) {
 		if err != nil {
 			f.clock.After(retryAfter, func() { f.answered(fetch, nil) })
 		} else {
@@ -241,47 +265,59 @@ func (f *Fetcher) send(fetch *Fetch) {
 	})
 }
 
-// watch gives up on the fetches that have taken too long, and returns when the next will have.
+// watch gives up on the fetches that have taken too long, or whose groups are down. It returns when to look again.
 func (f *Fetcher) watch() time.Duration {
+	now := f.clock.Now()
+	if now >= f.watchAt {
+		f.watchAt = now + watchEvery
+		for i := 0; i < f.sent.Len() && now-f.sent.All()[i].sentAt >= watchAfter; i++ { // to give one up may send others
+			if fetch := f.sent.All()[i]; !fetch.Over && f.hosts.IsDown(fetch.group.id) {
+				f.giveUp(fetch)
+			}
+		}
+	}
 	for f.sent.Len() > 0 {
 		fetch := f.sent.Peek()
-		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > f.clock.Now() {
-			return due
+		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > now {
+			return min(due, max(f.watchAt, fetch.sentAt+watchAfter))
 		}
-		f.sent.Pop()
-		switch g := fetch.group; {
-		case fetch.Over:
-			continue
-		case !fetch.prompt: // ask something that needs no entry
-			f.CheckOn(fetch.wants[0].Key.Address)
-		case g.isSuspected():
-			g.unanswered++
-		default:
-			since := f.clock.Now()
-			g.unanswered, g.suspectedAt = 1, since
-			f.suspected++
-			f.clock.After(hungAfter, func() { f.reportHung(g, since) })
+		if f.sent.Pop(); !fetch.Over {
+			f.giveUp(fetch)
 		}
-		fetch.end()
 	}
 	return step.Never
 }
 
+// giveUp ends the wait for a fetch. Its request stays open, and its answer shows that the group is back.
+func (f *Fetcher) giveUp(fetch *Fetch) {
+	switch g := fetch.group; {
+	case !fetch.prompt: // ask something that needs no entry
+		f.CheckOn(fetch.wants[0].Key.Address)
+	case g.isSuspected():
+		g.unanswered++
+	default:
+		since := f.clock.Now()
+		g.unanswered, g.suspectedAt = 1, since
+		f.suspected++
+		f.clock.After(hungAfter, func() { f.reportHung(g, since) })
+	}
+	fetch.end()
+}
+
 func (f *Fetcher) reportHung(g *group, since time.Duration) {
 	if g.isSuspected() && g.suspectedAt == since {
-		f.hosts.Hung(g.id)
-		f.clock.After(watchEvery, func() { f.reportHung(g, since) })
+		g.endOverdue = f.hosts.Overdue(g.id)
 	}
 }
 
 func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
 	for i := range fetch.wants {
-		k := &fetch.wants[i].Key
-		if f.keys[*k] == fetch {
-			delete(f.keys, *k)
+		k, tag := &fetch.wants[i].Key, fetch.tags[i]
+		if f.keys[tag].fetch == fetch {
+			delete(f.keys, tag)
 		}
 		if witnesses != nil {
-			f.witness(k, witnesses[i])
+			f.witness(k, tag, witnesses[i])
 			if asOf := witnesses[i].AsOf; asOf != entry.Forever {
 				fetch.group.reached = max(fetch.group.reached, asOf)
 			}
@@ -291,6 +327,10 @@ func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
 		g.unanswered--
 		if !g.isSuspected() {
 			f.suspected--
+			if g.endOverdue != nil {
+				g.endOverdue()
+				g.endOverdue = nil
+			}
 			if f.OnReturn != nil {
 				f.OnReturn(g.id)
 			}
@@ -299,12 +339,11 @@ func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
 	fetch.end()
 }
 
-func (f *Fetcher) witness(k *entry.Key, w entry.Witness) {
-	if k.Kind == entry.Code && w.Value != (common.Hash{}) {
+func (f *Fetcher) witness(k *entry.Key, tag uint64, w entry.Witness) {
+	if k.Kind == entry.Code && entry.IsCodeHash(w.Value) {
 		w.AsOf = entry.Forever
 		f.WantCode(protocol.CodeRef{Address: k.Address, Hash: w.Value})
 	}
-	tag := f.cache.Tag(k)
 	f.cache.Witness(k, tag, w)
 	if f.OnWitness != nil {
 		f.OnWitness(k, tag, w)
@@ -331,7 +370,7 @@ func (f *Fetcher) WantCode(code protocol.CodeRef) *Fetch {
 			return
 		}
 		f.CheckOn(code.Address)
-		f.clock.After(watchEvery, end)
+		f.clock.After(retryCodeAfter, end)
 	})
 	return fetch
 }

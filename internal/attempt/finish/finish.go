@@ -6,8 +6,11 @@
 //   - the claim's witness, if the sequencers have stamped no writer on it;
 //   - what the very entry that they have stamped left in the key, by its own final outcome here or by its settlement in the log.
 //
-// So by induction along the log, a run here has the inputs that hosts will have. They run every entry too, and compare.
-// The predicted inputs only let a chain of entries run on many cores at once: a run on wrong ones is thrown away.
+// That entry may be another node's: see borrow.go. By induction along the log, a run here has the inputs that hosts will have.
+// They run every entry too, and compare.
+//
+// Workers run an entry once its writers are final: see graph. Predicted inputs, if the attempt has them, only let a chain of entries
+// run early, on many cores at once. A run on wrong inputs is thrown away. The loop itself runs nothing.
 //
 // A Finisher is a step function. After each step its driver gives the Events to whoever made the attempts, which may be on
 // another goroutine, and then calls Flush. It steps again no later than the time that Flush returns.
@@ -27,16 +30,20 @@ import (
 	"weft.dev/weft/internal/platform/step"
 )
 
-// A World is the sequencers, the hosts and this node's other cores. No method blocks or calls back before it returns.
+// A World is the sequencers, the relays, the hosts and this node's other cores. No method blocks or calls back before it returns.
 // Each keeps trying nodes until it has an answer, so an error means that asking the same again will not help.
 type World interface {
 	// Submit sends requests in the order of the calls, as far as it can. ambiguous means that an unanswered copy may be applied too.
 	Submit(request *protocol.SubmitRequest, done func(reply *protocol.SubmitReply, ambiguous bool, err error))
 	Outputs(request *protocol.OutputsRequest, done func(*protocol.OutputsReply, error))
+	// Entries asks a relay. The finisher changes none of the entries.
+	Entries(request *protocol.EntriesRequest, done func(*protocol.EntriesReply, error))
+	// Code adds code to the Config's Codes.
+	Code(code protocol.CodeRef, done func(error))
 	// Outcome asks the entry's hosts.
 	Outcome(place *entry.Place, done func(*entry.Outcome, error))
-	// Execute has another core call Run on each of the runs.
-	Execute(runs []*Run, done func())
+	// Execute has another core drive a worker.
+	Execute(w *Worker)
 }
 
 // A Config describes the node.
@@ -47,9 +54,12 @@ type Config struct {
 	// Seed must differ from that of every other finisher, earlier ones of this node included.
 	Seed  uint64
 	Codes cache.Codes
+	// SpareCores may record the attempts of a chain that one core is too slow for. See replay.go.
+	SpareCores int
 }
 
 // An Attempt is a prediction on its way through the log. Once it is submitted, only Tx and Owner are its maker's to read.
+// Workers may read it even after it has ended, so its memory, its claims and its Tx are never to be changed or used again.
 type Attempt struct {
 	Tx    *evm.Tx
 	Owner any
@@ -58,7 +68,7 @@ type Attempt struct {
 	Payer    protocol.Payer
 
 	Claims   entry.Claims
-	Inputs   []common.Hash // as predicted, for each claim
+	Inputs   []common.Hash // as predicted, for each claim; or nil, and then no key is blamed if it is void
 	GasClaim uint64
 	LogClaim uint32
 	Replaces entry.Position
@@ -74,6 +84,8 @@ type Attempt struct {
 	// Structure, if set, is a contract whose slots lead to others of its own, as in a list of orders. A write
 	// of any of them from outside the lane could spoil a whole chain. So all its calls are to go to the lane.
 	Structure *common.Address
+	// Overwritten has keys that others have written under the lane's chain. Submit makes them hot.
+	Overwritten []entry.Key
 
 	tag uint64
 	ordered
@@ -99,47 +111,66 @@ type Event struct {
 	Ambiguous bool                // Placed, TurnedDown: an unanswered copy of the submission may be applied too
 	Place     *entry.Place        // Ended
 	Outcome   *entry.Outcome      // Ended, unless there is an Err
+	Took      time.Duration       // Ended: the time of its runs here
+	Doomed    bool                // Ended: it is void because its sender's previous attempt is, as far as is known here
+	Streak    time.Duration       // Ended: for how long the chain that led to it had been running without a pause
 	Err       error
 }
 
 // Counts are totals since the finisher began.
 type Counts struct {
-	Runs      uint64 // of ordered entries
-	Repairs   uint64 // those of them that were repeated, since an input was not as predicted
-	Looked    uint64 // entries with an input from another node's settlement
-	FromHosts uint64 // entries whose outcome a host was asked for
-	TimeOuts  uint64 // those of them for which a settlement was waited for in vain
-	InlineGas uint64 // of the runs that were made within a step
+	Runs         uint64  // of ordered entries
+	Repairs      uint64  // those of them that were repeated, since an input was not as predicted
+	Looked       uint64  // entries with an input from another node's settlement
+	FromHosts    uint64  // entries whose outcome a host was asked for
+	ToHosts      Reasons // why
+	TimeOuts     uint64  // inputs whose writers were borrowed because their settlements were overdue
+	Untold       uint64  // likewise, because the leader did not have the outputs
+	Borrowed     uint64  // entries that were taken from a relay: for those inputs, for TakeOver, or as writers of such entries
+	BorrowedRuns uint64  // those of them that were run here
+	Replays      uint64  // entries whose outputs a replay foresaw
+	Misforeseen  uint64  // entries whose outputs were not as foreseen, which only a bug can cause
+}
+
+// Reasons count the outcomes that hosts were asked for.
+type Reasons struct {
+	Heavy    uint64 // see Attempt.ByHosts
+	NoCode   uint64 // its code was only just created, or was not to be had
+	NoInput  uint64 // no relay gave one of its writers
+	Followed uint64 // it is another finisher's, which as a rule has settled it
 }
 
 // A Finisher is not safe for concurrent use.
 type Finisher struct {
 	Counts Counts
 
-	config   Config
-	clock    *step.Clock
-	log      *predict.Log
-	world    World
-	executor *execute.Executor
-	events   []Event
+	config  Config
+	clock   *step.Clock
+	log     *predict.Log
+	world   World
+	library execute.Library
+	events  []Event
 
 	submitter
 	resolver
+	borrower
 }
 
 // New returns a finisher with nothing to do.
 func New(config Config, clock *step.Clock, world World) *Finisher {
-	f := &Finisher{config: config, clock: clock, log: predict.NewLog(clock), world: world, executor: execute.New(config.ChainID)}
-	f.lastTag, f.byPosition = config.Seed, map[entry.Position]*result{}
+	f := &Finisher{config: config, clock: clock, log: predict.NewLog(clock), world: world, library: config.Codes.Get}
+	f.lastTag, f.results.pages = config.Seed, map[entry.Position]*[pageResults]*result{}
+	f.borrower = borrower{loans: map[entry.Position]*loan{}, wanted: map[entry.Position]*loan{}, lackCode: map[common.Hash][]func(){}, askLimit: mostAsked}
+	f.graph.spareCores = config.SpareCores
 	return f
 }
 
 // Log returns the finisher's own view of the log, for a caller on its goroutine.
 func (f *Finisher) Log() *predict.Log { return f.log }
 
-// Events concludes what it can, and returns what has happened since the last call, in order.
+// Events returns what has happened since the last call, in order.
 func (f *Finisher) Events() []Event {
-	f.advanceChanged()
+	f.collect()
 	events := f.events
 	f.events = nil
 	return events
@@ -147,7 +178,7 @@ func (f *Finisher) Events() []Event {
 
 // Flush sends what has gathered, and returns when the next step is due.
 func (f *Finisher) Flush() time.Duration {
-	due := f.flushQuestions()
-	f.flushRuns()
-	return min(due, f.flushLog())
+	f.startWorkers()
+	f.flushLoans()
+	return min(f.flushQuestions(), f.flushLog())
 }

@@ -25,6 +25,7 @@ import (
 	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/internal/sequencer/feed"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/order/logtest"
 )
 
 // The one contract counts its calls, and logs the count. With calldata, it then reads a slot that no attempt claims if the count is even.
@@ -51,41 +52,62 @@ type network struct {
 	nodes    []*node
 	senders  int
 
-	outcomes  []*entry.Outcome // by position, from 1
-	counts    []common.Hash    // after each position, from 0
-	hostsErr  error
-	hostsTake time.Duration
-	crowded   bool
+	outcomes   []*entry.Outcome // by position, from 1
+	counts     []common.Hash    // after each position, from 0
+	entries    []*entry.Entry   // likewise, from 1
+	notes      map[entry.Position]*entry.Settlement
+	relaysErr  error
+	relaysTake time.Duration
+	hostsErr   error
+	hostsTake  time.Duration
+	runTakes   time.Duration
+	onDisk     entry.Position // up to here, hosts have no outputs
+	crowded    bool
 }
 
 // A node is a finisher and its finish.World.
 type node struct {
 	*finish.Finisher
 	*network
-	paused bool
-	ended  map[*finish.Attempt]finish.Event
-	blamed []entry.Key
+	codes     *lru.SizeConstrainedCache[common.Hash, []byte]
+	paused    bool
+	ended     map[*finish.Attempt]finish.Event
+	blamed    []entry.Key
+	open      map[entry.Position]bool // placed, and not ended
+	questions int                     // about outputs
+	pages     int                     // of entries
+	workers   int                     // that it has started
 }
 
 func start(t *testing.T, seed uint64, nodes int) *network {
 	file := &cluster.File{ChainID: cluster.DevChainID, Groups: 1}
 	n := &network{T: t, random: rand.New(rand.NewPCG(seed, 0)), rules: order.New(file), executor: execute.New(file.ChainID), counts: []common.Hash{{}}}
+	n.notes = map[entry.Position]*entry.Settlement{}
 	n.apply(&protocol.SubmitRequest{Gateway: "node-0", Code: [][]byte{code}})
-	codes := lru.NewSizeConstrainedCache[common.Hash, []byte](1 << 20)
-	codes.Add(crypto.Keccak256Hash(code), code)
-	for i := range nodes {
-		d := &node{network: n, ended: map[*finish.Attempt]finish.Event{}}
-		d.Finisher = finish.New(finish.Config{Name: fmt.Sprint("node-", i), ChainID: file.ChainID, Seed: uint64(i+1) << 40, Codes: codes}, &n.clock, d)
-		n.nodes = append(n.nodes, d)
+	for range nodes {
+		n.addNode().codes.Add(crypto.Keccak256Hash(code), code)
 	}
 	n.pass(10 * time.Millisecond)
 	return n
 }
 
+// addNode starts a finisher that has no code yet.
+func (n *network) addNode() *node {
+	i := len(n.nodes)
+	d := &node{network: n, ended: map[*finish.Attempt]finish.Event{}, open: map[entry.Position]bool{}, codes: lru.NewSizeConstrainedCache[common.Hash, []byte](1 << 20)}
+	d.Finisher = finish.New(finish.Config{Name: fmt.Sprint("node-", i), ChainID: cluster.DevChainID, Seed: uint64(i+1) << 40, Codes: d.codes, SpareCores: 2}, &n.clock, d)
+	n.nodes = append(n.nodes, d)
+	return d
+}
+
 func (n *network) apply(request *protocol.SubmitRequest) *protocol.SubmitReply {
 	proposal := &protocol.Proposal{WallMs: 1_800_000_000_000 + n.clock.Now().Milliseconds(), Crowded: n.crowded, Requests: []*protocol.SubmitRequest{request}}
 	batch, replies := n.rules.Apply(proposal)
-	n.feed.Add(proposal, batch, n.rules.IsHot)
+	n.feed.Add(proposal.Requests, batch.Pack())
+	n.entries = append(n.entries, batch.Entries...)
+	for _, note := range batch.Settled {
+		n.notes[note.Position] = &note
+	}
 	for _, e := range batch.Entries {
 		work := &entry.Work{Entry: e, Doomed: e.Previous != 0 && n.outcomes[e.Previous-1].Verdict == entry.Void}
 		value := n.counts[e.Position-1]
@@ -127,6 +149,9 @@ func describe(o *entry.Outcome) string {
 
 func (d *node) takeEvents() {
 	for _, e := range d.Events() {
+		if e.Kind == finish.Placed {
+			d.open[e.Admission.Place.Position] = true
+		}
 		if e.Kind != finish.Ended {
 			continue
 		}
@@ -134,7 +159,17 @@ func (d *node) takeEvents() {
 			d.Errorf("position %d has ended twice", e.Place.Position)
 		}
 		d.ended[e.Attempt] = e
-		if want := d.outcomes[e.Place.Position-1]; e.Err == nil && describe(e.Outcome) != describe(want) {
+		delete(d.open, e.Place.Position)
+		for _, c := range e.Attempt.Claims {
+			if d.open[c.Writer] {
+				d.Errorf("position %d has ended before its writer", e.Place.Position)
+			}
+		}
+		want := new(*d.outcomes[e.Place.Position-1])
+		if e.Err == nil && e.Place.Position <= d.onDisk && e.Outcome.Outputs == nil {
+			want.Outputs = nil
+		}
+		if e.Err == nil && describe(e.Outcome) != describe(want) {
 			d.Errorf("position %d ends with %s, but its hosts have %s", e.Place.Position, describe(e.Outcome), describe(want))
 		}
 	}
@@ -151,16 +186,35 @@ func (d *node) Submit(request *protocol.SubmitRequest, done func(*protocol.Submi
 	}
 	d.blamed = append(d.blamed, request.Misleading...)
 	reply := d.apply(request)
+	d.feed.TellInputs(request, reply)
 	d.later(func() { done(reply, false, nil) })
 }
 
 func (d *node) Outputs(request *protocol.OutputsRequest, done func(*protocol.OutputsReply, error)) {
 	reply := d.feed.Outputs(request)
+	d.questions++
 	d.later(func() { done(reply, nil) })
 }
 
+func (d *node) Entries(request *protocol.EntriesRequest, done func(*protocol.EntriesReply, error)) {
+	reply := logtest.WithSources(request.Positions, 512, func(p entry.Position) (*entry.Entry, *entry.Settlement) { return d.entries[p-1], d.notes[p] })
+	d.pages++
+	d.clock.After(d.relaysTake, func() { d.later(func() { done(reply, d.relaysErr) }) })
+}
+
+func (d *node) Code(ref protocol.CodeRef, done func(error)) {
+	d.later(func() {
+		d.codes.Add(ref.Hash, code)
+		done(nil)
+	})
+}
+
 func (d *node) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
-	answer := func() { d.later(func() { done(d.outcomes[place.Position-1], d.hostsErr) }) }
+	o := *d.outcomes[place.Position-1]
+	if place.Position <= d.onDisk {
+		o.Inputs, o.Outputs = nil, nil
+	}
+	answer := func() { d.later(func() { done(&o, d.hostsErr) }) }
 	if d.hostsTake > 0 {
 		d.clock.After(d.hostsTake, answer)
 	} else {
@@ -168,13 +222,30 @@ func (d *node) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 	}
 }
 
-func (d *node) Execute(runs []*finish.Run, done func()) {
-	d.later(func() {
-		for _, r := range runs {
-			r.Run(d.executor)
+// Execute lets steps of the loop and of other workers fall before, within and between a worker's runs.
+func (d *node) Execute(w *finish.Worker) {
+	soon := func(event func()) {
+		if d.random.IntN(32) == 0 {
+			d.clock.After(100*time.Microsecond, event)
+		} else {
+			event()
 		}
-		done()
-	})
+	}
+	var next func()
+	next = func() {
+		if w.Next(func() {}) {
+			soon(func() {
+				if gas := w.Run(d.executor); gas > 0 && d.runTakes > 0 {
+					w.Charge(d.runTakes)
+					d.clock.After(d.runTakes, next)
+				} else {
+					soon(next)
+				}
+			})
+		}
+	}
+	d.workers++
+	d.later(next)
 }
 
 func (n *network) newSender() common.Address {
@@ -230,6 +301,29 @@ func TestAChainThatWasPredictedRightIsRunOnceAndNeedsNobody(t *testing.T) {
 	}
 }
 
+// callUnpredicted submits so many attempts without predicted inputs.
+func (d *node) callUnpredicted(count int) (chain []*finish.Attempt) {
+	for range count {
+		a := attempt(d.newSender(), 0, 0, nil)
+		a.Inputs = nil
+		d.Finisher.Submit(a)
+		chain = append(chain, a)
+	}
+	return chain
+}
+
+func TestAChainWithoutPredictionsIsRunOnceByOneWorker(t *testing.T) {
+	d := start(t, 1, 1).nodes[0]
+	chain := d.callUnpredicted(100)
+	d.pass(roundTrips)
+	for i, a := range chain {
+		d.logs(a, i+1)
+	}
+	if d.Counts != (finish.Counts{Runs: 100}) || d.workers != 1 {
+		t.Errorf("%+v, on %d workers", d.Counts, d.workers)
+	}
+}
+
 func TestAWrongPredictedInputNeverReachesAReceipt(t *testing.T) {
 	var total finish.Counts
 	voids := 0
@@ -241,6 +335,9 @@ func TestAWrongPredictedInputNeverReachesAReceipt(t *testing.T) {
 			for nonce := range 1 + n.random.Uint64N(3) {
 				a := attempt(sender, nonce, len(n.counts)-n.random.IntN(30), make([]byte, n.random.IntN(8)/7))
 				a.ByHosts = n.random.IntN(20) == 0
+				if n.random.IntN(3) == 0 {
+					a.Inputs = nil
+				}
 				d.Finisher.Submit(a)
 				submitted++
 			}
@@ -292,16 +389,96 @@ func TestEvenARightPredictionWaitsForItsWritersSettlement(t *testing.T) {
 	}
 }
 
-func TestHostsAreAskedIfAWriterIsNeverSettled(t *testing.T) {
+func TestASettledInputComesWithTheAdmission(t *testing.T) {
+	n := start(t, 1, 2)
+	n.nodes[0].call(0, nil)
+	n.pass(roundTrips)
+	reader := n.nodes[1]
+	a := reader.call(7, nil)
+	n.pass(roundTrips)
+	if reader.logs(a, 2); reader.Counts != (finish.Counts{Runs: 1, Looked: 1}) || reader.questions > 0 {
+		t.Errorf("%+v, and %d questions", reader.Counts, reader.questions)
+	}
+}
+
+func TestAWriterThatIsNeverSettledIsBorrowed(t *testing.T) {
 	n := start(t, 1, 2)
 	reader := n.nodes[1]
 	n.nodes[0].placeAndPause(0)
 	first, second := reader.call(0, nil), reader.call(1, nil)
-	n.pass(100 * time.Millisecond)
+	n.pass(2*entry.BlockInterval + roundTrips) // the leader takes a node for alive until a whole block has passed without it
 	reader.logs(first, 2)
 	reader.logs(second, 3)
-	if counts := reader.Counts; counts.TimeOuts != 1 || counts.FromHosts != 1 {
+	if counts := reader.Counts; counts.TimeOuts != 1 || counts.BorrowedRuns != 1 || counts.FromHosts != 0 {
 		t.Errorf("%+v", counts)
+	}
+}
+
+func TestALateSettlementEndsAChainThoughNoRelayOrHostAnswers(t *testing.T) {
+	n := start(t, 1, 2)
+	n.hostsTake, n.relaysTake = time.Hour, time.Hour
+	writer, reader := n.nodes[0], n.nodes[1]
+	writer.placeAndPause(0)
+	chain := reader.callUnpredicted(100)
+	if n.pass(time.Second); reader.Counts.Borrowed != 1 || len(reader.ended) > 0 {
+		t.Fatalf("%d have ended: %+v", len(reader.ended), reader.Counts)
+	}
+	writer.paused = false
+	n.pass(roundTrips)
+	reader.logs(chain[99], 101)
+}
+
+// The nodes check that each attempt ends once, after its writers, and as its hosts have it.
+func TestASettlementMayRaceTheRunOfTheBorrowedEntry(t *testing.T) {
+	isFirst := map[bool]int{} // the run
+	for seed := range uint64(100) {
+		n := start(t, seed, 2)
+		n.relaysTake = 3 * time.Millisecond
+		writer, reader := n.nodes[0], n.nodes[1]
+		writer.placeAndPause(0)
+		chain := append(reader.callUnpredicted(int(seed%3)*10), reader.call(1, nil), reader.call(2, nil))
+		for reader.Counts.Borrowed == 0 && n.clock.Now() < time.Second {
+			n.pass(time.Millisecond)
+		}
+		n.pass(time.Duration(seed) * 80 * time.Microsecond)
+		isFirst[len(reader.ended) > 0]++
+		writer.paused = false
+		n.pass(10 * roundTrips)
+		for i, a := range chain {
+			reader.logs(a, i+2)
+		}
+	}
+	if len(isFirst) < 2 {
+		t.Errorf("one side has always won: %v", isFirst)
+	}
+}
+
+func TestNobodyElseIsAskedWhileTheWritersNodeIsOnlyBehind(t *testing.T) {
+	n := start(t, 1, 2)
+	n.runTakes = 400 * time.Millisecond
+	n.nodes[0].call(0, nil)
+	n.pass(roundTrips)
+	n.runTakes = 0
+	reader := n.nodes[1]
+	a := reader.call(1, nil)
+	n.pass(time.Second)
+	if reader.logs(a, 2); reader.Counts.FromHosts+reader.Counts.Borrowed > 0 {
+		t.Errorf("%+v", reader.Counts)
+	}
+}
+
+// The readers may not write the count, and so wait only for the one writer.
+func TestManyReadersOfAnOverdueWriterBorrowItOnce(t *testing.T) {
+	n := start(t, 1, 2)
+	n.nodes[0].placeAndPause(0)
+	reader := n.nodes[1]
+	for range 200 {
+		a := attempt(n.newSender(), 0, 0, nil)
+		a.Claims[1].Write = false
+		reader.Finisher.Submit(a)
+	}
+	if n.pass(time.Second); len(reader.ended) != 200 || reader.Counts.FromHosts > 0 || reader.pages != 1 {
+		t.Errorf("%+v", reader.Counts)
 	}
 }
 

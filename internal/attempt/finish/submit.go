@@ -17,6 +17,9 @@ const (
 	requestsInFlight = 24
 	requestEvery     = 500 * time.Microsecond
 	heartbeatEvery   = 100 * time.Millisecond
+	// A request with fullRequest submissions does not wait for its turn, and mostInFlight may then be under way. A dozen stages each take
+	// a whole request before they pass it on. So large requests make the round trip longer, which would make the next ones larger still.
+	fullRequest, mostInFlight = 64, 4 * requestsInFlight
 	// settleWithin is how long a settlement waits for a submission to travel with.
 	settleWithin = 2 * time.Millisecond
 )
@@ -45,6 +48,9 @@ func (f *Finisher) Submit(a *Attempt) {
 	f.lastTag++
 	a.tag = f.lastTag
 	f.outbox.Push(a)
+	for _, k := range a.Overwritten {
+		f.blame(k)
+	}
 	if a.Structure != nil {
 		f.blame(entry.Key{Address: *a.Structure, Kind: entry.Code})
 	}
@@ -67,8 +73,8 @@ func (f *Finisher) IsCongested() bool {
 	return !f.log.Heard || f.inFlight.Len() > 0 && f.log.IsCongested(f.inFlight.Peek().news.SentAt)
 }
 
-func (f *Finisher) settle(s entry.Settlement, growth entry.Growth) {
-	f.next.Settled, f.next.Grown = append(f.next.Settled, s), append(f.next.Grown, growth)
+func (f *Finisher) settle(s *entry.Settlement, growth entry.Growth) {
+	f.next.Settled, f.next.Grown = append(f.next.Settled, *s), append(f.next.Grown, growth)
 	f.sendWithin(settleWithin)
 }
 
@@ -79,15 +85,22 @@ func (f *Finisher) sendWithin(d time.Duration) {
 }
 
 func (f *Finisher) flushLog() time.Duration {
-	for f.inFlight.Len() < requestsInFlight {
+	for f.inFlight.Len() < mostInFlight {
+		isFull := f.outbox.Len() >= fullRequest
+		if !isFull && f.inFlight.Len() >= requestsInFlight {
+			break
+		}
 		due := f.sentAt + heartbeatEvery
+		if f.open > 0 { // in every block, so that those who wait for its settlements see that it lives
+			due = f.sentAt + entry.BlockInterval/2
+		}
 		switch {
 		case f.outbox.Len() > 0 || !f.log.Heard && f.inFlight.Len() == 0:
 			due = 0
 		case f.nextDue != 0:
 			due = f.nextDue
 		}
-		if f.inFlight.Len() > 0 {
+		if f.inFlight.Len() > 0 && !isFull {
 			due = max(due, f.sentAt+max(f.log.RoundTrip/(requestsInFlight/2), requestEvery))
 		}
 		if due > f.clock.Now() {
@@ -101,12 +114,16 @@ func (f *Finisher) flushLog() time.Duration {
 func (f *Finisher) sendRequest() {
 	request, c := new(f.next), new(call)
 	request.Gateway, request.LaneOnly = f.config.Name, f.config.LaneOnly
-	request.Submissions = make([]protocol.Submission, 0, min(f.outbox.Len(), 1024))
-	f.next, f.nextDue, f.sentAt, c.news.SentAt = protocol.SubmitRequest{}, 0, f.clock.Now(), f.clock.Now()
+	settled, grown := request.Settled, request.Grown // their memory is used again, so that they need not grow
+	request.Settled, request.Grown = append([]entry.Settlement(nil), settled...), append([]entry.Growth(nil), grown...)
+	clear(settled)
+	clear(grown)
+	request.Submissions = make([]protocol.Submission, 0, min(f.outbox.Len(), 2*fullRequest))
+	f.next, f.nextDue, f.sentAt, c.news.SentAt = protocol.SubmitRequest{Settled: settled[:0], Grown: grown[:0]}, 0, f.clock.Now(), f.clock.Now()
 	for size := request.Msgsize(); f.outbox.Len() > 0; {
 		s := f.outbox.Peek().submission()
 		size += s.Msgsize()
-		if size > limits.PieceBytes && c.attempts != nil {
+		if size > limits.PieceBytes && c.attempts != nil || len(c.attempts) == 2*fullRequest {
 			break
 		}
 		a := f.outbox.Pop()
@@ -134,13 +151,13 @@ func (f *Finisher) sendRequest() {
 
 func (a *Attempt) submission() protocol.Submission {
 	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry, Independent: a.Independent, Payer: a.Payer}
-	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim, LogClaim: a.LogClaim}
-	s.Speculative, s.NotBefore = a.AnyBlock, a.NotBefore
+	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim, LogClaim: a.LogClaim, Delegations: a.Tx.Delegations}
+	s.Speculative, s.NotBefore = a.AnyBlock || a.Inputs == nil, a.NotBefore
 	for i := 0; i < len(a.Claims) && !s.Speculative; i++ {
 		s.Speculative = a.Inputs[i] != a.Claims[i].Value
 	}
 	for _, first := range a.After {
-		if first.entry == nil {
+		if first.admission == nil {
 			s.After = append(s.After, first.tag)
 		}
 	}
@@ -156,7 +173,7 @@ func (f *Finisher) takeReply(c *call) {
 		return
 	}
 	f.log.Hear(c.news)
-	f.events = append(f.events, Event{Kind: Heard, News: &c.news})
+	f.events = append(slices.Grow(f.events, 1+len(c.attempts)), Event{Kind: Heard, News: &c.news})
 	for i, a := range c.attempts {
 		admission := &c.news.Reply.Admissions[i]
 		if admission.Status == protocol.Placed {
@@ -171,7 +188,7 @@ func (f *Finisher) takeReply(c *call) {
 		}
 		f.events = append(f.events, Event{Kind: TurnedDown, Attempt: a, Admission: admission, Ambiguous: c.ambiguous})
 	}
-	f.forgetResults()
+	f.results.forgetBefore(f.log.Usable) // the sequencers stamp no writer that is older than any witness
 }
 
 // blame makes a key hot, so that its users go to the lane. Every call of a contract uses its code.

@@ -8,6 +8,10 @@ import "slices"
 type List[T comparable] struct {
 	items  []T
 	nonces []uint64 // apart from the items, so that a search reads little memory
+
+	// Memory for those, as long as there is only one item. So a list must not be copied.
+	firstItem  [1]T
+	firstNonce [1]uint64
 }
 
 // All returns the items, the lowest nonce first.
@@ -32,6 +36,9 @@ func (l *List[T]) endOf(i int, nonce uint64) int {
 
 // Add adds an item, after any others with its nonce.
 func (l *List[T]) Add(nonce uint64, item T) {
+	if l.items == nil {
+		l.items, l.nonces = l.firstItem[:0], l.firstNonce[:0]
+	}
 	i := l.endOf(l.index(nonce), nonce)
 	l.items, l.nonces = slices.Insert(l.items, i, item), slices.Insert(l.nonces, i, nonce)
 }

@@ -204,6 +204,9 @@ func (l *Log) Timing(r *Run, aim, sentAt time.Duration) Timing {
 	return Late
 }
 
+// Delay returns how much later than the soonest a submission that left at that time reached the leader. The last reply has answered it.
+func (l *Log) Delay(sentAt time.Duration) time.Duration { return l.wall - l.offset - sentAt }
+
 // BlockBegins returns from when a submission would reach the block that one which is sent at a time does.
 func (l *Log) BlockBegins(sentAt time.Duration) time.Duration {
 	return sentAt - (sentAt+l.offset)%entry.BlockInterval

@@ -40,7 +40,7 @@ type Run struct {
 	Result   *evm.Result
 	Extra    entry.Claims     // the claims that need none
 	Lacks    protocol.CodeRef // the code for want of which it was aborted, if any
-	Verified bool             // see evm.Machine.Verified
+	Verified []byte           // see evm.Machine.Verified
 	Gas      uint64           // as much as it used, even if it did not end
 	// NotBefore is Env's block if the run has read it, but may stand for any later block. See protocol.Submission.
 	NotBefore uint64
@@ -101,21 +101,36 @@ func NewRunner(chainID uint64, c *cache.Cache) *Runner {
 	return &Runner{cache: c, machine: evm.NewMachine(chainID)}
 }
 
+// Budget returns that of a run.
+func Budget(heavy bool) uint64 {
+	if heavy {
+		return evm.NoLimit
+	}
+	return fair.GasBudget
+}
+
 // Run runs a transaction. rounds is how many of its runs have had to guess before. Only a heavy one may pass fair.GasBudget.
 func (r *Runner) Run(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy bool) *Run {
-	env.Budget = fair.GasBudget
-	if heavy {
-		env.Budget = evm.NoLimit
-	}
-	run := &Run{Env: env}
-	r.tx, r.source, r.run, r.guesses, r.reads = tx, source, run, firstGuesses<<min(2*rounds, 10), r.reads[:0]
+	run := r.begin(tx, env, source, rounds, heavy)
+	defer r.end()
 	if r.Interprets {
-		run.Result = r.machine.Trace(env, &tx.Message, (*state)(r), nil)
+		run.Result = r.machine.Trace(run.Env, &tx.Message, (*state)(r), nil)
 	} else {
-		run.Result = r.machine.Run(env, &tx.Message, (*state)(r))
+		run.Result = r.machine.Run(run.Env, &tx.Message, (*state)(r))
 	}
-	r.tx, r.source, r.run = nil, nil, nil
+	return r.complete(run)
+}
 
+func (r *Runner) begin(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy bool) *Run {
+	env.Budget = Budget(heavy)
+	r.tx, r.source, r.run, r.guesses, r.reads = tx, source, &Run{Env: env}, firstGuesses<<min(2*rounds, 10), r.reads[:0]
+	return r.run
+}
+
+func (r *Runner) end() { r.tx, r.source, r.run = nil, nil, nil }
+
+// complete derives the rest of a run from its Result.
+func (r *Runner) complete(run *Run) *Run {
 	result := run.Result
 	switch {
 	case result.OverBudget:
@@ -126,7 +141,7 @@ func (r *Runner) Run(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy b
 		run.Gas = result.PeakGas
 	}
 	run.Verified = r.machine.Verified()
-	run.claimFirstSend(tx)
+	run.claimFirstSend(r.tx)
 	run.claimLogs()
 	run.LogClaim = uint32(len(result.Logs))
 	result.Output, result.Logs = nil, nil
@@ -239,18 +254,45 @@ func (r *Run) claimLogs() {
 // Order appends the indices of the accesses, with each contract's side by side. Claims encode smaller in that order.
 func (r *Run) Order(order []int32) []int32 {
 	accesses := r.Result.Accesses
-	for i := range accesses {
-		order = append(order, int32(i))
+	return byContract(order, len(accesses), func(i int32) *common.Address { return &accesses[i].Key.Address })
+}
+
+// OrderClaims returns the claims of an attempt, from those of its run's accesses and its extra ones.
+func OrderClaims(accessed, extra entry.Claims) entry.Claims {
+	claims := make(entry.Claims, 0, len(accessed)+len(extra))
+	for _, i := range byContract(make([]int32, 0, 64), len(accessed), func(i int32) *common.Address { return &accessed[i].Address }) {
+		claims = append(claims, accessed[i])
 	}
-	slices.SortStableFunc(order, func(a, b int32) int {
-		return cmp.Compare(tail(&accesses[a].Key.Address), tail(&accesses[b].Key.Address))
-	})
+	return append(claims, extra...)
+}
+
+func byContract(order []int32, n int, address func(int32) *common.Address) []int32 {
+	for i := range int32(n) {
+		order = append(order, i)
+	}
+	slices.SortStableFunc(order, func(a, b int32) int { return cmp.Compare(tail(address(a)), tail(address(b))) })
 	return order
 }
 
+// Summary describes a whole run, for an offer.
+func (r *Run) Summary() protocol.RunSummary {
+	result := r.Result
+	s := protocol.RunSummary{Succeeded: result.Err == nil, Gas: r.Gas, Logs: r.LogClaim, Extra: r.Extra, Inputs: make([]byte, len(result.Accesses))}
+	for i := range result.Accesses {
+		s.Inputs[i] = protocol.Fingerprint(&result.Accesses[i].Before)
+	}
+	if s.Time, _ = r.Block(); result.ReadNumber {
+		s.Block = r.Env.Block
+	}
+	return s
+}
+
 // GasClaim returns the claim of the attempt that a whole run makes. An exact attempt repeats that run, and so stays within it.
-func (r *Run) GasClaim(tx *evm.Tx) uint64 {
-	if claim := r.Gas + r.Gas/4 + spareGas; claim < tx.Gas {
+func (r *Run) GasClaim(tx *evm.Tx) uint64 { return GasClaim(r.Gas, tx) }
+
+// GasClaim is Run.GasClaim for a run that used so much gas.
+func GasClaim(used uint64, tx *evm.Tx) uint64 {
+	if claim := used + used/4 + spareGas; claim < tx.Gas {
 		return claim
 	}
 	return 0

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
@@ -26,8 +27,6 @@ const (
 	retryPause   = 100 * time.Millisecond
 	recomputeFor = 5 * time.Second
 	slotsWithin  = 250 * time.Millisecond
-	// updatesEvery lets updates gather where a round trip takes less.
-	updatesEvery = time.Millisecond
 )
 
 // A World is a fetch.Hosts and a finish.World. Only its loop may call those methods.
@@ -76,32 +75,15 @@ func (w *World) GroupOf(address common.Address) entry.Group {
 
 func (w *World) Samples() []common.Address { return w.network.Placement().Samples() }
 
-func (w *World) Hung(g entry.Group) { w.network.Suspect(g) }
+func (w *World) Overdue(g entry.Group) (answered func()) { return w.network.Overdue(g) }
 
-func (w *World) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
-	w.Later(func() {
-		answer, request := Reply(w, done), &protocol.WitnessRequest{Wants: wants}
-		if placed := w.network.Placement(); len(placed.Placements()) > 0 { // a host that has not yet heard of a move is to wait for it
-			request.Wants = make([]protocol.Want, len(wants))
-			for i, want := range wants {
-				_, since := placed.At(want.Key.Address, entry.Forever)
-				request.Wants[i] = protocol.Want{Key: want.Key, After: max(want.After, since)}
-			}
-		}
-		peers.Go(w.ctx, w.network.Hosts(group), protocol.Witness, request, peers.Patience, func(got *protocol.WitnessReply, err error) {
-			switch {
-			case err == nil && len(got.Witnesses) == len(wants):
-				answer(got, nil)
-			case err == nil:
-				answer(nil, errors.New("a host gave the wrong number of witnesses"))
-			default:
-				go func() {
-					_, _ = w.network.Latest(w.ctx) // which brings the placement up to date
-					answer(nil, err)
-				}()
-			}
-		})
-	})
+func (w *World) IsDown(g entry.Group) bool {
+	down, _ := w.network.Watch(g)
+	return down
+}
+
+func (w *World) Witness(group entry.Group, wants []protocol.Want, prompt bool, done func(*protocol.WitnessReply, error)) {
+	w.network.Witness(w.ctx, group, wants, prompt, Reply(w, done))
 }
 
 func (w *World) Code(code protocol.CodeRef, done func(error)) {
@@ -130,7 +112,7 @@ func (w *World) Slots(group entry.Group, request *protocol.SlotsRequest, done fu
 		ctx, cancel := context.WithTimeout(w.ctx, slotsWithin)
 		defer cancel()
 		for _, host := range w.network.Hosts(group) {
-			if !host.Demoted() {
+			if host.State() == detector.Healthy {
 				return protocol.Slots.Call(ctx, host.Peer, request)
 			}
 		}
@@ -157,14 +139,25 @@ func (w *World) Outputs(request *protocol.OutputsRequest, done func(*protocol.Ou
 	AskLeader(w, protocol.Outputs, request, done)
 }
 
-func (w *World) Execute(runs []*finish.Run, done func()) {
+func (w *World) Entries(request *protocol.EntriesRequest, done func(*protocol.EntriesReply, error)) {
+	Background(w, func() (*protocol.EntriesReply, error) {
+		return peers.Ask(w.ctx, w.network.Relays(), protocol.Entries, request, 4*peers.Patience)
+	}, done)
+}
+
+func (w *World) Execute(worker *finish.Worker) { Drive(worker, &w.executors, w.Loop) }
+
+// Drive starts a worker of the finisher on a loop. The pool holds *execute.Executor.
+func Drive(w *finish.Worker, executors *sync.Pool, l *loop.Loop) {
 	workers.Go(func() {
-		x := w.executors.Get().(*execute.Executor)
-		for _, r := range runs {
-			r.Run(x)
+		x := executors.Get().(*execute.Executor)
+		for last := loop.Now(); w.Next(l.Wake); {
+			w.Run(x)
+			now := loop.Now()
+			w.Charge(now - last)
+			last = now
 		}
-		w.executors.Put(x)
-		w.Post(done)
+		executors.Put(x)
 	})
 }
 
@@ -195,23 +188,4 @@ func (w *World) recompute(place *entry.Place, otherwise error) (*entry.Outcome, 
 		return nil, otherwise
 	}
 	return outcome, nil
-}
-
-// FollowUpdates gives each page of the sequencers' updates to the cache, and then to hear, until the context ends.
-func FollowUpdates(ctx context.Context, network *peers.Network, c *cache.Cache, hear func(updates []byte)) {
-	request := &protocol.UpdatesRequest{Seed: c.Seed}
-	for ctx.Err() == nil {
-		asked := time.Now()
-		page, _, err := peers.AskLeader(ctx, network, protocol.Updates, request)
-		if err != nil {
-			time.Sleep(retryPause)
-			continue
-		}
-		request.After = page.Next
-		if len(page.Updates) > 0 {
-			c.Hear(page.Updates)
-			hear(page.Updates)
-		}
-		time.Sleep(updatesEvery - time.Since(asked))
-	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/model/entry"
 )
 
 // The bounds on memory.
@@ -27,7 +29,7 @@ const (
 	traceBytes       = 256
 	joinBytes        = 96
 	constantBytes    = 160 // so many that a shape's constants all have an operand
-	instructionBytes = 12
+	instructionBytes = 16
 	valueBytes       = 8
 )
 
@@ -51,7 +53,9 @@ type Cache struct {
 	// Compiled counts traces, Checked the runs that the interpreter has repeated, and Faults those that differed.
 	Compiled, Checked, Faults atomic.Uint64
 
-	off atomic.Bool
+	_           [64]byte // every run writes the line above, and reads the line below
+	off         atomic.Bool
+	generations atomic.Uint64 // that have been dropped
 
 	// Code that is used moves from the old generation to the young. When that is full the old is dropped,
 	// so a flood of new contracts can't push out those in use.
@@ -97,6 +101,27 @@ func (c *Cache) find(hash common.Hash) *shape {
 	return young
 }
 
+// recentShapes spares a Runner the cache's lock, whose line would pass from core to core at every call.
+// It holds only shapes of the young generation, so the cache still learns which code is in use.
+type recentShapes struct {
+	generation uint64
+	entries    [64]struct {
+		hash  common.Hash
+		shape *shape
+	}
+}
+
+func (r *recentShapes) find(c *Cache, hash *common.Hash) *shape {
+	if now := c.generations.Load(); now != r.generation {
+		*r = recentShapes{generation: now}
+	}
+	e := &r.entries[int(hash[0])%len(r.entries)]
+	if e.shape == nil || !entry.SameHash(&e.hash, hash) {
+		e.hash, e.shape = *hash, c.find(*hash)
+	}
+	return e.shape
+}
+
 // add returns nil for bytecode that belies its hash. Traces are shared,
 // so one run's World must not be trusted about what a hash stands for.
 func (c *Cache) add(hash common.Hash, bytecode []byte) *shape {
@@ -128,5 +153,6 @@ func (c *Cache) grow(bytes int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.young, c.old = newGeneration(), c.young
+		c.generations.Add(1)
 	}
 }

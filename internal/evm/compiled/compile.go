@@ -60,13 +60,26 @@ func (c *compiler) compile(s *shape, from position) *trace {
 			break
 		}
 	}
-	t := &trace{code: slices.Clone(c.code), constants: s.constants, exits: c.exits}
+	t := &carve(&s.spareTraces, 1, s.bytes/traceBytes/4)[0]
+	t.code, t.constants, t.exits = carve(&s.spareCode, len(c.code), s.bytes/instructionBytes/16), s.constants, c.exits
+	for i := range copy(t.code, c.code) {
+		t.code[i].chooseShortcut(s.constants)
+	}
 	if t.exits != nil {
 		t.exits.sides[0].link, t.exits.sides[1].link = &t.next[0], &t.next[1]
 	}
 	c.bytes += instructionBytes * len(t.code)
 	c.shape, c.exits, c.via = nil, nil, route{} // so that the cache can let them go
 	return t
+}
+
+// carve takes n elements from spare, which it renews with some more than that.
+func carve[T any](spare *[]T, n, more int) (taken []T) {
+	if len(*spare) < n {
+		*spare = make([]T, n+more)
+	}
+	taken, *spare = (*spare)[:n:n], (*spare)[n:]
+	return taken
 }
 
 // step compiles an opcode, and reports whether the trace goes on.

@@ -24,9 +24,9 @@ func (r *Runner) effect(f *frame, op vm.OpCode, z, a, b *uint256.Int) {
 		z.SetBytes32(r.hashes.keccak(data)[:])
 
 	case vm.ADDRESS:
-		z.SetBytes20(f.self[:])
+		*z = f.self
 	case vm.CALLER:
-		z.SetBytes20(f.caller[:])
+		*z = f.caller
 	case vm.ORIGIN:
 		z.SetBytes20(r.origin[:])
 	case vm.CALLVALUE:
@@ -36,10 +36,6 @@ func (r *Runner) effect(f *frame, op vm.OpCode, z, a, b *uint256.Int) {
 	case vm.MSIZE:
 		z.SetUint64(uint64(len(f.memory)))
 
-	case vm.CALLDATALOAD:
-		var word [32]byte
-		copyPadded(word[:], f.input, a)
-		z.SetBytes32(word[:])
 	case vm.MSTORE8:
 		f.area(a, &uint256.Int{1})[0] = byte(b[0])
 	case vm.CALLDATACOPY:
@@ -57,41 +53,41 @@ func (r *Runner) effect(f *frame, op vm.OpCode, z, a, b *uint256.Int) {
 		copy(f.copyArea(a, c), f.area(b, c))
 
 	case vm.SLOAD:
-		value := r.load(f, a.Bytes32())
-		z.SetBytes32(value[:])
+		r.load(f, a, z)
 	case vm.SSTORE:
-		r.store(f, a.Bytes32(), b.Bytes32())
+		r.store(f, a, b)
 	case vm.TLOAD:
-		value := w.GetTransientState(f.self, a.Bytes32())
+		value := w.GetTransientState(f.self.Bytes20(), a.Bytes32())
 		z.SetBytes32(value[:])
 	case vm.TSTORE:
 		f.mustWrite()
-		w.SetTransientState(f.self, a.Bytes32(), b.Bytes32())
+		w.SetTransientState(f.self.Bytes20(), a.Bytes32(), b.Bytes32())
 	case vm.LOG0, vm.LOG1, vm.LOG2, vm.LOG3, vm.LOG4:
 		f.mustWrite()
-		data, topics := f.area(a, b), make([]common.Hash, op-vm.LOG0)
+		data := f.area(a, b)
 		f.pay(params.LogDataGas * uint64(len(data)))
-		for i := range topics {
-			f.registers[i].PutUint256(topics[i][:])
-		}
-		w.Log(f.self, topics, bytes.Clone(data))
+		w.Log(f.account, f.registers[:op-vm.LOG0], data)
 
 	case vm.SELFBALANCE:
-		*z = *w.GetBalance(f.self)
+		*z = *w.GetBalance(f.self.Bytes20())
 	case vm.BALANCE:
-		*z = *w.GetBalance(r.warm(f, a.Bytes20()))
+		r.warm(f, a)
+		*z = *w.GetBalance(a.Bytes20())
 	case vm.EXTCODESIZE:
-		z.SetUint64(uint64(w.GetCodeSize(r.warm(f, a.Bytes20()))))
+		code, _ := w.Code(r.warm(f, a))
+		z.SetUint64(uint64(len(code)))
 	case vm.EXTCODEHASH:
-		account := r.warm(f, a.Bytes20())
-		if z.Clear(); !w.Empty(account) {
-			z.SetBytes32(w.GetCodeHash(account).Bytes())
+		r.warm(f, a)
+		address := a.Bytes20()
+		if z.Clear(); !w.Empty(address) {
+			z.SetBytes32(w.GetCodeHash(address).Bytes())
 		}
 	case vm.EXTCODECOPY:
-		account, to := r.warm(f, a.Bytes20()), f.copyArea(b, &f.registers[1])
-		copyPadded(to, w.GetCode(account), c)
+		account, to := r.warm(f, a), f.copyArea(b, &f.registers[1])
+		code, _ := w.Code(account)
+		copyPadded(to, code, c)
 	case vm.CALL, vm.DELEGATECALL, vm.STATICCALL:
-		z.SetUint64(bit(r.call(f, op, a, b.Bytes20())))
+		z.SetUint64(bit(r.call(f, op, a, b)))
 	case vm.CREATE, vm.CREATE2:
 		created := r.create(f, op, a, b)
 		z.SetBytes20(created[:])
@@ -136,52 +132,53 @@ func (r *Runner) readBlock(op vm.OpCode, z, a *uint256.Int) {
 }
 
 // warm pays what a cold account costs more than a warm one (EIP-2929), and returns the account.
-func (r *Runner) warm(f *frame, account common.Address) common.Address {
-	if !r.world.AddressInAccessList(account) {
-		r.world.AddAddressToAccessList(account)
+func (r *Runner) warm(f *frame, address *uint256.Int) Account {
+	account := r.world.Account(address)
+	if r.world.Warm(account) {
 		f.pay(params.ColdAccountAccessCostEIP2929 - params.WarmStorageReadCostEIP2929)
 	}
 	return account
 }
 
-func (r *Runner) load(f *frame, slot common.Hash) common.Hash {
+func (r *Runner) load(f *frame, key, value *uint256.Int) {
 	const cold, warm = params.ColdSloadCostEIP2929, params.WarmStorageReadCostEIP2929
 	if f.gas < int64(cold) { // the interpreter asks for no slot that it can't pay for
-		if _, isWarm := r.world.SlotInAccessList(f.self, slot); !isWarm || f.gas < int64(warm) {
+		if _, isWarm := r.world.SlotInAccessList(f.self.Bytes20(), key.Bytes32()); !isWarm || f.gas < int64(warm) {
 			panic(GaveUp)
 		}
 	}
-	value, _, wasCold := r.world.WarmSlot(f.self, slot)
-	f.pay(warm + bit(wasCold)*(cold-warm))
-	return value
+	f.pay(warm + bit(r.world.Load(f.account, key, value))*(cold-warm))
 }
 
-// store prices a write by EIPs 2200, 2929 and 3529.
-func (r *Runner) store(f *frame, slot, value common.Hash) {
-	const warm, clearing = params.WarmStorageReadCostEIP2929, params.SstoreClearsScheduleRefundEIP3529
+func (r *Runner) store(f *frame, key, value *uint256.Int) {
 	if f.mustWrite(); f.gas <= int64(params.SstoreSentryGasEIP2200) {
 		panic(GaveUp)
 	}
-	w, zero := r.world, common.Hash{}
-	current, original, wasCold := w.WarmSlot(f.self, slot)
-	price, firstWrite := warm, params.SstoreResetGasEIP2200-params.ColdSloadCostEIP2929
-	if original == zero {
-		firstWrite = params.SstoreSetGasEIP2200
-	}
-	if value != current {
-		if current == original {
-			price = firstWrite
-		} else if value == original {
-			w.AddRefund(firstWrite - warm)
-		}
-		if original != zero && value == zero {
-			w.AddRefund(clearing)
-		} else if original != zero && current == zero {
-			w.SubRefund(clearing)
-		}
-		w.SetState(f.self, slot, value)
-	}
+	price, wasCold := r.world.Store(f.account, key, value)
 	f.pay(price + bit(wasCold)*params.ColdSloadCostEIP2929)
+}
+
+// StorePrice prices a write of a warm slot by EIPs 2200, 2929 and 3529.
+func StorePrice(original, current, value *uint256.Int) (price uint64, refund int64) {
+	const warm, clearing = params.WarmStorageReadCostEIP2929, int64(params.SstoreClearsScheduleRefundEIP3529)
+	if value.Eq(current) {
+		return warm, 0
+	}
+	price, firstWrite := warm, params.SstoreResetGasEIP2200-params.ColdSloadCostEIP2929
+	switch {
+	case original.IsZero():
+		firstWrite = params.SstoreSetGasEIP2200
+	case value.IsZero():
+		refund = clearing
+	case current.IsZero():
+		refund = -clearing
+	}
+	if current.Eq(original) {
+		price = firstWrite
+	} else if value.Eq(original) {
+		refund += int64(firstWrite - warm)
+	}
+	return price, refund
 }
 
 // hashes remembers short inputs of Keccak-256. Runs that follow each other hash many of the same mapping keys.

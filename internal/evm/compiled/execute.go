@@ -2,137 +2,140 @@ package compiled
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
 )
 
-// execute runs a frame's code to its end. The commonest instructions are written out
-// here, limb by limb: a call, or a copy of a whole word, takes longer than they do.
-// The switch is sparse on purpose. Go would make a jump table of a dense one, and processors
-// predict long sequences of indirect jumps far worse than those of comparisons.
+// execute runs a frame's code to its end. A run that is being recorded takes no shortcuts.
 func (r *Runner) execute(f *frame) (output []byte, reverted bool) {
 	t := f.shape.start.Load()
 	if t == nil {
 		t = r.follow(f, &f.shape.entry)
 	}
-	for code, i := t.code, 0; ; {
-		in := &code[i]
+	for i := 0; ; {
+		if r.recorder == nil && t.code[i].shortcut != noShortcut {
+			t, i = f.runShortcuts(t, i)
+		}
+		in := &t.code[i]
 		i++
-		z, a, b := &f.registers[in.z%registerCount], &f.registers[in.a%registerCount], &f.registers[in.b%registerCount]
-		if in.a >= registerCount {
-			a = &t.constants[in.a-registerCount]
+		z, a, b := f.register(in.z), f.operand(t, in.a), f.operand(t, in.b)
+		if r.recorder != nil {
+			r.recorder.see(f, in, a, b)
 		}
-		if in.b >= registerCount {
-			b = &t.constants[in.b-registerCount]
-		}
-		var side uint64
-		switch in.op {
-		case opMove:
-			z[0], z[1], z[2], z[3] = a[0], a[1], a[2], a[3]
-			continue
-		case vm.ADD:
-			z0, carry := bits.Add64(a[0], b[0], 0)
-			z1, carry := bits.Add64(a[1], b[1], carry)
-			z2, carry := bits.Add64(a[2], b[2], carry)
-			z3, _ := bits.Add64(a[3], b[3], carry)
-			z[0], z[1], z[2], z[3] = z0, z1, z2, z3
-			continue
-		case vm.SUB:
-			z0, borrow := bits.Sub64(a[0], b[0], 0)
-			z1, borrow := bits.Sub64(a[1], b[1], borrow)
-			z2, borrow := bits.Sub64(a[2], b[2], borrow)
-			z3, _ := bits.Sub64(a[3], b[3], borrow)
-			z[0], z[1], z[2], z[3] = z0, z1, z2, z3
-			continue
-		case vm.AND:
-			z.And(a, b)
-			continue
-		case vm.OR:
-			z.Or(a, b)
-			continue
-		case vm.ISZERO:
-			z.SetUint64(bit(a.IsZero()))
-			continue
-		case vm.EQ:
-			z.SetUint64(bit(a.Eq(b)))
-			continue
-		case vm.LT:
-			z.SetUint64(less(a, b))
-			continue
-		case vm.SLT:
-			z.SetUint64(signedLess(a, b))
-			continue
-		case vm.MUL:
-			z.Mul(a, b)
-			continue
-		case vm.MLOAD:
-			word := f.word(a)
-			z[3], z[2] = binary.BigEndian.Uint64(word[:]), binary.BigEndian.Uint64(word[8:])
-			z[1], z[0] = binary.BigEndian.Uint64(word[16:]), binary.BigEndian.Uint64(word[24:])
-			continue
-		case vm.MSTORE:
-			b.PutUint256(f.word(a)[:])
-			continue
-		case vm.CALLDATASIZE:
-			z.SetUint64(uint64(len(f.input)))
-			continue
-		case vm.RETURNDATASIZE:
-			z.SetUint64(uint64(len(f.returned)))
-			continue
-		case opImmutable:
-			z.SetBytes32(f.bytecode[in.n:])
-			continue
-		case vm.DIV, vm.SDIV, vm.MOD, vm.SMOD, vm.ADDMOD, vm.MULMOD, vm.SIGNEXTEND, vm.XOR, vm.NOT, vm.BYTE, vm.SHL, vm.SHR, vm.SAR, vm.CLZ:
-			compute(in.op, z, a, b, &f.registers[0])
-			continue
-		//lint:ignore ST1015 it belongs with the cases above, which go on to the next instruction
+		switch op, kind := in.op, opcodes[in.op].kind; {
+		case kind == effect || op == vm.EXP:
+			f.pay(uint64(in.n))
+			r.effect(f, op, z, a, b)
+		case kind == arithmetic:
+			compute(op, z, a, b, &f.registers[0])
+		case opContinue <= op && op <= opIfSignedLess:
+			f.pay(uint64(in.n))
+			side := bit(holds(op, a, b))
+			next := t.next[side].Load()
+			if next == nil {
+				next = r.follow(f, &t.exits.sides[side])
+			}
+			t, i = next, 0
+		case kind == final:
+			if f.pay(uint64(in.n)); op == vm.STOP {
+				return nil, false
+			}
+			return f.area(a, b), op == vm.REVERT
+		case op == opComputedJump:
+			f.pay(uint64(in.n))
+			t, i = r.jump(f, t, a), 0
 		default:
-			f.pay(uint64(in.n))
-			r.effect(f, in.op, z, a, b)
-			continue
-
-		case opContinue:
-		case opIfNonZero:
-			side = bit(!a.IsZero())
-		case opIfEqual:
-			side = bit(a.Eq(b))
-		case opIfLess:
-			side = less(a, b)
-		case opIfSignedLess:
-			side = signedLess(a, b)
-		case opComputedJump:
-			f.pay(uint64(in.n))
-			t = r.jump(f, t, a)
-			code, i = t.code, 0
-			continue
-		case opGiveUp:
-			panic(GaveUp)
-		case vm.STOP:
-			f.pay(uint64(in.n))
-			return nil, false
-		case vm.RETURN, vm.REVERT:
-			f.pay(uint64(in.n))
-			return f.area(a, b), in.op == vm.REVERT
+			f.simple(in, z, a, b)
 		}
-		f.pay(uint64(in.n))
-		// The processor predicts a branch. With side as an index, all that follows would wait for the condition.
-		next := t.next[0].Load()
-		if side != 0 {
-			next = t.next[1].Load()
-		}
-		if next == nil {
-			next = r.follow(f, &t.exits.sides[side])
-		}
-		t, code, i = next, next.code, 0
 	}
+}
+
+// simple runs an instruction that needs only its frame, and pays nothing first.
+func (f *frame) simple(in *instruction, z, a, b *uint256.Int) {
+	switch in.op {
+	case vm.MSTORE:
+		putWord(f.word(a), b)
+	case vm.MLOAD:
+		setWord(z, f.word(a))
+	case opMove:
+		*z = *a
+	case vm.CALLDATALOAD:
+		var word [32]byte
+		copyPadded(word[:], f.input, a)
+		setWord(z, &word)
+	case opImmutable:
+		setWord(z, (*[32]byte)(f.bytecode[in.n:]))
+	case vm.CALLDATASIZE:
+		z.SetUint64(uint64(len(f.input)))
+	case vm.RETURNDATASIZE:
+		z.SetUint64(uint64(len(f.returned)))
+	case opGiveUp:
+		panic(GaveUp)
+	default:
+		panic("no such instruction: " + in.op.String())
+	}
+}
+
+// holds returns the condition of a branch.
+func holds(op vm.OpCode, a, b *uint256.Int) bool {
+	switch op {
+	case opIfNonZero:
+		return !a.IsZero()
+	case opIfEqual:
+		return a.Eq(b)
+	case opIfLess:
+		return less(a, b) != 0
+	case opIfSignedLess:
+		return signedLess(a, b) != 0
+	}
+	return false
+}
+
+func (f *frame) register(o operand) *uint256.Int { return &f.registers[o%registerCount] }
+
+func (f *frame) operand(t *trace, o operand) *uint256.Int {
+	if o >= registerCount {
+		return &t.constants[o-registerCount]
+	}
+	return &f.registers[o]
+}
+
+func setWord(z *uint256.Int, word *[32]byte) {
+	z[3], z[2] = binary.BigEndian.Uint64(word[:]), binary.BigEndian.Uint64(word[8:])
+	z[1], z[0] = binary.BigEndian.Uint64(word[16:]), binary.BigEndian.Uint64(word[24:])
+}
+
+func putWord(word *[32]byte, a *uint256.Int) {
+	binary.BigEndian.PutUint64(word[:], a[3])
+	binary.BigEndian.PutUint64(word[8:], a[2])
+	binary.BigEndian.PutUint64(word[16:], a[1])
+	binary.BigEndian.PutUint64(word[24:], a[0])
+}
+
+// wordAt returns nil unless the whole word is within data.
+func wordAt(data []byte, offset *uint256.Int) *[32]byte {
+	if at := offset[0]; at>>32|offset[1]|offset[2]|offset[3] == 0 && at+32 <= uint64(len(data)) {
+		return (*[32]byte)(data[at : at+32])
+	}
+	return nil
+}
+
+// endOfWord returns where the word at an offset ends, or some end beyond any memory.
+func endOfWord(offset *uint256.Int) uint64 {
+	if offset[0]>>32|offset[1]|offset[2]|offset[3] != 0 {
+		return 1 << 62
+	}
+	return offset[0] + 32
 }
 
 // word is area for one word.
 func (f *frame) word(offset *uint256.Int) *[32]byte {
-	if at := offset[0]; at>>32|offset[1]|offset[2]|offset[3] == 0 && at+32 <= uint64(len(f.memory)) {
-		return (*[32]byte)(f.memory[at : at+32])
+	if word := wordAt(f.memory, offset); word != nil {
+		return word
+	}
+	if f.grow(endOfWord(offset)) {
+		return (*[32]byte)(f.memory[offset[0]:])
 	}
 	return (*[32]byte)(f.area(offset, &uint256.Int{32}))
 }

@@ -15,8 +15,9 @@ import (
 type frame struct {
 	scope
 	depth     int
-	memory    []byte
-	returned  []byte // by its last call
+	memory    []byte  // all of its capacity beyond its length is zero
+	returned  []byte  // by its last call
+	shadow    *shadow // if it has been recorded
 	registers [registerCount]uint256.Int
 }
 
@@ -26,7 +27,8 @@ type scope struct {
 	floor   int64 // below which the run is out of gas or over its budget
 	waiting int64 // the gas that its callers hold
 
-	self, caller common.Address
+	account      Account // self's
+	self, caller uint256.Int
 	value        uint256.Int
 	input        []byte
 	static       bool
@@ -65,15 +67,27 @@ func (f *frame) area(offset, size *uint256.Int) []byte {
 	if size.IsZero() {
 		return nil
 	}
-	if offset.GtUint64(math.MaxUint32) || size.GtUint64(math.MaxUint32) {
+	if (offset[0]|size[0])>>32|offset[1]|offset[2]|offset[3]|size[1]|size[2]|size[3] != 0 {
 		panic(GaveUp)
 	}
-	end, have := offset[0]+size[0], uint64(len(f.memory))
-	if end > have {
+	end := offset[0] + size[0]
+	if have := uint64(len(f.memory)); end > have && !f.grow(end) {
 		f.pay(memoryPrice(words(end)) - memoryPrice(have/32))
 		f.memory = append(f.memory, make([]byte, 32*words(end)-have)...)
+		clear(f.memory[len(f.memory):cap(f.memory)])
 	}
-	return f.memory[offset[0]:end]
+	return f.memory[offset[0]:end:end]
+}
+
+// grow pays for more memory, and reports whether there was the gas for that, and the capacity.
+func (f *frame) grow(end uint64) bool {
+	old, count := uint64(len(f.memory))/32, (end+31)/32
+	gas := f.gas - int64((count-old)*params.MemoryGas+count*count/params.QuadCoeffDiv-old*old/params.QuadCoeffDiv)
+	if 32*count > uint64(cap(f.memory)) || gas < f.floor {
+		return false
+	}
+	f.gas, f.memory = gas, f.memory[:32*count]
+	return true
 }
 
 func words(bytes uint64) uint64 { return (bytes + 31) / 32 }
@@ -98,23 +112,25 @@ func copyPadded(to, data []byte, offset *uint256.Int) {
 }
 
 // call runs CALL, DELEGATECALL or STATICCALL, and reports whether the callee returned.
-func (r *Runner) call(f *frame, op vm.OpCode, gasLimit *uint256.Int, to common.Address) bool {
+func (r *Runner) call(f *frame, op vm.OpCode, gasLimit, to *uint256.Int) bool {
 	var sent uint256.Int
 	areas := f.registers[:4]
 	if op == vm.CALL {
 		sent, areas = f.registers[0], f.registers[1:5]
 	}
-	r.warm(f, to)
+	account := r.warm(f, to)
 	// If the second area moves the memory, the first stays a true copy: the callee can't change it.
 	input, output := f.area(&areas[0], &areas[1]), f.area(&areas[2], &areas[3])
 	var stipend int64
 	if !sent.IsZero() {
 		f.mustWrite()
-		if f.lend(params.CallValueTransferGas); r.world.Empty(to) {
+		if f.lend(params.CallValueTransferGas); r.world.Empty(to.Bytes20()) {
 			f.lend(params.CallNewAccountGas)
 		}
 		stipend = int64(params.CallStipend)
 	}
+	source, price := r.sourceOf(account)
+	f.lend(price)
 	given := f.gas - f.gas/64 // EIP-150
 	if gasLimit.LtUint64(uint64(given)) {
 		given = int64(gasLimit[0])
@@ -122,24 +138,28 @@ func (r *Runner) call(f *frame, op vm.OpCode, gasLimit *uint256.Int, to common.A
 	f.gas -= given
 
 	callee := r.frame(f.depth + 1)
-	callee.scope = scope{
-		gas: given + stipend, waiting: f.waiting + f.gas,
-		self: to, caller: f.self, value: sent, input: input, static: f.static || op == vm.STATICCALL,
-	}
+	callee.gas, callee.waiting, callee.input, callee.static = given+stipend, f.waiting+f.gas, input, f.static || op == vm.STATICCALL
 	if op == vm.DELEGATECALL {
-		callee.self, callee.caller, callee.value = f.self, f.caller, f.value
+		callee.account, callee.self, callee.caller, callee.value = f.account, f.self, f.caller, f.value
+	} else {
+		callee.account, callee.self, callee.caller, callee.value = account, uint256.Int{to[0], to[1], uint64(uint32(to[2]))}, f.self, sent
 	}
-	returned, reverted := r.enter(callee, to, &sent)
+	if r.recorder != nil {
+		r.recorder.seeCall(f, callee, op, &areas[0])
+	}
+	returned, reverted := r.enter(callee, account, source, !sent.IsZero())
 	r.running, f.gas = f, f.gas+callee.gas
 	f.returned = append(f.returned[:0], returned...)
-	copy(output, f.returned)
+	if copied := copy(output, f.returned); r.recorder != nil {
+		r.recorder.seeReturn(f, &areas[2], copied)
+	}
 	return !reverted
 }
 
 // create runs CREATE or CREATE2, and returns the new contract's address, or zero.
 func (r *Runner) create(f *frame, op vm.OpCode, value, offset *uint256.Int) common.Address {
 	f.mustWrite()
-	c := Creation{Creator: f.self, Value: *value, Code: f.area(offset, &f.registers[0])}
+	c := Creation{Creator: f.self.Bytes20(), Value: *value, Code: f.area(offset, &f.registers[0])}
 	if len(c.Code) > params.MaxInitCodeSize || r.gas > maxCreatingGas {
 		panic(GaveUp)
 	}
@@ -156,25 +176,39 @@ func (r *Runner) create(f *frame, op vm.OpCode, value, offset *uint256.Int) comm
 	return created
 }
 
-// enter moves the value sent and runs the code of an account in f. The output is valid until f is entered again.
-func (r *Runner) enter(f *frame, account common.Address, sent *uint256.Int) (output []byte, reverted bool) {
+// sourceOf returns the account whose code a call of an account runs. That is its delegate if it has one (EIP-7702), whose access has a price.
+func (r *Runner) sourceOf(account Account) (source Account, price uint64) {
+	bytecode, _ := r.world.Code(account)
+	delegate, hasDelegated := types.ParseDelegation(bytecode)
+	if !hasDelegated {
+		return account, 0
+	}
+	if source = r.world.Account(new(uint256.Int).SetBytes20(delegate[:])); r.world.Warm(source) {
+		return source, params.ColdAccountAccessCostEIP2929
+	}
+	return source, params.WarmStorageReadCostEIP2929
+}
+
+// enter moves f's value if that is sent, and runs the code of an account's source in f. The output is valid until f is entered again.
+func (r *Runner) enter(f *frame, account, source Account, sends bool) (output []byte, reverted bool) {
 	w := r.world
 	r.running = f
-	f.floor, f.bytecode = max(0, r.floor-f.waiting), w.GetCode(account)
-	if _, delegated := types.ParseDelegation(f.bytecode); delegated {
+	snapshot := w.Snapshot()
+	if sends {
+		r.transfer(f)
+	}
+	bytecode, hash := w.Code(source)
+	f.floor, f.bytecode = max(0, r.floor-f.waiting), bytecode
+	if _, delegated := types.ParseDelegation(f.bytecode); delegated { // a delegate's own pointer is not followed, but run, and fails
 		panic(GaveUp)
 	}
-	snapshot := w.Snapshot()
-	if !sent.IsZero() {
-		// The interpreter moves nothing for the system address.
-		if f.caller == params.SystemAddress || w.GetBalance(f.caller).Lt(sent) {
-			panic(GaveUp)
-		}
-		value := *sent // only this copy escapes
-		w.SubBalance(f.caller, &value, tracing.BalanceChangeTransfer)
-		w.AddBalance(account, &value, tracing.BalanceChangeTransfer)
+	if len(bytecode) > 0 {
+		f.shape = r.shape(f, hash)
 	}
 	if precompile := w.Precompile(account); precompile != nil {
+		if r.recorder != nil {
+			r.recorder.pinAll(f.shadow.input)
+		}
 		f.pay(min(precompile.RequiredGas(f.input), math.MaxInt64))
 		output, err := precompile.Run(f.input)
 		if err != nil {
@@ -185,9 +219,26 @@ func (r *Runner) enter(f *frame, account common.Address, sent *uint256.Int) (out
 	if len(f.bytecode) == 0 {
 		return nil, false
 	}
-	f.shape, f.memory, f.returned = r.shape(f, w.GetCodeHash(account)), f.memory[:0], f.returned[:0]
+	clear(f.memory)
+	f.memory, f.returned = f.memory[:0], f.returned[:0]
 	if output, reverted = r.execute(f); reverted {
 		w.RevertToSnapshot(snapshot)
+		if r.recorder != nil {
+			r.recorder.seeRevert(f)
+		}
 	}
 	return output, reverted
+}
+
+func (r *Runner) transfer(f *frame) {
+	w, from := r.world, common.Address(f.caller.Bytes20())
+	// The interpreter moves nothing for the system address.
+	if from == params.SystemAddress || w.GetBalance(from).Lt(&f.value) {
+		panic(GaveUp)
+	}
+	if r.recorder != nil {
+		r.recorder.seeTransfer(f)
+	}
+	w.SubBalance(from, &f.value, tracing.BalanceChangeTransfer)
+	w.AddBalance(f.self.Bytes20(), &f.value, tracing.BalanceChangeTransfer)
 }

@@ -41,14 +41,14 @@ var opcodes = func() (table [256]opcode) {
 	set(opcode{arithmetic, params.ExpGas, 2, 1, word}, vm.EXP)
 
 	set(opcode{simple, vm.GasQuickStep, 0, 1, count}, vm.CALLDATASIZE, vm.RETURNDATASIZE)
-	set(opcode{simple, vm.GasFastestStep, 1, 1, word}, vm.MLOAD)
+	set(opcode{simple, vm.GasFastestStep, 1, 1, word}, vm.MLOAD, vm.CALLDATALOAD)
 	set(opcode{simple, vm.GasFastestStep, 2, 0, 0}, vm.MSTORE)
 
 	set(opcode{effect, vm.GasQuickStep, 0, 1, address}, vm.ADDRESS, vm.ORIGIN, vm.CALLER, vm.COINBASE)
 	set(opcode{effect, vm.GasQuickStep, 0, 1, count}, vm.GAS, vm.MSIZE, vm.TIMESTAMP, vm.GASLIMIT, vm.CHAINID)
 	set(opcode{effect, vm.GasQuickStep, 0, 1, word}, vm.CALLVALUE, vm.NUMBER, vm.PREVRANDAO, vm.GASPRICE, vm.BASEFEE, vm.BLOBBASEFEE)
 	set(opcode{effect, vm.GasExtStep, 1, 1, word}, vm.BLOCKHASH)
-	set(opcode{effect, vm.GasFastestStep, 1, 1, word}, vm.CALLDATALOAD, vm.BLOBHASH)
+	set(opcode{effect, vm.GasFastestStep, 1, 1, word}, vm.BLOBHASH)
 	set(opcode{effect, vm.GasFastestStep, 2, 0, 0}, vm.MSTORE8)
 	set(opcode{effect, vm.GasFastestStep, 3, 0, 0}, vm.CALLDATACOPY, vm.CODECOPY, vm.RETURNDATACOPY, vm.MCOPY)
 	set(opcode{effect, params.Keccak256Gas, 2, 1, word}, vm.KECCAK256)
@@ -69,6 +69,12 @@ var opcodes = func() (table [256]opcode) {
 
 	set(opcode{final, 0, 0, 0, 0}, vm.STOP)
 	set(opcode{final, 0, 2, 0, 0}, vm.RETURN, vm.REVERT)
+
+	// These are instructions, and no opcodes.
+	set(opcode{unsupported, 0, 1, 1, word}, opMove)
+	set(opcode{unsupported, 0, 0, 1, word}, opImmutable)
+	set(opcode{unsupported, 0, 1, 0, 0}, opComputedJump, opIfNonZero)
+	set(opcode{unsupported, 0, 2, 0, 0}, opIfEqual, opIfLess, opIfSignedLess)
 
 	set(opcode{structural, vm.GasQuickStep, 0, 1, 0}, vm.PUSH0, vm.PC, vm.CODESIZE)
 	set(opcode{structural, vm.GasQuickStep, 1, 0, 0}, vm.POP)

@@ -10,16 +10,27 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// A World is the state that the interpreter runs on, with shortcuts.
+// A World is the state that the interpreter runs on, with shortcuts that look up an account once, and convert no key.
 type World interface {
 	vm.StateDB
-	// WarmSlot is SlotInAccessList, AddSlotToAccessList and GetStateAndCommittedState in one.
-	WarmSlot(common.Address, common.Hash) (current, original common.Hash, wasCold bool)
-	// Log is AddLog.
-	Log(from common.Address, topics []common.Hash, data []byte)
+	// Account takes the address from the low bits of a word.
+	Account(address *uint256.Int) Account
+	// Warm, Load and Store add their account or slot to the access list.
+	Warm(Account) (wasCold bool)
+	// Load reads a slot into value, which may be key.
+	Load(_ Account, key, value *uint256.Int) (wasCold bool)
+	// Store writes a slot, and takes its price and refund from StorePrice.
+	Store(_ Account, key, value *uint256.Int) (price uint64, wasCold bool)
+	// Code's hash is valid until the next call.
+	Code(Account) (code []byte, hash *common.Hash)
 	// Precompile returns nil for any other account.
-	Precompile(common.Address) vm.PrecompiledContract
+	Precompile(Account) vm.PrecompiledContract
+	// Log copies its arguments.
+	Log(from Account, topics []uint256.Int, data []byte)
 }
+
+// An Account is a World's number for an address, during one run.
+type Account = int32
 
 // A Call is the inputs of a transaction's outermost frame. Its gas is free, and it has no blobs.
 type Call struct {
@@ -79,9 +90,14 @@ type Runner struct {
 	exit     Exit
 	frames   []*frame // by depth, kept for later runs
 	running  *frame
+	deepest  int // of the frames that the run has used
 	links    []link
 	compiler compiler
 	hashes   hashes
+	shapes   recentShapes
+
+	recorder, spareRecorder *recorder     // the first is nil unless the run is being recorded
+	terms                   []uint256.Int // of a replay
 }
 
 // A link is a way into a trace that becomes a fast one if the run is confirmed.
@@ -127,8 +143,12 @@ func (r *Runner) Run(call *Call) (exit Exit) {
 		}
 	}()
 	f := r.frame(0)
-	f.scope = scope{self: call.To, caller: call.From, value: call.Value, input: call.Data, gas: int64(call.Gas - call.IntrinsicGas)}
-	output, reverted := r.enter(f, call.To, &call.Value)
+	f.scope = scope{value: call.Value, input: call.Data, gas: int64(call.Gas - call.IntrinsicGas)}
+	f.caller.SetBytes20(call.From[:])
+	f.account = r.world.Account(f.self.SetBytes20(call.To[:]))
+	r.running = f
+	source, _ := r.sourceOf(f.account) // the outermost call pays nothing for that
+	output, reverted := r.enter(f, f.account, source, !call.Value.IsZero())
 	if r.exit.Output, r.exit.GasLeft = bytes.Clone(output), uint64(f.gas); reverted {
 		r.exit.Status = Reverted
 	}
@@ -155,19 +175,23 @@ func (r *Runner) frame(depth int) *frame {
 	if depth == len(r.frames) {
 		r.frames = append(r.frames, &frame{depth: depth})
 	}
+	r.deepest = max(r.deepest, depth)
 	return r.frames[depth]
 }
 
 func (r *Runner) release() {
-	for i, f := range r.frames {
-		if f.scope = (scope{}); i >= maxKeptFrames {
+	for i, f := range r.frames[:r.deepest+1] {
+		if f.input, f.bytecode, f.shape = nil, nil, nil; i >= maxKeptFrames {
 			r.frames[i] = nil
 		}
 		if cap(f.memory)+cap(f.returned) > maxKeptBytes {
 			f.memory, f.returned = nil, nil
 		}
+		if s := f.shadow; s != nil && 4*(cap(s.memory)+cap(s.returned)) > maxKeptBytes {
+			f.shadow = nil
+		}
 	}
-	r.frames = r.frames[:min(len(r.frames), maxKeptFrames)]
+	r.frames, r.deepest = r.frames[:min(len(r.frames), maxKeptFrames)], 0
 }
 
 // mayCompile gives up unless the gas used so far has paid for the compiling done so far.
@@ -177,12 +201,12 @@ func (r *Runner) mayCompile(f *frame) {
 	}
 }
 
-func (r *Runner) shape(f *frame, hash common.Hash) *shape {
-	s := r.cache.find(hash)
+func (r *Runner) shape(f *frame, hash *common.Hash) *shape {
+	s := r.shapes.find(r.cache, hash)
 	if s == nil {
 		r.mayCompile(f)
 		r.work += int64(len(f.bytecode) / bytesPerWork)
-		if s = r.cache.add(hash, f.bytecode); s == nil {
+		if s = r.cache.add(*hash, f.bytecode); s == nil {
 			panic(GaveUp)
 		}
 	}

@@ -21,6 +21,9 @@ type shape struct {
 	constants []uint256.Int
 	numbers   map[uint256.Int]uint32 // of the constants
 	bytes     int
+	// Traces are compiled in the order in which they run. They lie side by side in that order, so the processor can fetch them ahead.
+	spareTraces []trace
+	spareCode   []instruction
 }
 
 // isImmutable guesses whether the argument of a PUSH32, with which code starts, is an immutable.

@@ -63,11 +63,14 @@ const (
 
 // An instruction puts in register z the result of op on a, which was the top of the stack, and b.
 type instruction struct {
-	op      vm.OpCode
-	z, a, b operand
+	op       vm.OpCode
+	shortcut shortcut
+	z, a, b  operand
 	// For an effect, and at the end of a trace, n is the gas to pay first: the fixed prices since
 	// the last payment. For opImmutable it is an offset in the code.
 	n uint32
+	// small is the last of a and b that is a constant of 32 bits, for the shortcut.
+	small uint32
 }
 
 // Instructions go by the names of the opcodes that they stand for. The others take numbers that Ethereum leaves free.

@@ -1,8 +1,8 @@
 package execute_test
 
 import (
-	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,11 +11,12 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/lab/workload"
 )
 
-// A ledger runs a workload on the interpreter, and makes a task with exact claims of each transaction.
+// A ledger runs a workload, and makes a task with exact claims of each transaction.
 type ledger struct {
 	machine *evm.Machine
 	values  map[entry.Key]common.Hash
@@ -31,7 +32,10 @@ func (l *ledger) run(tx *workload.Tx) (*entry.Work, *evm.Message) {
 	if tx.Value != nil {
 		msg.Value.SetFromBig(tx.Value)
 	}
-	t, r := &entry.Work{Entry: new(entry.Entry)}, l.machine.Trace(evm.Env{}, msg, l, nil)
+	t := &entry.Work{Entry: &entry.Entry{Place: entry.Place{Block: 1, Time: 1, Rules: compat.Rules.Newest}}}
+	r := l.machine.Run(evm.EnvOf(&t.Entry.Place), msg, l)
+	t.Entry.LogClaim = uint32(len(r.Logs))
+	slices.SortStableFunc(r.Accesses, func(a, b evm.Access) int { return a.Key.Address.Cmp(b.Key.Address) })
 	for _, a := range r.Accesses {
 		t.Entry.Claims = append(t.Entry.Claims, entry.Claim{Key: a.Key, Write: a.After != a.Before})
 		t.Inputs, l.values[a.Key] = append(t.Inputs, a.Before), a.After
@@ -46,11 +50,40 @@ func (l *ledger) run(tx *workload.Tx) (*entry.Work, *evm.Message) {
 	return t, msg
 }
 
-// BenchmarkHotPool runs the same 5,000 entries over and over.
-func BenchmarkHotPool(b *testing.B) {
-	plan, err := workload.NewPlan(workload.Config{
-		Workload: "hot-pool", Rate: 5000, Duration: time.Second, Senders: 5000, Contracts: 1000, Uniswap: os.Getenv("WEFT_UNISWAP"),
-	})
+// BenchmarkEntries turns the same 5,000 entries into outcomes over and over, so the signatures that contracts check are remembered.
+// For µs/least it takes, of each hundred entries, the pass that other processes disturbed least.
+func BenchmarkEntries(b *testing.B) {
+	for _, name := range []string{"peak", "peak/pool", "peak/transfers", "market", "hot-pool"} {
+		b.Run(strings.ReplaceAll(name, "/", "-"), func(b *testing.B) {
+			chunks := slices.Collect(slices.Chunk(entriesOf(b, name, 5000), 100))
+			least := slices.Repeat([]time.Duration{time.Hour}, len(chunks))
+			b.ReportAllocs()
+			for b.Loop() {
+				for i, chunk := range chunks {
+					start := time.Now()
+					for _, run := range chunk {
+						if run().Verdict == entry.Void {
+							b.Fatal("void")
+						}
+					}
+					least[i] = min(least[i], time.Since(start))
+				}
+			}
+			var total time.Duration
+			for _, took := range least {
+				total += took
+			}
+			b.ReportMetric(1e6*total.Seconds()/5000, "µs/least")
+			b.ReportMetric(1e6*b.Elapsed().Seconds()/5000/float64(b.N), "µs/mean")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+// entriesOf takes the name of a workload, or that and one of its parts, with a slash between.
+func entriesOf(b *testing.B, name string, count int) (runs []func() *entry.Outcome) {
+	name, part, _ := strings.Cut(name, "/")
+	plan, err := workload.NewPlan(workload.Config{Workload: name, Rate: 5000, Duration: time.Hour, Senders: 5000, Contracts: 200})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -59,18 +92,16 @@ func BenchmarkHotPool(b *testing.B) {
 	for _, tx := range slices.Concat(plan.Setup...) {
 		l.run(&tx)
 	}
-	var runs []func() *entry.Outcome
 	x, stream := execute.New(1), plan.Stream()
 	library := func(hash common.Hash) ([]byte, bool) { return l.code[hash], true }
-	for d := stream.Next(); d != nil; d = stream.Next() {
+	for len(runs) < count {
+		d := stream.Next()
+		if part != "" && workload.Parts(name)[d.Part] != part {
+			continue
+		}
 		t, msg := l.run(&d.Tx)
 		runs = append(runs, func() *entry.Outcome { return x.Run(t, msg, library) })
-		x.Run(t, msg, library)
 	}
-	b.ReportAllocs()
-	for i := 0; b.Loop(); i++ {
-		if runs[i%len(runs)]().Verdict == entry.Void {
-			b.Fatal("void")
-		}
-	}
+	l.values = nil
+	return runs
 }

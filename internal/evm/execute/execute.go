@@ -10,8 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/stored"
 )
 
@@ -28,6 +30,9 @@ type Executor struct {
 
 // New returns an executor.
 func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
+
+// UseTraces is evm.Machine.UseTraces.
+func (x *Executor) UseTraces(traces *compiled.Cache) { x.machine.UseTraces(traces) }
 
 // Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up.
 // msg is the entry's transaction; an entry that holds none is void.
@@ -50,6 +55,10 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		if claimBinds {
 			env.Budget = e.GasClaim
 		}
+		if msg.Delegations != e.Delegations { // the signed bytes lack them
+			msg = new(*msg)
+			msg.Delegations = e.Delegations
+		}
 		r := x.machine.Run(env, msg, s)
 		if r.OverBudget && !claimBinds {
 			return nil, true
@@ -67,19 +76,10 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		x.machine.Recycle(r)
 	}
 
-	writes := 0
-	for i := range e.Claims {
-		if e.Claims[i].Write {
-			writes++
-		}
-	}
-	o.Changes = make([]entry.Change, 0, writes)
+	o.Changes = changesOf(t, after, o.Verdict == entry.Void)
 	for i := range e.Claims {
 		c := &e.Claims[i]
-		if c.Write || o.Verdict == entry.Void {
-			o.Changes = append(o.Changes, entry.Change{Key: c.Key, Group: c.Group, Before: t.Inputs[i], After: after[i]})
-		}
-		if (c.Write || e.IsStep()) && c.Kind == entry.Code && after[i] != (common.Hash{}) {
+		if (c.Write || e.IsStep()) && c.Kind == entry.Code && entry.IsCodeHash(after[i]) {
 			code, _ := s.Code(c.Address, after[i])
 			o.Code = append(o.Code, code)
 		}
@@ -90,6 +90,25 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	o.Digest = x.digest(*o, e.Rules)
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o, false
+}
+
+// changesOf returns an outcome's Changes, given each claim's last value.
+func changesOf(t *entry.Work, after []common.Hash, isVoid bool) []entry.Change {
+	claims, count := t.Entry.Claims, 0
+	for i := range claims {
+		if claims[i].Write || isVoid {
+			count++
+		}
+	}
+	changes := make([]entry.Change, count)
+	for i := len(claims) - 1; count > 0; i-- {
+		if c := &claims[i]; c.Write || isVoid {
+			count--
+			to := &changes[count]
+			to.Key, to.Group, to.Before, to.After = c.Key, c.Group, t.Inputs[i], after[i]
+		}
+	}
+	return changes
 }
 
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.
@@ -105,15 +124,39 @@ func (x *Executor) digest(o entry.Outcome, rules compat.Version) uint64 {
 	if rules == compat.Version1 {
 		x.encoded, _ = stored.OutcomeTo1(&o).MarshalMsg(x.encoded[:0])
 	} else {
-		x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
+		x.encoded = appendDigested(x.encoded[:0], &o)
 	}
 	return xxhash.Sum64(x.encoded)
+}
+
+// appendDigested appends all that a run has computed. It leaves out the groups, which a finisher does not know.
+func appendDigested(b []byte, o *entry.Outcome) []byte {
+	b = packing.AppendNumbers(b, uint64(o.Position), uint64(o.Verdict), o.GasUsed, uint64(len(o.Changes)), uint64(len(o.Logs)))
+	b, _ = o.Growth.MarshalMsg(packing.AppendBytes(b, o.Output)) // numbers always encode
+	for i := range o.Changes {
+		c := &o.Changes[i]
+		b = append(append(append(b, c.Key.Address[:]...), byte(c.Key.Kind)), c.Key.Slot[:]...)
+		b = append(append(b, c.Before[:]...), c.After[:]...)
+	}
+	for i := range o.Logs {
+		log := &o.Logs[i]
+		b = append(append(b, log.Address[:]...), byte(len(log.Topics)))
+		for k := range log.Topics {
+			b = append(b, log.Topics[k][:]...)
+		}
+		b = packing.AppendBytes(b, log.Data)
+	}
+	for _, code := range o.Code {
+		b = packing.AppendBytes(b, code)
+	}
+	return b
 }
 
 // A state lets the EVM see the claimed keys and nothing else.
 type state struct {
 	entry   *entry.Entry
 	inputs  []common.Hash
+	tags    []byte            // one for each claim, unless there is an index
 	index   map[entry.Key]int // only if there are too many claims to search
 	brought [][]byte
 	hashes  []common.Hash // of the first so many of those
@@ -130,22 +173,31 @@ func StateOf(t *entry.Work, library Library) evm.State {
 }
 
 func (s *state) reset(t *entry.Work, library Library) {
-	*s = state{entry: t.Entry, inputs: t.Inputs, brought: t.Code, library: library, after: s.after[:0]}
-	if claims := t.Entry.Claims; len(claims) > 48 {
+	*s = state{entry: t.Entry, inputs: t.Inputs, brought: t.Code, library: library, after: s.after[:0], tags: s.tags[:0]}
+	if claims := t.Entry.Claims; len(claims) > maxSearchedClaims {
 		s.index = make(map[entry.Key]int, len(claims))
 		for i := range claims {
 			s.index[claims[i].Key] = i
 		}
+		return
+	}
+	for i := range t.Entry.Claims {
+		s.tags = append(s.tags, tagOf(&t.Entry.Claims[i].Key))
 	}
 }
+
+const maxSearchedClaims = 48
+
+func tagOf(k *entry.Key) byte { return k.Slot[31] + k.Address[19] + byte(k.Kind)<<5 }
 
 func (s *state) find(k *entry.Key) (int, bool) {
 	if s.index != nil {
 		i, ok := s.index[*k]
 		return i, ok
 	}
-	for i := range s.entry.Claims {
-		if c := &s.entry.Claims[i]; c.Slot[31] == k.Slot[31] && c.Address[19] == k.Address[19] && c.Key == *k {
+	tag := tagOf(k)
+	for i := range s.tags {
+		if s.tags[i] == tag && s.entry.Claims[i].Key.Is(k) {
 			return i, true
 		}
 	}
@@ -185,7 +237,7 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 	}
 	s.after = append(s.after, s.inputs...)
 	for i := range r.Accesses {
-		if a := &r.Accesses[i]; a.After != a.Before {
+		if a := &r.Accesses[i]; !entry.SameHash(&a.After, &a.Before) {
 			j, _ := s.find(&a.Key)
 			if !s.entry.Claims[j].Write {
 				return nil, false
@@ -194,7 +246,7 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 		}
 	}
 	for i := range r.Logs {
-		if log := &r.Logs[i]; i > 0 && log.Address == r.Logs[i-1].Address {
+		if log := &r.Logs[i]; i > 0 && entry.SameAddress(&log.Address, &r.Logs[i-1].Address) {
 			log.Group = r.Logs[i-1].Group
 		} else if !s.mayLog(log) {
 			return nil, false
@@ -207,7 +259,7 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 // group in the log. That it happens to be one is not enough: placement must decide no verdict.
 func (s *state) mayLog(log *entry.Log) bool {
 	for i := range s.entry.Claims {
-		if c := &s.entry.Claims[i]; c.Address == log.Address && (c.Write || c.Kind == entry.Logs) {
+		if c := &s.entry.Claims[i]; (c.Write || c.Kind == entry.Logs) && entry.SameAddress(&c.Address, &log.Address) {
 			log.Group = c.Group
 			return true
 		}

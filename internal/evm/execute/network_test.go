@@ -115,11 +115,12 @@ func (n *network) Work(tasks []*txpool.Task, done func()) {
 	n.later(done)
 }
 
-func (n *network) Execute(runs []*finish.Run, done func()) {
-	for _, run := range runs {
-		run.Run(executor)
-	}
-	n.later(done)
+func (n *network) Execute(w *finish.Worker) {
+	n.later(func() {
+		for w.Next(func() {}) {
+			w.Run(executor)
+		}
+	})
 }
 
 func (n *network) later(reply func()) { n.replies = append(n.replies, reply) }
@@ -128,7 +129,7 @@ func (n *network) GroupOf(a common.Address) entry.Group { return placement.ByHas
 
 func (n *network) host(a common.Address) host { return n.hosts[n.GroupOf(a)] }
 
-func (n *network) Witness(g entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
+func (n *network) Witness(g entry.Group, wants []protocol.Want, _ bool, done func(*protocol.WitnessReply, error)) {
 	reply := &protocol.WitnessReply{Watermark: n.machine.Head().Position}
 	for _, w := range wants {
 		reply.Witnesses = append(reply.Witnesses, entry.Witness{Value: n.hosts[g].values[w.Key], AsOf: reply.Watermark})
@@ -185,6 +186,11 @@ func (n *network) Outcome(_ *entry.Place, done func(*entry.Outcome, error)) {
 	n.later(func() { done(n.outcome, n.err) })
 }
 
+// Entries fails, so a finisher that lacks an input asks for the Outcome.
+func (n *network) Entries(_ *protocol.EntriesRequest, done func(*protocol.EntriesReply, error)) {
+	n.later(func() { done(nil, errors.New("there is no relay")) })
+}
+
 func (n *network) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
 	batch, replies := n.machine.Apply(&protocol.Proposal{WallMs: int64(env.Time) * 1000, Requests: []*protocol.SubmitRequest{request}})
 	for _, code := range batch.Code {
@@ -218,3 +224,5 @@ func (n *network) execute(e *entry.Entry) error {
 	}
 	return nil
 }
+
+func (n *network) IsDown(entry.Group) bool { return false }

@@ -177,7 +177,7 @@ func compare(pre types.GenesisAlloc, tx *evm.Tx) (*entry.Entry, error) {
 	var found verify.Mismatches
 	oracle.State(senders, func(k entry.Key, value common.Hash) {
 		host := n.host(k.Address)
-		if host.values[k] != value || k.Kind == entry.Code && host.code[value] == nil {
+		if host.values[k] != value || k.Kind == entry.Code && entry.IsCodeHash(value) && host.code[value] == nil {
 			found.Addf("%v is %v, want %v", k, host.values[k], value)
 		}
 		delete(host.values, k)

@@ -125,7 +125,8 @@ func (c *Chain) WithRaw(ctx context.Context, transactions []protocol.Summary) ([
 		if len(attempts) == 0 {
 			return cmp.Or(err, fmt.Errorf("transaction %v of block %d can't be found", s.Hash, s.Place.Block))
 		}
-		s.Raw = attempts[0].Raw
+		last := attempts[len(attempts)-1]
+		s.Raw, s.Delegations = last.Raw, last.Delegations
 		return nil
 	})
 }
@@ -153,7 +154,7 @@ func (c *Chain) complete(ctx context.Context, seq uint64, reply *protocol.BlockR
 		return nil, err
 	}
 	block := &Block{Span: spanOf(reply)}
-	if block.Number == 0 {
+	if block.Number <= c.GenesisBlock {
 		return block, nil
 	}
 	unnoted, err := c.fillVerdicts(ctx, reply.Entries)
@@ -177,12 +178,12 @@ func (c *Chain) complete(ctx context.Context, seq uint64, reply *protocol.BlockR
 }
 
 func (c *Chain) describe(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
-	if request.Number == 0 && request.At == 0 {
-		return &protocol.BlockReply{First: 1}, nil // genesis
+	if request.Number <= c.GenesisBlock && request.At == 0 {
+		return protocol.BlockBeforeLog(request.Number, c.GenesisBlock)
 	}
 	reply, old, err := peers.AskLog(ctx, c.network, protocol.Block, request, slowPatience)
 	if old && err == nil {
-		c.network.NotePruned(reply.Last)
+		c.network.NoteInHistory(reply.Number, reply.Last)
 	}
 	return reply, err
 }

@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -31,6 +32,9 @@ const (
 
 // A Chain is safe for concurrent use.
 type Chain struct {
+	// GenesisBlock is the cluster file's. Set it before the first use.
+	GenesisBlock uint64
+
 	network    *peers.Network
 	blocks     *lru.Cache[uint64, *Block]
 	loading    singleflight.Group
@@ -58,6 +62,9 @@ func (c *Chain) Head(ctx context.Context) (Head, error) {
 	head, err := c.network.Latest(ctx)
 	if err != nil {
 		return Head{}, err
+	}
+	if head.Block < c.GenesisBlock { // a cursor that began here would wait for block 1
+		return Head{}, rpc.Errorf(rpc.NotReady, "the log has not begun its first block")
 	}
 	return Head{*head}, nil
 }
@@ -114,7 +121,7 @@ func (h Head) Pending() Point { return Point{h.Position, h.Block, h.Time, h.Ance
 func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point, error) {
 	switch {
 	case p == 0 || p > head.Position:
-		return Point{}, head.Has(p)
+		return Point{Block: c.GenesisBlock, Ancestry: entry.GenesisAncestry(c.GenesisBlock)}, head.Has(p)
 	case p > head.Sealed:
 		return Point{p, head.Block, head.Time, head.Ancestry}, nil
 	}

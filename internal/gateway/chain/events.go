@@ -182,8 +182,8 @@ func (c *Chain) LastEntries(ctx context.Context, after, last entry.Position) ([]
 		return nil, err
 	}
 	if reply.TooOld {
-		for g := range c.network.Groups() {
-			reply.Entries = append(reply.Entries, protocol.LastEntry{Group: entry.Group(g), Position: last})
+		for _, g := range c.GroupsOf(protocol.Filter{}, after+1, last) {
+			reply.Entries = append(reply.Entries, protocol.LastEntry{Group: g, Position: last})
 		}
 	}
 	return reply.Entries, nil
@@ -199,9 +199,9 @@ func (c *Chain) GroupEvents(ctx context.Context, g entry.Group, first, last entr
 func (c *Chain) GroupsOf(filter protocol.Filter, first, last entry.Position) []entry.Group {
 	var groups []entry.Group
 	if len(filter.Addresses) == 0 {
-		for g := range c.network.Groups() {
-			groups = append(groups, entry.Group(g))
-		}
+		placed := c.network.Placement() // which knows the groups that have been removed
+		groups = slices.DeleteFunc(placed.Groups(), func(g entry.Group) bool { return placed.HostedUntil(g) <= first })
+		groups = append(groups, c.network.Groups()...)
 	}
 	for _, address := range filter.Addresses {
 		if address != entry.Emitter { // which is in no group

@@ -4,13 +4,13 @@ import (
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -19,7 +19,7 @@ const sealedClaimBytes = 256
 
 // SealedState returns the state that a sealed entry ran on: the keys that it claimed, and their code.
 // Code is shared through a cache, since a block's transactions mostly run the same.
-func (c *Chain) SealedState(ctx context.Context, p entry.Position, cached *lru.SizeConstrainedCache[common.Hash, []byte]) (evm.State, error) {
+func (c *Chain) SealedState(ctx context.Context, p entry.Position, cached *codecache.Cache) (evm.State, error) {
 	reply, err := peers.AskHistory(ctx, c.network, protocol.Inputs, &protocol.AwaitRequest{Position: p})
 	if err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func (c *Chain) SealedState(ctx context.Context, p entry.Position, cached *lru.S
 	}
 	code := map[common.Hash][]byte{}
 	for i, hash := range reply.Inputs {
-		if reply.Entry.Claims[i].Kind != entry.Code || hash == (common.Hash{}) || code[hash] != nil {
+		if reply.Entry.Claims[i].Kind != entry.Code || !entry.IsCodeHash(hash) || code[hash] != nil {
 			continue
 		}
 		if code[hash], _ = cached.Get(hash); code[hash] != nil {

@@ -23,7 +23,7 @@ func (c *Chain) Openings(ctx context.Context, head Head, filter protocol.Filter,
 		return nil, nil
 	}
 	var events []protocol.Event
-	for first, last = max(first, 1), min(last, head.Block); first <= last; {
+	for first, last = max(first, c.GenesisBlock+1), min(last, head.Block); first <= last; {
 		page, err := c.blockStarts(ctx, head, first, min(last, first+entry.AncestryDepth-1))
 		if err != nil {
 			return nil, err

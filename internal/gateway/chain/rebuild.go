@@ -29,6 +29,16 @@ const (
 // eventsOf returns a page of the matching events of a group's contracts. If the group is suspected
 // to be down or has stalled, they are rebuilt from the log, unless the group answers first.
 func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.LogsRequest) (*protocol.LogsReply, error) {
+	if c.network.IsRemoved(g) { // or else it is new
+		if err := c.network.Cover(ctx, request.Last); err != nil {
+			return nil, err
+		}
+	}
+	if c.network.WasRemovedSince(g, request.First) {
+		return nil, rpc.Errorf(rpc.Pruned, "position %d is pruned: group %d has been removed", request.First, g)
+	} else if c.network.IsRemoved(g) {
+		return new(protocol.LogsReply), nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -39,8 +49,12 @@ func (c *Chain) eventsOf(ctx context.Context, g entry.Group, request *protocol.L
 	var sentAt atomic.Pointer[time.Time] // nil while the search waits for its client's turn
 	rescue := time.AfterFunc(suspectAfter, func() {
 		stalled := false
-		for ; !stalled && ctx.Err() == nil && !c.network.GroupSuspected(g); stalled = c.hasStalled(g, sentAt.Load()) {
-			time.Sleep(suspectAfter)
+		for ; !stalled && ctx.Err() == nil; stalled = c.hasStalled(g, sentAt.Load()) {
+			down, again := c.network.Watch(g)
+			if down {
+				break
+			}
+			time.Sleep(again)
 		}
 		if ctx.Err() != nil {
 			return

@@ -51,7 +51,7 @@ func FilterCost(filter *protocol.Filter) time.Duration {
 
 // HostsCost returns what a client is charged for so much of the hosts' time.
 func (c *Chain) HostsCost(took time.Duration) time.Duration {
-	return took / time.Duration(max(c.network.Groups()/groupsPerCore, 1))
+	return took / time.Duration(max(len(c.network.Groups())/groupsPerCore, 1))
 }
 
 // searchCost returns the cost of a search for events. If no page came, the node may have searched all the same.
@@ -121,7 +121,7 @@ func (c *Chain) countSent(ctx context.Context, request *protocol.SenderRequest) 
 func (c *Chain) blockAt(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
 	reply, old, err := askLogInTurn(ctx, c, protocol.Block, request, slowPatience, func(*protocol.BlockReply) time.Duration { return RequestCost })
 	if old && err == nil {
-		c.network.NotePruned(reply.Last)
+		c.network.NoteInHistory(reply.Number, reply.Last)
 	}
 	return reply, err
 }
@@ -143,6 +143,17 @@ func askLogInTurn[Request, Reply any](ctx context.Context, c *Chain, method *rpc
 			}
 			return reply, max(costOf(reply), leastCost), nil
 		})
+	})
+}
+
+// askHistoryInTurn is peers.AskHistory for a client, who is charged as for a search.
+func askHistoryInTurn[Request, Reply any](ctx context.Context, c *Chain, method *rpc.Method[Request, Reply], request *Request, costOf func(*Reply) time.Duration) (*Reply, error) {
+	return inTurn(ctx, c.work, method, func(ctx context.Context) (*Reply, time.Duration, error) {
+		reply, err := peers.AskHistory(ctx, c.network, method, request)
+		if err != nil {
+			return nil, oldLookupCost, err
+		}
+		return reply, oldLookupCost + costOf(reply), nil
 	})
 }
 

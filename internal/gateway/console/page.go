@@ -27,7 +27,7 @@ func read(names ...string) (text []byte) {
 	return text
 }
 
-func script() []byte { return read("base.js", "overview.js", "lookup.js", "main.js") }
+func script() []byte { return read("base.js", "overview.js", "lookup.js", "explorer.js", "main.js") }
 
 // page is the whole console in one response, so that an API key in its URL is all that it needs.
 var page = sync.OnceValue(func() []byte {

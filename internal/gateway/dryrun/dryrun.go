@@ -11,15 +11,15 @@ package dryrun
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/codecache"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const codeCacheBytes = 256 << 20
@@ -59,7 +59,7 @@ type Runner struct {
 	source   Source
 	machines sync.Pool
 	memory   memory
-	code     *lru.SizeConstrainedCache[common.Hash, []byte]
+	code     *codecache.Cache
 	guide    Guide
 	cores    *cores
 	waiting  *share.Pool // of waitingRuns
@@ -67,8 +67,8 @@ type Runner struct {
 
 // On returns a runner that reads from the source.
 func On(source Source, chainID uint64) *Runner {
-	r := &Runner{source: source, code: lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes)}
-	r.guide, r.cores = noGuide{}, newCores(runtime.GOMAXPROCS(0))
+	r := &Runner{source: source, code: codecache.New(codeCacheBytes)}
+	r.guide, r.cores = noGuide{}, newCores(workers.Cores())
 	r.waiting = share.NewPool(waitingRuns)
 	r.machines.New = func() any { return evm.NewMachine(chainID) }
 	return r
@@ -90,7 +90,7 @@ func (r *Runner) Code(ctx context.Context, address common.Address, hash common.H
 }
 
 // Codes returns the code that has been fetched, by its hash.
-func (r *Runner) Codes() *lru.SizeConstrainedCache[common.Hash, []byte] { return r.code }
+func (r *Runner) Codes() *codecache.Cache { return r.code }
 
 // At returns the state as of a saved position.
 func (r *Runner) At(p entry.Position) *View {

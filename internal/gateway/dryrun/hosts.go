@@ -15,14 +15,20 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// stragglers is how long keys that a run may not really need are waited for.
-const stragglers = 25 * time.Millisecond
+// stragglers is how long keys that a run may not really need are waited for, after the first key.
+// Gathered reads take longer, since they wait for settlements.
+const stragglers, gatheredStragglers = 25 * time.Millisecond, 100 * time.Millisecond
 
 // hosts is the Source of a running network.
-type hosts struct{ network *peers.Network }
+type hosts struct {
+	network *peers.Network
+	reads   *gatherer
+}
 
 // New returns a runner that reads from the network's hosts.
-func New(n *peers.Network, chainID uint64) *Runner { return On(hosts{n}, chainID) }
+func New(n *peers.Network, chainID uint64) *Runner {
+	return On(hosts{n, newGatherer(n)}, chainID)
+}
 
 // A part is the piece of a fetch that goes to one group.
 type part struct {
@@ -51,7 +57,7 @@ func split(m *placement.Map, at entry.Position, keys []entry.Key) []*part {
 func (h hosts) Read(ctx context.Context, at entry.Position, keys []entry.Key) ([]Answer, error) {
 	for {
 		m := h.network.Placement()
-		answers, err := h.gather(ctx, at, len(keys), split(m, at, keys))
+		answers, err := h.collect(ctx, at, len(keys), split(m, at, keys))
 		if rpc.CodeOf(err) != rpc.Moved {
 			return answers, err
 		}
@@ -64,23 +70,22 @@ func (h hosts) Read(ctx context.Context, at entry.Position, keys []entry.Key) ([
 	}
 }
 
-// gather asks for parts, of which only the first is sure to be needed. The others may
+// collect asks for parts, of which only the first is sure to be needed. The others may
 // follow from a wrong guess, so a silent group among them must hold nothing up.
-func (h hosts) gather(parent context.Context, at entry.Position, keys int, parts []*part) ([]Answer, error) {
+func (h hosts) collect(parent context.Context, at entry.Position, keys int, parts []*part) ([]Answer, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	done := make(chan *part, len(parts))
 	for _, s := range parts {
 		request := &protocol.ReadRequest{At: at, Keys: s.keys}
-		h.network.GoRead(ctx, s.group, request, func(reply *protocol.ReadReply, err error) {
+		h.reads.read(ctx, s.group, request, func(reply *protocol.ReadReply, err error) {
 			if s.reply, s.err = reply, err; err == nil && len(reply.Values) != len(s.keys) {
 				s.err = errors.New("a host gave the wrong number of values")
 			}
 			done <- s
 		})
 	}
-	timer := time.NewTimer(stragglers)
-	defer timer.Stop()
+	var overdue <-chan time.Time
 	answers := make([]Answer, keys)
 	for open, late := len(parts), false; !answers[0].Found || open > 0 && !late; {
 		select {
@@ -91,7 +96,10 @@ func (h hosts) gather(parent context.Context, at entry.Position, keys int, parts
 			for j := 0; s.err == nil && j < len(s.indices); j++ {
 				answers[s.indices[j]] = Answer{s.reply.Values[j], true}
 			}
-		case <-timer.C:
+			if s == parts[0] && open > 0 {
+				overdue = time.After(h.patience())
+			}
+		case <-overdue:
 			late = true
 		case <-parent.Done():
 			if !answers[0].Found {
@@ -101,6 +109,13 @@ func (h hosts) gather(parent context.Context, at entry.Position, keys int, parts
 		}
 	}
 	return answers, nil
+}
+
+func (h hosts) patience() time.Duration {
+	if h.reads.open.Load() > crowd {
+		return gatheredStragglers
+	}
+	return stragglers
 }
 
 func (h hosts) Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {

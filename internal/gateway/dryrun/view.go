@@ -62,11 +62,33 @@ func (v *View) Get(ctx context.Context, k entry.Key) (common.Hash, error) {
 	}
 }
 
+// GetAll returns the values of some keys, which it fetches together. The context's client pays for them, as for a call's.
+func (v *View) GetAll(ctx context.Context, keys []entry.Key) ([]common.Hash, error) {
+	cores := v.runner.cores
+	client := cores.join(identity.Of(ctx))
+	defer cores.leave(client)
+	values := make([]common.Hash, len(keys))
+	for right, err := false, cores.payForKeys(ctx, client, len(keys)); !right; right, err = v.confirm(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		v.startRound(0)
+		v.allowed = len(keys)
+		for i, k := range keys {
+			values[i], _ = v.value(k)
+		}
+	}
+	return values, nil
+}
+
 // Code returns an account's code.
 func (v *View) Code(ctx context.Context, address common.Address) ([]byte, error) {
 	hash, err := v.Get(ctx, entry.Key{Address: address, Kind: entry.Code})
 	if err != nil || hash == (common.Hash{}) {
 		return nil, err
+	}
+	if entry.IsPointer(hash) {
+		return entry.PointerCode(hash), nil
 	}
 	return v.awaitCode(ctx, address, hash)
 }
@@ -100,9 +122,9 @@ func (v *View) certain(k entry.Key) (common.Hash, bool) {
 	if ok || k.Kind != entry.Code {
 		return value, ok
 	}
-	// Code never changes, so calling a contract needs no word from its group.
+	// A contract's code never changes, so calling a contract needs no word from its group.
 	r, _ := v.runner.memory.get(k)
-	if ok = r.likely != (common.Hash{}) && v.at >= r.asOf; ok {
+	if ok = entry.IsCodeHash(r.likely) && v.at >= r.asOf; ok {
 		v.known[k] = r.likely
 	}
 	return r.likely, ok

@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/evm"
@@ -33,6 +32,8 @@ import (
 type Pipeline interface {
 	Receive(ctx context.Context, raw []byte, patience time.Duration, done func(txpool.Result, error))
 	Pending(common.Hash) *evm.Tx
+	Unfinished(client string) []txpool.Unfinished
+	Grown() <-chan struct{}
 }
 
 // A backend is what the namespaces share. Their exported methods are the API.
@@ -51,6 +52,7 @@ type backend struct {
 	// largeReceipts are those of sends. A read may wait for a group during its turn, so they do not share large.
 	largeReceipts *share.Turns
 	largeOutputs  *share.Turns // likewise
+	listing       *share.Turns // of the pool's transactions
 }
 
 // costlyAtOnce bounds one client's costly requests at each source: see share.Work.
@@ -101,6 +103,7 @@ type (
 	weft    struct{ *backend }
 	net     struct{ *backend }
 	web3    struct{}
+	modules map[string]string // each namespace's version
 	hardhat struct{ file *cluster.File }
 )
 
@@ -120,17 +123,23 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 
 		largeReceipts: share.NewTurns(largeReceiptsAtOnce),
 		largeOutputs:  share.NewTurns(largeAtOnce),
+		listing:       share.NewTurns(1),
 	}
+	b.chain.GenesisBlock = file.GenesisBlock
 	b.hub = subscriptions.NewHub(subscriptions.Config{
-		Source: b.chain, EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
+		Source: b.chain, Grown: pipeline.Grown(), EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
 		MemoryBytes: limits.HeldBytes, BacklogBytes: limits.ReplyBytes, FewSubscriptions: fewSubscriptions, Silence: longestSilence, Metrics: metrics,
 	})
-	reads := rpc.NewServer()
-	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "net": net{b}, "web3": web3{}}
+	reads := jsonrpc.Methods{}
+	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "txpool": pool{b}, "net": net{b}, "web3": web3{}}
+	namespaces["ots"], namespaces["erigon"], namespaces["trace"] = ots{b}, erigon{b}, flat{b}
 	if file.ChainID == cluster.DevChainID {
 		namespaces["hardhat"] = hardhat{file}
 	}
+	modules := modules{}
+	namespaces["rpc"] = modules
 	for name, methods := range namespaces {
+		modules[name] = "1.0"
 		if err := reads.RegisterName(name, methods); err != nil {
 			return jsonrpc.API{}, err
 		}
@@ -138,11 +147,14 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 	return jsonrpc.API{
 		Patience:  pollPatience,
 		Reads:     reads,
+		Streamed:  streamed,
 		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionSync": b.sendRawSync},
 		Subscribe: b.subscribe,
 		Work:      work,
 	}, nil
 }
+
+func (m modules) Modules() map[string]string { return m }
 
 func (e eth) ChainId() hexutil.Uint64 { return hexutil.Uint64(e.chainID) }
 

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -115,8 +116,11 @@ func (b *backend) inParts(ctx context.Context, head chain.Head, number uint64, w
 // incidentalBytes bounds the signed bytes that are held together for a reply that does not have them.
 func (b *backend) incidentalBytes() int { return b.limits.ReplyBytes / 8 }
 
-// fullBlock is block, and also gives the transactions to do, as inParts does.
-func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, do func(part []protocol.Summary, isWhole bool) error) (*chain.Block, error) {
+// A streamer returns the stream of a block's result.
+type streamer func(chain.Head, *chain.Block) jsonrpc.Stream
+
+// fullBlock is block, and also gives the transactions to do, as inParts does. Unless stream is nil, that is the call's jsonrpc.OrStream.
+func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, stream streamer, do func(part []protocol.Summary, isWhole bool) error) (*chain.Block, error) {
 	head, number, err := b.number(ctx, r)
 	if err != nil {
 		return nil, err
@@ -124,6 +128,9 @@ func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, do 
 	found, err := b.chain.Block(ctx, head, number)
 	if found == nil {
 		return nil, err
+	}
+	if stream != nil && jsonrpc.MayStream(ctx) {
+		jsonrpc.OrStream(ctx, stream(head, found))
 	}
 	if found.First > found.Last { // system transactions always have their bytes
 		return found, do(found.Transactions, true)
@@ -150,7 +157,7 @@ func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*blo
 	var err error
 	transactions := []any{}
 	if orZero(full) {
-		found, err = e.fullBlock(ctx, r, limits.ListBytes, func(part []protocol.Summary, isWhole bool) error {
+		found, err = e.fullBlock(ctx, r, limits.ListBytes, e.streamFullBlock, func(part []protocol.Summary, isWhole bool) error {
 			for i := range part {
 				tx, err := newTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
 				if err == nil && !isWhole {
@@ -171,7 +178,35 @@ func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*blo
 	if found == nil || err != nil {
 		return nil, err
 	}
-	return &block{header: newHeader(&found.Span), TotalGasUsed: hexutil.Uint64(found.GasUsed), Transactions: transactions}, nil
+	return newBlock(found, transactions), nil
+}
+
+func newBlock(found *chain.Block, transactions []any) *block {
+	return &block{header: newHeader(&found.Span), TotalGasUsed: hexutil.Uint64(found.GasUsed), Transactions: transactions}
+}
+
+// spanOrNil returns the block that r names, without its list of transactions. That needs no host.
+func (b *backend) spanOrNil(ctx context.Context, r blockRef) (*chain.Span, error) {
+	head, number, err := b.number(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return b.chain.Span(ctx, head, number)
+}
+
+func (e eth) GetHeaderByNumber(ctx context.Context, r blockRef) (*header, error) {
+	if r.kind == pending { // as the standard says
+		return nil, nil
+	}
+	span, err := e.spanOrNil(ctx, r)
+	if span == nil || err != nil {
+		return nil, err
+	}
+	return new(newHeader(span)), nil
+}
+
+func (e eth) GetHeaderByHash(ctx context.Context, hash common.Hash) (*header, error) {
+	return e.GetHeaderByNumber(ctx, hashRef(hash))
 }
 
 func (e eth) GetBlockByHash(ctx context.Context, hash common.Hash, full *bool) (*block, error) {
@@ -190,12 +225,21 @@ func (e eth) GetBlockTransactionCountByHash(ctx context.Context, hash common.Has
 	return e.GetBlockTransactionCountByNumber(ctx, hashRef(hash))
 }
 
-func (e eth) GetTransactionByBlockNumberAndIndex(ctx context.Context, r blockRef, index hexutil.Uint64) (*transaction, error) {
-	found, err := e.block(ctx, r)
+// hashAt returns that of a block's transaction, or nil.
+func (b *backend) hashAt(ctx context.Context, r blockRef, index hexutil.Uint64) (*common.Hash, error) {
+	found, err := b.block(ctx, r)
 	if found == nil || uint64(index) >= uint64(len(found.Transactions)) {
 		return nil, err
 	}
-	return e.GetTransactionByHash(ctx, found.Transactions[index].Hash)
+	return &found.Transactions[index].Hash, nil
+}
+
+func (e eth) GetTransactionByBlockNumberAndIndex(ctx context.Context, r blockRef, index hexutil.Uint64) (*transaction, error) {
+	hash, err := e.hashAt(ctx, r, index)
+	if hash == nil {
+		return nil, err
+	}
+	return e.GetTransactionByHash(ctx, *hash)
 }
 
 func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint64) (*transaction, error) {
@@ -203,11 +247,17 @@ func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.
 }
 
 func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
+	return e.blockReceipts(ctx, r, func(head chain.Head, found *chain.Block) jsonrpc.Stream {
+		return e.streamBlock(head, found.Number, e.encodeReceipts)
+	})
+}
+
+func (b *backend) blockReceipts(ctx context.Context, r blockRef, stream streamer) ([]receipt, error) {
 	all := []receipt{}
-	found, err := e.fullBlock(ctx, r, e.incidentalBytes(), func(part []protocol.Summary, _ bool) error {
-		receipts, err := e.receipts(ctx, part)
+	found, err := b.fullBlock(ctx, r, b.incidentalBytes(), stream, func(part []protocol.Summary, _ bool) error {
+		receipts, err := b.receipts(ctx, part)
 		for _, r := range receipts { // the reply needs only the type of all those bytes, and must not keep the rest in memory
-			r.tx.Raw, r.tx.Data, r.tx.AccessList = []byte{r.tx.Raw[0]}, nil, nil
+			r.tx.Raw, r.tx.Data, r.tx.AccessList, r.tx.Authorizations = []byte{r.tx.Raw[0]}, nil, nil, nil
 		}
 		all = append(all, receipts...)
 		return err

@@ -42,7 +42,7 @@ type callArgs struct {
 	Data           *hexutil.Bytes   `json:"data"`
 	Input          *hexutil.Bytes   `json:"input"`
 	AccessList     types.AccessList `json:"accessList"`
-	Authorizations []struct{}       `json:"authorizationList"`
+	Authorizations []authorization  `json:"authorizationList"`
 	ChainID        *hexutil.Big     `json:"chainId"`
 	BlobHashes     []hexutil.Bytes  `json:"blobVersionedHashes"`
 	Blobs          []hexutil.Bytes  `json:"blobs"`
@@ -106,7 +106,7 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 	}
 	if block != nil && block.Number != nil {
 		s.env.Block = uint64(*block.Number)
-		if 0 < s.env.Block && s.env.Block < at.Block { // BLOCKHASH then reaches further back than the ancestry of at
+		if b.chain.GenesisBlock < s.env.Block && s.env.Block < at.Block { // BLOCKHASH then reaches further back than the ancestry of at
 			span, err := b.span(ctx, head, s.env.Block)
 			if err != nil {
 				return nil, err
@@ -122,10 +122,13 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 	}
 	if nonce := s.overrides[args.from()].Nonce; nonce != nil {
 		s.message.Nonce = uint64(*nonce)
-	} else if args.To == nil { // the nonce decides the contract's address
+	} else if args.To == nil || len(args.Authorizations) > 0 { // the nonce decides the contract's address, and which authorizations are valid
 		s.message.Nonce, err = b.nonce(ctx, head, at.Position, args.from(), false)
 	}
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	return s, b.decideAuthorizations(ctx, &s.message, s.at, s.overrides)
 }
 
 func (args *callArgs) checkChain(chainID uint64) error {
@@ -137,9 +140,10 @@ func (args *callArgs) checkChain(chainID uint64) error {
 
 func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 	message := evm.Message{From: args.from(), To: args.To, Gas: mostGas, AccessList: args.AccessList, Call: true}
-	switch {
-	case len(args.Authorizations) > 0:
-		return message, fmt.Errorf("%w: type %d", types.ErrTxTypeNotSupported, types.SetCodeTxType)
+	var err error
+	switch message.Authorizations, err = args.authorizations(); {
+	case err != nil:
+		return message, err
 	case len(args.BlobHashes) > 0 || len(args.Blobs) > 0:
 		return message, fmt.Errorf("%w: type %d", types.ErrTxTypeNotSupported, types.BlobTxType)
 	case args.Input != nil: // as in go-ethereum, whatever Data says
@@ -204,7 +208,7 @@ func failure(result *evm.Result) error {
 }
 
 func (e eth) Call(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Bytes, error) {
-	return whileLatest(r, func() (hexutil.Bytes, error) { return e.call(ctx, args, r, overrides, block) })
+	return readState(ctx, e.backend, r, func() (hexutil.Bytes, error) { return e.call(ctx, args, r, overrides, block) })
 }
 
 func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Bytes, error) {
@@ -228,7 +232,7 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 // EstimateGas gives enough for this second and the next. Many contracts do more
 // in the first call of a second, and the transaction may land on either side.
 func (e eth) EstimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
-	gas, err := whileLatest(r, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args, r, overrides, block) })
+	gas, err := readState(ctx, e.backend, r, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args, r, overrides, block) })
 	return gas, e.worded(ctx, err)
 }
 
@@ -360,7 +364,7 @@ type accessListReply struct {
 }
 
 func (e eth) CreateAccessList(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides) (*accessListReply, error) {
-	return whileLatest(r, func() (*accessListReply, error) { return e.createAccessList(ctx, args, r, overrides) })
+	return readState(ctx, e.backend, r, func() (*accessListReply, error) { return e.createAccessList(ctx, args, r, overrides) })
 }
 
 func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides) (*accessListReply, error) {
@@ -370,6 +374,9 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 	}
 	to := cmp.Or(s.message.To, new(crypto.CreateAddress(s.message.From, s.message.Nonce)))
 	warm := map[common.Address]struct{}{s.message.From: {}, *to: {}}
+	for _, a := range s.message.Delegations.Authorizations() {
+		warm[a.Authority] = struct{}{}
+	}
 	// A list changes what gas is left, and so perhaps what is touched. As in go-ethereum, it grows until a run with it adds nothing.
 	var result *evm.Result
 	s.message.AccessList = union(logger.NewAccessListTracer(s.message.AccessList, warm).AccessList())

@@ -24,6 +24,7 @@ const smallFeeBytes = 8 << 10
 
 // Gas is free.
 func (eth) GasPrice() hexutil.Uint64             { return 0 }
+func (eth) BaseFee() hexutil.Uint64              { return 0 }
 func (eth) MaxPriorityFeePerGas() hexutil.Uint64 { return 0 }
 
 // BlobBaseFee is what the opcode gives.
@@ -44,7 +45,7 @@ func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest b
 	if last > head.Block {
 		return nil, errNoBlock
 	}
-	n := min(uint64(count), last+1, maxFeeBlocks)
+	n := min(uint64(count), last+1-min(last, e.chain.GenesisBlock), maxFeeBlocks)
 	history := &feeHistory{OldestBlock: hexutil.Uint64(last + 1 - n), BaseFee: make([]hexutil.Uint64, n+1), GasUsedRatio: make([]float64, n)}
 	if percentiles != nil && len(*percentiles) > 0 {
 		if len(*percentiles) > maxPercentiles {

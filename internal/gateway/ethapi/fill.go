@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
@@ -101,6 +102,13 @@ func (args *txArgs) unsigned(chainID, nonce, gas uint64) (*types.Transaction, er
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "a transaction of type %d has no maxFeePerGas or maxPriorityFeePerGas", kind)
 	case kind == types.LegacyTxType && len(args.AccessList) > 0:
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "a transaction of type 0 has no accessList")
+	case (kind == types.SetCodeTxType) != (len(message.Authorizations) > 0):
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "a transaction of type 4 needs an authorizationList, and no other type has one")
+	case kind == types.SetCodeTxType: // hexutil has bounded the prices
+		return types.NewTx(&types.SetCodeTx{
+			ChainID: uint256.NewInt(chainID), Nonce: nonce, GasTipCap: uint256.MustFromBig(tip), GasFeeCap: uint256.MustFromBig(feeCap), Gas: gas,
+			To: *args.To, Value: &message.Value, Data: message.Data, AccessList: args.AccessList, AuthList: message.Authorizations,
+		}), nil
 	case kind == types.LegacyTxType:
 		return types.NewTx(&types.LegacyTx{Nonce: nonce, GasPrice: price, Gas: gas, To: args.To, Value: value, Data: message.Data}), nil
 	case kind == types.AccessListTxType:
@@ -115,6 +123,8 @@ func (args *txArgs) kind() uint64 {
 	switch {
 	case args.Type.isNamed:
 		return args.Type.number
+	case len(args.Authorizations) > 0:
+		return types.SetCodeTxType
 	case args.GasPrice == nil:
 		return types.DynamicFeeTxType
 	case args.AccessList != nil:

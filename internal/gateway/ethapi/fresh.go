@@ -33,8 +33,7 @@ func (f *freshReceipts) keep(r receipt, now time.Time) {
 	if size > maxFreshLogBytes {
 		return
 	}
-	const withoutLogs = 1200
-	text := r.append(make([]byte, 0, withoutLogs+size))
+	text := r.AppendJSON(nil)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.age(now)

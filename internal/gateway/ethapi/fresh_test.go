@@ -24,7 +24,7 @@ func TestFreshReceiptsAreBoundedInAgeAndBytes(t *testing.T) {
 	}
 	expect := func(what string, r receipt, at time.Duration, want bool) {
 		t.Helper()
-		if got := fresh.find(r.tx.Hash, start.Add(at)); (got != nil) != want || want && !bytes.Equal(got, r.append(nil)) {
+		if got := fresh.find(r.tx.Hash, start.Add(at)); (got != nil) != want || want && !bytes.Equal(got, r.AppendJSON(nil)) {
 			t.Errorf("%s: got %s", what, got)
 		}
 	}

@@ -119,13 +119,19 @@ func (b *backend) search(ctx context.Context, head chain.Head, c *criteria, from
 	var openings []protocol.Event
 	var err error
 	if c.hasOpenings() {
-		if openings, err = b.openings(ctx, head, c.filter, from.Number, to.Number); err != nil {
+		if openings, err = b.chain.Openings(ctx, head, c.filter, from.Number, to.Number); err != nil {
 			return nil, err
 		}
 	}
 	gather := b.chain.Events
 	if from.First == to.First { // only the last block has entries
 		gather = b.chain.BlockEvents
+		if len(openings) <= 1 { // or else the client can ask for a shorter range
+			jsonrpc.OrStream(ctx, b.streamLogs(openings, c.filter, to))
+		}
+	}
+	if err := reserveOpenings(ctx, openings); err != nil {
+		return nil, err
 	}
 	found, err := gather(ctx, c.filter, from.First, to.Last)
 	if err != nil {
@@ -140,10 +146,17 @@ func (b *backend) search(ctx context.Context, head chain.Head, c *criteria, from
 // openings is chain.Openings, with room for those logs in the reply.
 func (b *backend) openings(ctx context.Context, head chain.Head, filter protocol.Filter, first, last uint64) ([]protocol.Event, error) {
 	found, err := b.chain.Openings(ctx, head, filter, first, last)
-	if err != nil || len(found) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return found, share.Reserve(ctx, 2*len(found)*found[0].Log.Size())
+	return found, reserveOpenings(ctx, found)
+}
+
+func reserveOpenings(ctx context.Context, openings []protocol.Event) error {
+	if len(openings) == 0 {
+		return nil
+	}
+	return share.Reserve(ctx, 2*len(openings)*openings[0].Log.Size())
 }
 
 func withOpenings(found, openings []protocol.Event) events {
@@ -205,7 +218,7 @@ func (b *backend) endOfRange(ctx context.Context, head chain.Head, r blockRef, l
 	case byPosition:
 		return &chain.Span{First: max(entry.Position(r.value), 1), Last: entry.Position(r.value)}, nil
 	case byNumber:
-		return b.span(ctx, head, r.value)
+		return b.span(ctx, head, cmp.Or(r.value, b.chain.GenesisBlock)) // the blocks between the two count for no range
 	}
 	return b.span(ctx, head, latest)
 }

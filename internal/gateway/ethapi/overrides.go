@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
@@ -32,12 +33,13 @@ type accountOverride struct {
 // hashedCode is hashed once. It may be megabytes, and each of thousands of calls asks for its hash at no cost in gas.
 type hashedCode struct {
 	bytes hexutil.Bytes
-	hash  common.Hash // zero if it is empty
+	hash  common.Hash // the value of its Code key
 }
 
 func (c *hashedCode) UnmarshalJSON(input []byte) error {
 	err := c.bytes.UnmarshalJSON(input)
-	if c.hash = (common.Hash{}); len(c.bytes) > 0 {
+	delegate, _ := types.ParseDelegation(c.bytes)
+	if c.hash = entry.PointerTo(delegate); c.hash == (common.Hash{}) && len(c.bytes) > 0 {
 		c.hash = crypto.Keccak256Hash(c.bytes)
 	}
 	return err
@@ -144,6 +146,9 @@ func (o stateOverrides) apply(message *evm.Message, result *evm.Result) {
 			account.Nonce = new(hexutil.Uint64(value.Uint64()))
 		case entry.Code:
 			account.Code = &hashedCode{deployed[a.After], a.After}
+			if entry.IsPointer(a.After) {
+				account.Code.bytes = entry.PointerCode(a.After)
+			}
 		case entry.Storage:
 			account.store(a.Key.Slot, a.After)
 		}

@@ -3,6 +3,7 @@ package ethapi
 import (
 	"encoding/hex"
 	"hash/maphash"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -40,11 +41,12 @@ func (r receipt) mayHaveReverted() bool {
 }
 
 // MarshalJSON implements json.Marshaler.
-func (r receipt) MarshalJSON() ([]byte, error) { return r.append(nil), nil }
+func (r receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 
-func (r receipt) append(b []byte) []byte {
+// AppendJSON implements jsonrpc.Appender.
+func (r receipt) AppendJSON(b []byte) []byte {
 	tx, place, outcome := r.tx, r.place, r.outcome
-	b = append(b, '{')
+	b = append(slices.Grow(b, bareReceiptBytes+2*len(outcome.Output)+logsBytes(outcome.Logs)), '{')
 	start := len(b)
 	record := protocol.RecordOf(place, tx.Hash)
 	b = appendOrigin(b, &record)
@@ -95,16 +97,33 @@ func typeOf(raw []byte) uint64 {
 // events are logs as clients see them.
 type events []protocol.Event
 
+// These are about the JSON of a receipt without logs, and of an event with three topics and no data.
+const bareReceiptBytes, eventBytes = 1200, 600
+
+func logsBytes(logs []entry.Log) (size int) {
+	for i := range logs {
+		size += eventBytes + 2*len(logs[i].Data)
+	}
+	return size
+}
+
 // MarshalJSON implements json.Marshaler.
-func (es events) MarshalJSON() ([]byte, error) {
-	b := []byte{'['}
+func (es events) MarshalJSON() ([]byte, error) { return es.AppendJSON(nil), nil }
+
+// AppendJSON implements jsonrpc.Appender.
+func (es events) AppendJSON(b []byte) []byte {
+	size := 0
+	for i := range es {
+		size += eventBytes + 2*len(es[i].Log.Data)
+	}
+	b = append(slices.Grow(b, size), '[')
 	for i := range es {
 		if i > 0 {
 			b = append(b, ',')
 		}
 		b = appendEvent(b, &es[i])
 	}
-	return append(b, ']'), nil
+	return append(b, ']')
 }
 
 func appendEvent(b []byte, e *protocol.Event) []byte {

@@ -54,7 +54,7 @@ func TestReceiptsAreGoEthereums(t *testing.T) {
 	for i := range 5000 { // enough for the caches' slots to be shared
 		r := swapReceipt(random, 1<<(1+i%20))
 		var parsed types.Receipt
-		if err := json.Unmarshal(r.append(nil), &parsed); err != nil {
+		if err := json.Unmarshal(r.AppendJSON(nil), &parsed); err != nil {
 			t.Fatal(err)
 		}
 		got, _ := json.Marshal(&parsed)
@@ -69,7 +69,7 @@ func BenchmarkReceipt(b *testing.B) {
 	r := swapReceipt(rand.New(rand.NewPCG(1, 2)), 1000)
 	b.Run("by hand", func(b *testing.B) {
 		for buffer := []byte(nil); b.Loop(); {
-			buffer = r.append(buffer[:0])
+			buffer = r.AppendJSON(buffer[:0])
 		}
 	})
 	b.Run("go-ethereum", func(b *testing.B) {

@@ -19,7 +19,10 @@ import (
 	nodes "weft.dev/weft/internal/platform/rpc"
 )
 
-var errNoBlock = errors.New("header not found")
+var (
+	errNoBlock       = errors.New("header not found")
+	errNoTransaction = errors.New("transaction not found")
+)
 
 // A position is written in hex, like any quantity, or as a JSON number.
 type position uint64

@@ -90,7 +90,7 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		case countIfLarge(ctx, result):
 			go b.giveLargeReceipt(ctx, result, done)
 		default:
-			done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.append, nil)
+			done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.AppendJSON, nil)
 		}
 	})
 }
@@ -138,7 +138,7 @@ func (b *backend) giveLargeReceipt(ctx context.Context, result txpool.Result, do
 		done(nil, unknown(result, err))
 		return
 	}
-	done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.append, nil)
+	done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.AppendJSON, nil)
 }
 
 func isInvalid(err error) bool {
@@ -177,13 +177,13 @@ func isWaitOver(cause error) bool {
 	return errors.Is(cause, context.DeadlineExceeded) || errors.Is(cause, context.Canceled)
 }
 
+// longestBackoff is within the five seconds after which clients are advised to send again.
+const longestBackoff = 4 * time.Second
+
 // unknownAfter is unknown for a send that the pool has given up, and that its client will repeat.
 func unknownAfter(patience time.Duration, result txpool.Result, cause error) error {
 	failure := unknown(result, cause)
-	if !result.Saved {
-		failure.Hash, failure.Patience = result.Tx.Hash, patience
-		failure.Shed = !isWaitOver(cause)
-	}
+	failure.Backoff = min(result.RetryAfter, patience*4/5, longestBackoff)
 	return failure
 }
 

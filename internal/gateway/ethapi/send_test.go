@@ -29,7 +29,10 @@ func (p loudPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, done
 	done(txpool.Result{Tx: &evm.Tx{Raw: []byte{2}}, Outcome: outcome, Saved: true}, nil)
 }
 
+func (loudPipeline) Grown() <-chan struct{}      { return nil }
 func (loudPipeline) Pending(common.Hash) *evm.Tx { return nil }
+
+func (loudPipeline) Unfinished(string) []txpool.Unfinished { return nil }
 
 func newSendAPI(t *testing.T, eventBytes int) jsonrpc.API {
 	api, err := New(&cluster.File{}, nil, nil, loudPipeline{eventBytes}, nil, promauto.With(nil))
@@ -97,14 +100,20 @@ func TestALargeReceiptThatIsMissedCountsAsManyCallsToo(t *testing.T) {
 	}
 }
 
-func TestAnUnknownSaysHowItsResendsMayBePutOff(t *testing.T) {
-	api, err := New(&cluster.File{}, nil, nil, slowPipeline{}, nil, promauto.With(nil))
+type fullPipeline struct{ loudPipeline }
+
+func (fullPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, done func(txpool.Result, error)) {
+	done(txpool.Result{Tx: new(evm.Tx), RetryAfter: time.Minute}, txpool.ErrFull)
+}
+
+func TestAShedSendIsAnsweredWellWithinItsTimeOut(t *testing.T) {
+	api, err := New(&cluster.File{}, nil, nil, fullPipeline{}, nil, promauto.With(nil))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for params, want := range map[string]time.Duration{`["0x02"]`: syncWait, `["0x02",2000]`: 2 * time.Second} {
+	for params, want := range map[string]time.Duration{`["0x02"]`: longestBackoff, `["0x02",2000]`: 1600 * time.Millisecond} {
 		api.Sends["eth_sendRawTransactionSync"](t.Context(), gjson.Parse(params).Array(), func(_ jsonrpc.Result, err error) {
-			if failure, ok := err.(*jsonrpc.Error); !ok || failure.Patience != want {
+			if failure, ok := err.(*jsonrpc.Error); !ok || failure.Backoff != want {
 				t.Errorf("%s: got %#v", params, err)
 			}
 		})

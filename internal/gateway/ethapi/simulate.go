@@ -91,7 +91,7 @@ type simulator struct {
 }
 
 func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
-	return whileLatest(r, func() ([]*simulatedBlock, error) { return e.simulateV1(ctx, args, r) })
+	return readState(ctx, e.backend, r, func() ([]*simulatedBlock, error) { return e.simulateV1(ctx, args, r) })
 }
 
 func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
@@ -180,6 +180,9 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	}
 	tx, err := args.unsigned(s.chainID, uint64(*cmp.Or(args.Nonce, new(hexutil.Uint64(message.Nonce)))), message.Gas)
 	if err != nil {
+		return err
+	}
+	if err := s.decideAuthorizations(ctx, &message, s.base.Position, s.changes); err != nil {
 		return err
 	}
 	do, run := s.view.Do, (*evm.Machine).Run

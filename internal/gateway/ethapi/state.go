@@ -13,7 +13,7 @@ import (
 )
 
 func (b *backend) get(ctx context.Context, key entry.Key, r *blockRef) (common.Hash, error) {
-	return whileLatest(r, func() (common.Hash, error) {
+	return readState(ctx, b, r, func() (common.Hash, error) {
 		_, at, err := b.positionOf(ctx, orLatest(r))
 		if err != nil {
 			return common.Hash{}, err
@@ -36,8 +36,41 @@ func (e eth) GetStorageAt(ctx context.Context, address common.Address, slot stri
 	return e.get(ctx, entry.Key{Address: address, Slot: common.HexToHash(digits)}, r)
 }
 
+// mostStorageValues is go-ethereum's bound.
+const mostStorageValues = 1024
+
+// GetStorageValues reads its slots as a call would: all at once, at one position, and at the client's cost.
+func (e eth) GetStorageValues(ctx context.Context, slots map[common.Address][]common.Hash, r *blockRef) (map[common.Address][]common.Hash, error) {
+	var keys []entry.Key
+	for address, its := range slots {
+		for _, slot := range its {
+			keys = append(keys, entry.Key{Address: address, Slot: slot})
+		}
+	}
+	if max(len(keys), len(slots)) > mostStorageValues {
+		return nil, jsonrpc.Errorf(codeOverLimit, "too many slots (max %d)", mostStorageValues)
+	} else if len(keys) == 0 {
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "empty request")
+	}
+	return readState(ctx, e.backend, r, func() (map[common.Address][]common.Hash, error) {
+		_, at, err := e.positionOf(ctx, orLatest(r))
+		if err != nil {
+			return nil, err
+		}
+		values := map[common.Address][]common.Hash{}
+		for address := range slots {
+			values[address] = []common.Hash{}
+		}
+		found, err := e.runner.At(at).GetAll(ctx, keys)
+		for i, value := range found {
+			values[keys[i].Address] = append(values[keys[i].Address], value)
+		}
+		return values, err
+	})
+}
+
 func (e eth) GetCode(ctx context.Context, address common.Address, r *blockRef) (hexutil.Bytes, error) {
-	return whileLatest(r, func() (hexutil.Bytes, error) {
+	return readState(ctx, e.backend, r, func() (hexutil.Bytes, error) {
 		if address == entry.Emitter {
 			return e.emitterCode(ctx, orLatest(r))
 		}
@@ -59,7 +92,7 @@ func (b *backend) emitterCode(ctx context.Context, r blockRef) (hexutil.Bytes, e
 }
 
 func (e eth) GetTransactionCount(ctx context.Context, address common.Address, r *blockRef) (hexutil.Uint64, error) {
-	return whileLatest(r, func() (hexutil.Uint64, error) {
+	return readState(ctx, e.backend, r, func() (hexutil.Uint64, error) {
 		ref := orLatest(r)
 		head, at, err := e.positionOf(ctx, ref)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // registers callTracer and its like
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -73,20 +74,30 @@ type replay struct {
 func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *traceConfig) (json.RawMessage, error) {
 	found, err := d.receipt(ctx, hash)
 	if found == nil {
-		return nil, cmp.Or(err, errors.New("transaction not found"))
+		return nil, cmp.Or(err, errNoTransaction)
 	}
-	r, err := d.replayOf(ctx, &protocol.Summary{Place: *found.place, Hash: hash, Sender: found.tx.From, Raw: found.tx.Raw}, config)
+	of := protocol.Summary{Place: *found.place, Hash: hash, Sender: found.tx.From, Raw: found.tx.Raw, Delegations: found.tx.Delegations}
+	r, err := readState(ctx, d.backend, &blockRef{kind: byNumber, value: of.Place.Block}, func() (*replay, error) { return d.replayOf(ctx, &of, config) })
 	if err != nil {
 		return nil, err
 	}
 	if err := d.awaitDebt(ctx); err != nil {
 		return nil, err
 	}
-	return d.trace(ctx, r)
+	trace, err := d.trace(ctx, r)
+	if !r.config.isStreamable(err) || !jsonrpc.MayStream(ctx) {
+		return trace, err
+	}
+	stream, err := d.streamTrace(ctx, of, r.config)
+	if err != nil {
+		return nil, err
+	}
+	jsonrpc.OrStream(ctx, stream)
+	return nil, share.LimitError{Bytes: limits.TraceBytes}
 }
 
 func (d debug) TraceCall(ctx context.Context, args callArgs, at *blockRef, config *traceConfig) (json.RawMessage, error) {
-	return whileLatest(at, func() (json.RawMessage, error) { return d.traceCall(ctx, args, at, config) })
+	return readState(ctx, d.backend, at, func() (json.RawMessage, error) { return d.traceCall(ctx, args, at, config) })
 }
 
 func (d debug) traceCall(ctx context.Context, args callArgs, at *blockRef, config *traceConfig) (json.RawMessage, error) {
@@ -121,6 +132,7 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 	if err = cmp.Or(err, config.checkForReplay()); err != nil {
 		return nil, err
 	}
+	tx.Delegations = of.Delegations
 	place, before := &of.Place, of.Place.Position
 	if place.Index > 0 { // the opening transaction has no position of its own
 		before--
@@ -131,7 +143,7 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 		firstLog:   new(protocol.RecordOf(place, of.Hash)).LogIndex(0),
 		config:     cmp.Or(config, new(traceConfig)),
 	}
-	if r.config.Tracer == prestateTracer { // it reads more than the entry claimed, which is all that history has
+	if r.config.Tracer == prestateTracer || r.config.isScript() { // it may read more than the entry claimed, which is all that history has
 		return r, b.fetch(ctx, r)
 	}
 	if of.Sender == entry.SystemAddress {
@@ -156,6 +168,11 @@ func (emptyState) Code(common.Address, common.Hash) ([]byte, bool) { return nil,
 
 // fetch reads a replay's state, so that the slow run happens once.
 func (b *backend) fetch(ctx context.Context, r *replay) error {
+	if r.config.isScript() {
+		if err := b.countSender(ctx, r); err != nil {
+			return err
+		}
+	}
 	if r.config.Tracer != prestateTracer || len(r.overrides) > 0 { // overridden code may go another way on its true nonce
 		if _, err := r.run(ctx); err != nil || r.config.Tracer != prestateTracer {
 			return err
@@ -163,11 +180,8 @@ func (b *backend) fetch(ctx context.Context, r *replay) error {
 	}
 	// This tracer reads more than the run does: the whole account of each address that it meets.
 	// It works out a creation's address before the EVM does, and crashes unless they agree. So the sender's nonce must never be a guess.
-	if r.message.Call && r.overrides[r.message.From].Nonce == nil {
-		if err := b.countNonces(ctx, r, r.message.From); err != nil {
-			return err
-		}
-		r.message.Nonce = uint64(*r.overrides[r.message.From].Nonce)
+	if err := b.countSender(ctx, r); err != nil {
+		return err
 	}
 	result, err := b.runTraced(ctx, r, func(*tracers.Tracer, *evm.Result) {})
 	if err != nil {
@@ -176,11 +190,23 @@ func (b *backend) fetch(ctx context.Context, r *replay) error {
 	return b.countNonces(ctx, r, senders(result.Accesses, r.overrides)...)
 }
 
+// countSender gives a call its sender's true nonce.
+func (b *backend) countSender(ctx context.Context, r *replay) error {
+	if !r.message.Call || r.overrides[r.message.From].Nonce != nil {
+		return nil
+	}
+	if err := b.countNonces(ctx, r, r.message.From); err != nil {
+		return err
+	}
+	r.message.Nonce = uint64(*r.overrides[r.message.From].Nonce)
+	return nil
+}
+
 // senders returns the accounts that a run found to have a nonce, and no code but that of an override. It leaves out those whose nonce is overridden.
 func senders(accesses []evm.Access, except stateOverrides) (addresses []common.Address) {
 	contracts := map[common.Address]bool{}
 	for _, a := range accesses {
-		if a.Key.Kind == entry.Code && a.Before != (common.Hash{}) && except[a.Key.Address].Code == nil {
+		if a.Key.Kind == entry.Code && entry.IsCodeHash(a.Before) && except[a.Key.Address].Code == nil {
 			contracts[a.Key.Address] = true
 		}
 	}
@@ -221,6 +247,9 @@ func (b *backend) addNonces(ctx context.Context, at entry.Position, overrides st
 // trace builds its reply while the run still has its core. So the cores of the slow class bound
 // the traces that are being put together, and one that waits for a core holds nothing that others need.
 func (b *backend) trace(ctx context.Context, r *replay) (trace json.RawMessage, failed error) {
+	if r.config.isScript() {
+		return b.traceByScript(ctx, r)
+	}
 	_, err := b.runTraced(ctx, r, func(tracer *tracers.Tracer, result *evm.Result) {
 		if trace, failed = r.resultOf(tracer, result); failed == nil {
 			failed = share.Reserve(ctx, len(trace))
@@ -241,10 +270,10 @@ func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawM
 		return nil, nil
 	case r.config.Timeout != 0 && r.took > time.Duration(r.config.Timeout):
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "execution timeout")
-	case result.Err != nil && result.PeakGas == 0: // the message is invalid, and never started
-		return nil, result.Err
-	case errors.Is(result.Err, evm.ErrTooMuchCode): // it stopped in the middle of its calls
+	case errors.Is(result.Err, evm.ErrTooMuchCode):
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", result.Err)
+	case result.Untraceable() != nil:
+		return nil, result.Err
 	case r.config.Tracer == prestateTracer && 2*r.codeBytes > limits.TraceBytes:
 		return nil, traceTooLarge("it would hold the code of every contract")
 	}
@@ -253,7 +282,7 @@ func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawM
 
 // runTraced calls ran after each run, of which only the last counts. No tracer is kept beyond that.
 func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tracer, *evm.Result)) (result *evm.Result, err error) {
-	defer survive(&err) // go-ethereum's server would log nothing
+	defer survive(&err)
 	var invalid error
 	result, err = r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
 		var tracer *tracers.Tracer
@@ -275,6 +304,7 @@ func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 	return result, err
 }
 
+// newTracer must give go-ethereum's directory no other names than these. It would run any other as a script, in this process.
 func (b *backend) newTracer(r *replay) (*tracers.Tracer, error) {
 	origin, config := r.origin, r.config
 	if config.Overrides != nil {
@@ -283,8 +313,11 @@ func (b *backend) newTracer(r *replay) (*tracers.Tracer, error) {
 	switch config.Tracer {
 	case "":
 		return opcodeTracer(config.Config), nil
-	case "callTracer", "flatCallTracer":
+	case "callTracer", "flatCallTracer", calltrace.ERC7562:
 		tracer, err := tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
+		if config.Tracer == calltrace.ERC7562 {
+			err = cmp.Or(err, calltrace.CheckERC7562(config.TracerConfig))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -292,7 +325,7 @@ func (b *backend) newTracer(r *replay) (*tracers.Tracer, error) {
 	case "4byteTracer", prestateTracer:
 		return tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
 	}
-	return nil, errors.New("unknown tracer: there are callTracer, flatCallTracer, prestateTracer, 4byteTracer and, with no name, the opcode tracer")
+	return nil, errors.New("unknown tracer: there are callTracer, flatCallTracer, prestateTracer, 4byteTracer, erc7562Tracer, objects in JavaScript and, with no name, the opcode tracer")
 }
 
 // numberLogs gives a tracer each log with the index that it has in its receipt.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -30,6 +32,8 @@ type transactionTrace struct {
 	TxHash common.Hash     `json:"txHash"`
 	Result json.RawMessage `json:"result,omitempty"`
 	Error  string          `json:"error,omitempty"` // it is over a limit, which must not hide the rest of the block
+
+	isStreamable bool // in place of that error
 }
 
 func (d debug) TraceBlockByHash(ctx context.Context, hash common.Hash, config *traceConfig) ([]transactionTrace, error) {
@@ -42,17 +46,43 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 	if err != nil {
 		return nil, err
 	}
+	jsonrpc.OrStream(ctx, d.streamBlock(head, number, func(ctx context.Context, part []protocol.Summary) ([]element, error) {
+		return d.encodeTraces(ctx, part, config)
+	}))
 	all := []transactionTrace{}
 	var bytes atomic.Int64
 	err = d.inParts(ctx, head, number, d.incidentalBytes(), func(part []protocol.Summary, _ bool) error {
 		traces, err := d.traceAll(ctx, part, config, &bytes)
-		all = append(all, traces...)
+		if all = append(all, traces...); jsonrpc.MayStream(ctx) && slices.ContainsFunc(traces, func(t transactionTrace) bool { return t.isStreamable }) {
+			return share.LimitError{Bytes: limits.TraceBytes}
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return all, nil
+}
+
+// encodeTraces ends with the first trace that must itself be streamed.
+func (d debug) encodeTraces(ctx context.Context, part []protocol.Summary, config *traceConfig) (elements []element, _ error) {
+	traces, err := d.traceAll(ctx, part, config, new(atomic.Int64))
+	for i, trace := range traces {
+		start := []byte(`{"txHash":"` + trace.TxHash.Hex() + `","result":`)
+		if trace.isStreamable {
+			rest, err := d.streamTrace(ctx, part[i], config)
+			if err != errStreamTooLarge {
+				return append(elements, element{start, enclose(nil, rest, []byte("}"))}), err
+			}
+			trace.Error = err.Error()
+		}
+		text, err := json.Marshal(trace)
+		if err != nil {
+			return nil, err
+		}
+		elements = append(elements, element{text: text})
+	}
+	return elements, err
 }
 
 // traceAll traces some of a block's transactions. bytes counts all the block's traces.
@@ -68,10 +98,10 @@ func (d debug) traceAll(ctx context.Context, transactions []protocol.Summary, co
 	err = inParallel(ctx, len(replays), tracedAtOnce, func(ctx context.Context, i int) (err error) {
 		traces[i].TxHash = transactions[i].Hash
 		if traces[i].Result, err = d.trace(ctx, replays[i]); bytes.Add(int64(len(traces[i].Result))) > limits.ListBytes {
-			return jsonrpc.Errorf(jsonrpc.LimitExceeded, "the block's traces have more than %d bytes: trace its transactions one by one", limits.ListBytes)
+			return share.LimitError{Bytes: limits.ListBytes}
 		}
 		if over, ok := errors.AsType[*jsonrpc.Error](err); ok && over.Code == jsonrpc.LimitExceeded {
-			traces[i].Error, err = over.Message, nil
+			traces[i].Error, traces[i].isStreamable, err = over.Message, replays[i].config.isStreamable(err), nil
 		}
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/limits"
 )
@@ -21,6 +22,8 @@ const (
 	// callTracer encodes each call anew for every level above it. All those copies may be this many times a trace's limit.
 	maxTraceCopies = 8
 )
+
+var errCallsTooLarge = traceTooLarge(`try callTracer with "onlyTopCall"`)
 
 func traceTooLarge(advice string) error {
 	return jsonrpc.Errorf(jsonrpc.LimitExceeded, "trace too large: at most %d MiB, less if its calls nest deeply; %s", limits.TraceBytes>>20, advice)
@@ -46,9 +49,10 @@ func opcodeTracer(options logger.Config) *tracers.Tracer {
 // Gas does not bound that: each call may have the same megabyte as its input.
 func boundCalls(tracer *tracers.Tracer, config *traceConfig) *tracers.Tracer {
 	var options struct{ OnlyTopCall, WithLog bool }
-	nested := config.Tracer == "callTracer"
+	nested := config.Tracer != "flatCallTracer"
 	if nested {
 		_ = json.Unmarshal(config.TracerConfig, &options) // the tracer has checked them, if there are any
+		options.OnlyTopCall = options.OnlyTopCall && config.Tracer != calltrace.ERC7562
 	}
 	size, copies, level := 0, 0, 0
 	fits := func(bytes int) bool {
@@ -77,6 +81,9 @@ func boundCalls(tracer *tracers.Tracer, config *traceConfig) *tracers.Tracer {
 		}
 		level = max(depth-1, 0)
 	}
+	if config.Tracer == calltrace.ERC7562 {
+		hooks.OnOpcode = calltrace.BoundOpcodes(inner.OnOpcode, fits)
+	}
 	if options.WithLog {
 		hooks.OnLog = func(log *types.Log) {
 			if fits(frameBytes + 2*len(log.Data)) {
@@ -91,7 +98,7 @@ func boundCalls(tracer *tracers.Tracer, config *traceConfig) *tracers.Tracer {
 	}
 	return &tracers.Tracer{Hooks: &hooks, GetResult: func() (json.RawMessage, error) {
 		if !fits(0) {
-			return nil, traceTooLarge(`try callTracer with "onlyTopCall"`)
+			return nil, errCallsTooLarge
 		}
 		return tracer.GetResult()
 	}}

@@ -33,6 +33,8 @@ type transaction struct {
 	S          *hexutil.Big      `json:"s"`
 	YParity    *hexutil.Big      `json:"yParity,omitempty"`
 
+	Authorizations []types.SetCodeAuthorization `json:"authorizationList,omitempty"`
+
 	// The rest is null while the transaction is pending.
 	BlockHash      *common.Hash    `json:"blockHash"`
 	BlockNumber    *hexutil.Uint64 `json:"blockNumber"`
@@ -56,7 +58,7 @@ func describe(signed *types.Transaction, sender common.Address, place *entry.Pla
 		Hash: signed.Hash(), Type: hexutil.Uint64(signed.Type()), From: sender, To: signed.To(),
 		Nonce: hexutil.Uint64(signed.Nonce()), Value: (*hexutil.Big)(signed.Value()), Input: signed.Data(),
 		Gas: hexutil.Uint64(signed.Gas()), GasPrice: (*hexutil.Big)(signed.GasPrice()),
-		V: (*hexutil.Big)(v), R: (*hexutil.Big)(r), S: (*hexutil.Big)(s),
+		V: (*hexutil.Big)(v), R: (*hexutil.Big)(r), S: (*hexutil.Big)(s), Authorizations: signed.SetCodeAuthorizations(),
 	}
 	if signed.Protected() {
 		tx.ChainID = (*hexutil.Big)(signed.ChainId())
@@ -64,7 +66,7 @@ func describe(signed *types.Transaction, sender common.Address, place *entry.Pla
 	if signed.Type() != types.LegacyTxType {
 		tx.AccessList, tx.YParity = new(signed.AccessList()), tx.V
 	}
-	if signed.Type() == types.DynamicFeeTxType { // its gasPrice is not signed, but what it paid
+	if signed.Type() >= types.DynamicFeeTxType { // its gasPrice is not signed, but what it paid
 		tx.FeeCap, tx.TipCap, tx.GasPrice = (*hexutil.Big)(signed.GasFeeCap()), (*hexutil.Big)(signed.GasTipCap()), new(hexutil.Big)
 	}
 	if place != nil {
@@ -133,15 +135,7 @@ func (e eth) GetTransactionByHash(ctx context.Context, hash common.Hash) (*trans
 	return newTransaction(raw, sender, place)
 }
 
-func (e eth) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (*hexutil.Bytes, error) {
-	raw, _, _, err := e.find(ctx, hash)
-	if raw == nil {
-		return nil, err
-	}
-	return new(hexutil.Bytes(raw)), nil
-}
-
-// GetTransactionReceipt gives a *receipt or nothing: the rpc package would call a nil one's MarshalJSON.
+// GetTransactionReceipt gives a *receipt or nothing, since a nil *receipt can't encode itself.
 func (e eth) GetTransactionReceipt(ctx context.Context, hash common.Hash) (any, error) {
 	if text := e.fresh.find(hash, time.Now()); text != nil {
 		return text, nil
@@ -161,6 +155,7 @@ func (b *backend) receipt(ctx context.Context, hash common.Hash) (*receipt, erro
 		if err != nil {
 			return nil, err
 		}
+		tx.Delegations = last.Delegations
 		return &receipt{tx: tx, place: &last.Place, outcome: outcome}, nil
 	}
 	if last != nil {

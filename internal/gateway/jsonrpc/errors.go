@@ -1,7 +1,6 @@
 package jsonrpc
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,9 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/platform/peers"
@@ -37,10 +33,8 @@ type Error struct {
 	Message string `json:"message"`
 	Data    any    `json:"data,omitempty"`
 
-	// These are set if a send that is not saved may be repeated: its transaction, and how long it was willing to wait. See resends.
-	Hash     common.Hash   `json:"-"`
-	Patience time.Duration `json:"-"`
-	Shed     bool          `json:"-"` // the pool does not have it
+	// Backoff is how long a WebSocket holds the error back, if that answers a lone send.
+	Backoff time.Duration `json:"-"`
 }
 
 // Errorf returns an Error without data.
@@ -68,18 +62,29 @@ func passing(err error) error {
 // gaveUp has the words of the errors with which a read ends after it has waited in vain for other nodes.
 var gaveUp = []string{context.DeadlineExceeded.Error(), peers.HistoryAway}
 
-// timeOutIn returns the error to give in place of a reply that has one of those, with no code of its own. Subsquid
-// exits on any error but one that says that the request timed out.
-func timeOutIn(reply []byte) error {
-	if len(reply) > 4<<10 || !bytes.Contains(reply, []byte(`"error"`)) {
-		return nil
+// whyCutShort returns the error to give in place of a read's, if the read was stopped or has waited in vain.
+// Subsquid exits on any error but one that says that the request timed out.
+func whyCutShort(ctx context.Context, err error) error {
+	switch failure := worded(err); {
+	case ctx.Err() == context.DeadlineExceeded:
+		return Errorf(TimedOut, "request timed out")
+	case context.Cause(ctx) == errStopping:
+		return errStopping
+	case failure.Code == Failed && slices.ContainsFunc(gaveUp, func(words string) bool { return strings.Contains(failure.Message, words) }):
+		return Errorf(TimedOut, "request timed out: %s", failure.Message)
 	}
-	failure := gjson.GetBytes(reply, "error")
-	message := failure.Get("message").Str
-	if failure.Get("code").Int() != Failed || !slices.ContainsFunc(gaveUp, func(words string) bool { return strings.Contains(message, words) }) {
-		return nil
+	return nil
+}
+
+// worded returns an error as the client sees it.
+func worded(err error) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
 	}
-	return Errorf(TimedOut, "request timed out: %s", message)
+	if limit, ok := errors.AsType[share.LimitError](err); ok {
+		return &Error{Code: limit.ErrorCode(), Message: err.Error()}
+	}
+	return &Error{Code: Failed, Message: err.Error()}
 }
 
 const nullID = "null"
@@ -91,14 +96,7 @@ func appendReply(b []byte, id, member string) []byte {
 }
 
 func appendFailure(b []byte, id string, err error) []byte {
-	failure, ok := errors.AsType[*Error](err)
-	if !ok {
-		failure = &Error{Code: Failed, Message: err.Error()}
-		if limit, ok := errors.AsType[share.LimitError](err); ok {
-			failure.Code = limit.ErrorCode()
-		}
-	}
-	encoded, err := json.Marshal(failure)
+	encoded, err := json.Marshal(worded(err))
 	if err != nil {
 		return appendFailure(b, id, err)
 	}

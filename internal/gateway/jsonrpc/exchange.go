@@ -3,10 +3,8 @@ package jsonrpc
 import (
 	"bytes"
 	"context"
-	"io"
-	"net/http"
-	"net/url"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,15 +39,15 @@ type exchange struct {
 	from   *client
 	socket *socket // nil over HTTP
 
-	request       []byte   // until it is parsed
-	text          sendText // of a socket's request
-	endTurn       func()   // may be called repeatedly. See awaitTurn
+	request       []byte // until it is parsed
+	endTurn       func() // may be called repeatedly. See awaitTurn
 	held          holding
 	batchReads    *batchReads // nil unless it is a batch
 	madeReplyRoom atomic.Bool // see holdDecoded
 	budget        share.Budget
-	overflowed    atomic.Bool   // its replies have passed ReplyBytes, so no more are built
-	pledges       pledges       // whoever writes the reply settles them
+	overflowed    atomic.Bool // its replies have passed ReplyBytes, so no more are built
+	pledges       pledges     // whoever writes the reply settles them
+	streams       streams
 	answered      chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
 }
 
@@ -354,40 +352,33 @@ func (e *exchange) dispatch(ctx context.Context, c *call, b []byte) (reply []byt
 	return e.read(ctx, c, b)
 }
 
-// read has go-ethereum's server answer a call, as if it were a request of its own.
+// read answers a call of one of the API's Reads.
 func (e *exchange) read(ctx context.Context, c *call, b []byte) ([]byte, error) {
 	if e.overflowed.Load() {
 		return nil, share.LimitError{Bytes: e.limits.ReplyBytes}
 	}
-	room, reply := &share.Reply{Budget: &e.budget}, recorder{bytes.NewBuffer(b)}
-	request := &http.Request{
-		Method:        http.MethodPost,
-		URL:           &url.URL{},
-		Header:        http.Header{"Content-Type": {"application/json"}},
-		Body:          io.NopCloser(strings.NewReader(c.raw)),
-		ContentLength: int64(len(c.raw)),
+	room := &share.Reply{Budget: &e.budget}
+	var stream Stream
+	if e.socket == nil && slices.Contains(e.api.Streamed, c.method) {
+		ctx = context.WithValue(ctx, streamKey{}, &stream)
 	}
-	e.api.Reads.ServeHTTP(reply, request.WithContext(withoutDeadline{share.WithReply(ctx, room)}))
-	if ctx.Err() == context.DeadlineExceeded && gjson.GetBytes(reply.Bytes(), "error").Exists() {
+	reply, err := e.api.Reads.call(share.WithReply(ctx, room), c, appendReply(b, c.id, "result"))
+	if stream != nil && err == nil {
+		err = room.Resize(len(reply))
+	}
+	if mark := e.offerStream(c, stream, err); mark != nil {
 		_ = room.Resize(0) // shrinking never fails
-		return nil, Errorf(TimedOut, "request timed out")
+		return mark, nil
 	}
-	if context.Cause(ctx) == errStopping && gjson.GetBytes(reply.Bytes(), "error").Exists() {
-		_ = room.Resize(0)
-		return nil, errStopping
+	if err != nil {
+		if why := whyCutShort(ctx, err); why != nil {
+			_ = room.Resize(0) // shrinking never fails
+			return nil, why
+		}
+		reply = appendFailure(b, c.id, err) // a revert's may be large
 	}
-	if err := timeOutIn(reply.Bytes()); err != nil {
-		_ = room.Resize(0)
-		return nil, err
-	}
-	return bytes.TrimSpace(reply.Bytes()), e.keep(room, reply.Len())
+	return reply, e.keep(room, len(reply))
 }
-
-// withoutDeadline ends when its context does, but does not say when that will be. For a deadline, go-ethereum sets a timer that refers
-// to its copies of the reply. The runtime drops a stopped timer only much later if many others are pending, so gigabytes would stay uncounted.
-type withoutDeadline struct{ context.Context }
-
-func (withoutDeadline) Deadline() (_ time.Time, ok bool) { return }
 
 // keep makes room for a finished reply until the exchange ends.
 func (e *exchange) keep(room *share.Reply, bytes int) error {
@@ -422,12 +413,6 @@ func (e *exchange) appendSent(ctx context.Context, b []byte, c *call, result Res
 	return b, nil
 }
 
-// A recorder is an http.ResponseWriter that keeps the body.
-type recorder struct{ *bytes.Buffer }
-
-func (recorder) Header() http.Header { return http.Header{} }
-func (recorder) WriteHeader(int)     {}
-
 // parseCall returns an id for the reply even if it fails.
 func parseCall(element gjson.Result) (call, error) {
 	c := call{raw: element.Raw}
@@ -459,6 +444,9 @@ func parseCall(element gjson.Result) (call, error) {
 
 // first returns up to n of an array's elements, and nothing for any other value.
 func first(array gjson.Result, n int) (elements []gjson.Result) {
+	if element, ok := loneString(array); ok {
+		return []gjson.Result{element}
+	}
 	if array.IsArray() {
 		array.ForEach(func(_, element gjson.Result) bool {
 			elements = append(elements, element)
@@ -466,6 +454,17 @@ func first(array gjson.Result, n int) (elements []gjson.Result) {
 		})
 	}
 	return elements
+}
+
+// loneString returns the element of an array that has only a string without escapes, as a send's parameters do.
+// gjson would mispredict a branch at every few hexadecimal digits.
+func loneString(array gjson.Result) (gjson.Result, bool) {
+	rest, begins := strings.CutPrefix(array.Raw, `["`)
+	text, ends := strings.CutSuffix(rest, `"]`)
+	if !begins || !ends || strings.Contains(text, `"`) || strings.Contains(text, `\`) {
+		return gjson.Result{}, false
+	}
+	return gjson.Result{Type: gjson.String, Raw: array.Raw[1 : len(array.Raw)-1], Str: text, Index: array.Index + 1}, true
 }
 
 func tooDeep(request []byte) bool {

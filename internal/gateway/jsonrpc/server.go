@@ -2,9 +2,8 @@
 // within the cluster's limits.
 //
 // It takes each request apart into calls and runs them all at once, those of a
-// batch too. Ordinary methods are go-ethereum's rpc package's to dispatch. Sends
-// skip it, because they are most of the traffic, and so do subscriptions, whose
-// events must be counted against the client's limits.
+// batch too. Ordinary calls go to Methods. Sends are most of the traffic, and wait
+// without a goroutine. A subscription's events count against its client's limits.
 //
 // Each client has only a share of every limit: see package share. A call that a limit turns away has not run.
 package jsonrpc
@@ -16,13 +15,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -32,6 +29,7 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 // stall is how long a client may take to send a request or to accept a write.
@@ -45,9 +43,11 @@ type Result func([]byte) []byte
 
 // An API is what a Server serves.
 type API struct {
-	Reads     *rpc.Server
+	Reads     Methods
 	Sends     map[string]Send
 	Subscribe func(ctx context.Context, params []gjson.Result) (Feed, error)
+	// Streamed names the Reads that may use OrStream. Any other that calls one of them for a part of its result gets no stream.
+	Streamed []string
 	// Patience is how long a client is sure to wait for a reply, or 0 if it waits for ever. It may then give up without
 	// a sign, as behind a proxy or on a WebSocket. So no Pledge holds once the gateway has kept its client waiting for longer.
 	Patience time.Duration
@@ -72,12 +72,13 @@ type Server struct {
 	starting                      chan struct{}
 	batches                       *share.Turns // likewise, for the calls of batches
 	medium, large                 *share.Turns // and for requests, by their size. See awaitTurn
+	compressing                   *share.Turns
 	stall                         time.Duration
 	sends, sockets, subscriptions *share.Pool
 	connections                   *share.Pool
 	reads                         *runningReads
 	waitingSends, waitingPosts    *waitList
-	resends                       *resends
+	backoffs                      *share.Pool
 	pauses                        pauses
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
@@ -105,22 +106,22 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 	if api.Pages == nil {
 		api.Pages = http.NotFoundHandler()
 	}
-	api.Reads.SetHTTPBodyLimit(limits.RequestBytes)
 	s := &Server{
 		api:            api,
 		limits:         limits,
 		log:            log,
 		clients:        newClients(limits, api.Keys),
-		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
-		batches:        share.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
-		medium:         share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
-		large:          share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
+		starting:       make(chan struct{}, 8*workers.Cores()),
+		batches:        share.NewTurns(max(workers.Cores()/2, 2)),
+		medium:         share.NewTurns(max(workers.Cores(), 2)),
+		large:          share.NewTurns(max(workers.Cores(), 2)),
+		compressing:    share.NewTurns(max(workers.Cores()/4, 2)),
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),
 		connections:    share.NewPool(limits.Connections),
 		sends:          share.NewPool(limits.Sends),
 		reads:          newRunningReads(limits.Reads),
-		resends:        newResends(limits.Sends),
+		backoffs:       share.NewPool(2 * limits.Sends),
 		subscriptions:  share.NewPool(limits.Subscriptions),
 		heldBytes:      share.NewPool(limits.HeldBytes),
 		heldReplyBytes: share.NewPool(limits.HeldBytes),
@@ -256,11 +257,11 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 		}
 		setDeadline(w, time.Now().Add(s.stall))
 		if !e.pledges.any() {
-			respond(w, http.StatusOK, reply)
+			e.respond(w, r, reply)
 			return
 		}
 		// Afterwards the client may hang up because it has the reply.
-		e.pledges.settle(respondIf(w, reply, func() bool { return e.pledges.hold() && r.Context().Err() == nil }))
+		e.pledges.settle(respondIf(w, e.declineStreams(reply), func() bool { return e.pledges.hold() && r.Context().Err() == nil }))
 	})
 }
 

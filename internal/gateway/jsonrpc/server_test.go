@@ -30,7 +30,7 @@ func (reads) Pad(n uint16) string  { return strings.Repeat("x", int(n)) }
 func (reads) Fail() error          { return &Error{Code: 3, Message: "no", Data: "0x01"} }
 
 func newServer(t testing.TB, limits cluster.Limits, sends map[string]Send) *Server {
-	api := API{Keys: secretKey, Reads: rpc.NewServer(), Sends: sends, Pages: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "page") })}
+	api := API{Keys: secretKey, Reads: Methods{}, Sends: sends, Pages: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "page") })}
 	if err := api.Reads.RegisterName("test", reads{}); err != nil {
 		t.Fatal(err)
 	}
@@ -175,9 +175,11 @@ func TestABatchsSendsRunTogether(t *testing.T) {
 func TestWaitingSendsAreBoundedAndLeaveReadsAlone(t *testing.T) {
 	started, finish := make(chan bool), make(chan bool)
 	conn := dial(t, newServer(t, cluster.Limits{Sends: 1}, map[string]Send{"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
-		started <- true
-		<-finish
-		done(raw("true"), nil)
+		go func() {
+			started <- true
+			<-finish
+			done(raw("true"), nil)
+		}()
 	}}))
 	conn.WriteMessage(websocket.TextMessage, []byte(request(1, "send", "")))
 	<-started

@@ -92,39 +92,33 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			}
 			return
 		}
-		text := s.resends.textOf(name, request)
-		if text.key != 0 && s.putOffResend(k, name, from, text) {
-			s.heldBytes.Return(name, s.weightOf(request))
-			recycle(request)
-			continue
-		}
 		e := s.newExchange(name, from, k).of(request)
-		e.text, e.pledges.arrived = text, watched.arrival(e.pledges.arrived)
+		e.pledges.arrived = watched.arrival(e.pledges.arrived)
 		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
 			e.endTurn()
 			e.held.release()
 			continue
 		}
 		s.starting <- struct{}{}
-		workers.Go(e.start)
+		if len(request) <= smallRequestBytes { // to wake another thread would take longer
+			e.start()
+		} else {
+			workers.Go(e.start)
+		}
 	}
 }
 
-// start answers a socket's request. A lone send, which is most of the traffic, waits without a goroutine.
+// start takes a socket's request apart, and does not wait for its answer. A lone send, which is most of the traffic, needs no goroutine.
 func (e *exchange) start() {
 	k, parsed := e.socket, e.parse()
 	if c, err := parseCall(parsed.Result); parsed.err == nil && err == nil && e.api.Sends[c.method] != nil {
-		send := e.api.Sends[c.method]
-		if e.text.key != 0 && e.text.id == c.id {
-			send = e.resends.watched(send, e.name, e.text.key)
-		}
+		backoff := new(backoff)
 		weight := 1 + len(c.id)/waitBytes
 		wait := e.waitingSends.join(k.running, e.name, weight, &k.latestWait)
-		e.send(wait.ctx, &c, send, func(reply []byte) {
-			k.push(reply)
+		e.send(wait.ctx, &c, backoff.watch(e.api.Sends[c.method]), func(reply []byte) {
 			e.waitingSends.add(wait, -weight)
 			e.held.release()
-			k.calls.end()
+			backoff.answer(e.Server, k, e.name, reply)
 		})
 		<-e.starting
 		e.endTurn()
@@ -132,6 +126,11 @@ func (e *exchange) start() {
 	}
 	<-e.starting
 	e.endTurn()
+	workers.Go(func() { e.answerOnSocket(parsed) })
+}
+
+func (e *exchange) answerOnSocket(parsed parsedRequest) {
+	k := e.socket
 	defer k.calls.end()
 	defer e.held.release()
 	e.answer(k.running, parsed, func(reply []byte) {

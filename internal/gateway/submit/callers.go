@@ -5,21 +5,20 @@ import (
 	"sync"
 	"time"
 
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/workers"
 )
 
-const (
-	// abandonAtOnce bounds the loop's time for one event of a caller that has left.
-	abandonAtOnce = 256
-	// A client with more answers than fewAnswers in one step has them given on a goroutine of its own.
-	fewAnswers = 16
-)
+// A client with more answers than fewAnswers in one step has them given on a goroutine of its own.
+const fewAnswers = 16
 
-// A call is one request on its way through the loop.
+// A call is one request on its way through the pool.
 type call struct {
 	txpool.Request
-	arrived time.Time
+	home    *shard
+	arrived time.Duration
 	done    func(txpool.Result, error)
 
 	caller *caller // nil if its context never ends
@@ -29,7 +28,7 @@ type call struct {
 	err    error
 }
 
-// A caller is the calls in the pool whose contexts end together, as those of one WebSocket do. Only the loop uses it.
+// A caller is the calls in the pool whose contexts end together, as those of one WebSocket do.
 // They share one wait for that end, since under overload each transaction is sent many times.
 type caller struct {
 	left  <-chan struct{}
@@ -37,80 +36,105 @@ type caller struct {
 	calls []*call
 }
 
-// join has a call abandoned when its context ends.
-func (p *Pipeline) join(ctx context.Context, c *call) {
-	left := ctx.Done()
-	if left == nil {
-		return
-	}
-	from := p.callers[left]
-	if from == nil {
-		from = &caller{left: left}
-		p.callers[left] = from
-		client := c.Client
-		from.stop = context.AfterFunc(ctx, func() { p.abandon(client, from, ctx.Err()) })
-	}
-	c.caller, c.place, from.calls = from, len(from.calls), append(from.calls, c)
+type callers struct {
+	mu     sync.Mutex
+	byLeft map[<-chan struct{}]*caller
 }
 
-func (p *Pipeline) leave(c *call) {
-	from := c.caller
-	if from == nil {
-		return
-	}
-	last := len(from.calls) - 1
-	from.calls[c.place], from.calls[last].place = from.calls[last], c.place
-	from.calls[last], from.calls = nil, from.calls[:last]
-	if last == 0 {
-		from.stop()
-		delete(p.callers, from.left)
-	}
-}
-
-// abandon ends a caller's calls, at its client's turns. It may be called on any goroutine.
-func (p *Pipeline) abandon(client string, from *caller, err error) {
-	p.intake.add(client, func() {
-		for range min(len(from.calls), abandonAtOnce) {
-			p.pool.Abandon(&from.calls[len(from.calls)-1].Request, err)
+// begin takes a call to its home shard, and has it abandoned when its context ends.
+func (p *Pipeline) begin(ctx context.Context, c *call) {
+	all := &p.callers
+	all.mu.Lock() // so that the call reaches the intake before its abandonment can
+	defer all.mu.Unlock()
+	if left := ctx.Done(); left != nil {
+		from := all.byLeft[left]
+		if from == nil {
+			from = &caller{left: left}
+			all.byLeft[left] = from
+			from.stop = context.AfterFunc(ctx, func() { p.abandon(from, ctx.Err()) })
 		}
-		if len(from.calls) > 0 {
-			p.world.Later(func() { p.abandon(client, from, err) })
-		}
+		c.caller, c.place, from.calls = from, len(from.calls), append(from.calls, c)
+	}
+	c.home.intake.add(c.Client, func() {
+		c.home.pool.Receive(&c.Request)
+		share.HandOver(ctx) // the pool counts its transactions itself
 	})
+}
+
+// end forgets calls that have been answered.
+func (all *callers) end(calls []*call) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, c := range calls {
+		from := c.caller
+		if from == nil || from.calls == nil { // or it has left
+			continue
+		}
+		last := len(from.calls) - 1
+		from.calls[c.place], from.calls[last].place = from.calls[last], c.place
+		from.calls[last], from.calls = nil, from.calls[:last]
+		if last == 0 {
+			from.stop()
+			from.calls = nil
+			delete(all.byLeft, from.left)
+		}
+	}
+}
+
+// abandon ends a caller's calls, at its client's turns.
+func (p *Pipeline) abandon(from *caller, err error) {
+	all := &p.callers
+	all.mu.Lock()
+	calls := from.calls
+	if from.calls = nil; calls != nil {
+		delete(all.byLeft, from.left)
+	}
+	all.mu.Unlock()
+	for _, c := range calls {
+		c.home.intake.add(c.Client, func() { c.home.pool.Abandon(&c.Request, err) })
+	}
 }
 
 // answers are those that the pool has made, and that have yet to be given.
 type answers struct {
 	mu       sync.Mutex
-	byClient map[string][]*call // nil unless give is about to be called
+	byClient map[string][]*call // nil if there are none
 }
 
-// answer takes the pool's answer to a call. It is given after the step.
+// answer takes the pool's answer to a call. It is given once a shard has ended its step, or at once if there are no more steps.
 func (p *Pipeline) answer(c *call, result txpool.Result, err error) {
-	p.leave(c)
 	c.result, c.err = result, err
 	a := &p.answers
+	if p.stopped.Err() != nil {
+		defer p.giveAnswers()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.byClient == nil {
 		a.byClient = map[string][]*call{}
-		p.world.Later(func() { workers.Go(p.give) })
 	}
 	a.byClient[c.Client] = append(a.byClient[c.Client], c)
 }
 
-// give has answers encoded. A client may be owed any number of them, and each may be large. So they hold up
-// neither other clients' nor the step's questions to other nodes, and none is kept once it has been given.
-func (p *Pipeline) give() {
+// giveAnswers follows each step of each shard.
+func (p *Pipeline) giveAnswers() {
 	p.answers.mu.Lock()
 	byClient := p.answers.byClient
 	p.answers.byClient = nil
 	p.answers.mu.Unlock()
+	if byClient != nil {
+		workers.Go(func() { p.give(byClient) })
+	}
+}
 
+// give has answers encoded. A client may be owed any number of them, and each may be large. So they hold up
+// neither other clients' nor the step's questions to other nodes, and none is kept once it has been given.
+func (p *Pipeline) give(byClient map[string][]*call) {
 	giveAll := func(calls []*call) {
+		p.callers.end(calls)
 		for i, c := range calls {
 			if calls[i] = nil; c.err == nil {
-				p.stats.answered(time.Since(c.arrived))
+				p.stats.answered(loop.Now() - c.arrived)
 			}
 			c.done(c.result, c.err)
 		}

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"sync/atomic"
@@ -10,12 +11,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 const (
-	keptTimelines = 1 << 15 // at least
+	keptTimelines = 1 << 16
 
 	// Waits are counted in buckets from a quarter of a millisecond to about four
 	// minutes, each 19% wider than the one before.
@@ -31,9 +33,38 @@ type stats struct {
 
 	steps [2][len(stepNames)]prometheus.Observer // of those that it submitted itself, and of the lane's
 	total prometheus.Observer
+}
 
-	// Only the loop uses these. When the newer is full, it replaces the older.
-	timelines, olderTimelines map[common.Hash]txpool.Timeline
+// timelines has those of a shard's latest transactions, in a ring. They are rarely asked for.
+type timelines struct {
+	ring      []timeline
+	lastBytes [keptTimelines]byte // of their hashes, so that a search takes the loop only microseconds
+	added     int
+}
+
+type timeline struct {
+	hash common.Hash
+	txpool.Timeline
+}
+
+func (all *timelines) add(hash common.Hash, t *txpool.Timeline) {
+	if len(all.ring) < keptTimelines {
+		all.ring = append(all.ring, timeline{})
+	}
+	i := all.added % keptTimelines
+	all.ring[i], all.lastBytes[i], all.added = timeline{hash, *t}, hash[common.HashLength-1], all.added+1
+}
+
+func (all *timelines) find(hash common.Hash) (txpool.Timeline, bool) {
+	for i := 0; ; i++ {
+		skipped := bytes.IndexByte(all.lastBytes[i:len(all.ring)], hash[common.HashLength-1])
+		if skipped < 0 {
+			return txpool.Timeline{}, false
+		}
+		if i += skipped; all.ring[i].hash == hash {
+			return all.ring[i].Timeline, true
+		}
+	}
 }
 
 func newStats(p *Pipeline) *stats {
@@ -42,7 +73,6 @@ func newStats(p *Pipeline) *stats {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 	}, []string{"step", "route"})
 	s := &stats{pipeline: p, total: steps.WithLabelValues("total", "any")}
-	s.timelines, s.olderTimelines = map[common.Hash]txpool.Timeline{}, map[common.Hash]txpool.Timeline{}
 	for i, name := range stepNames {
 		s.steps[0][i], s.steps[1][i] = steps.WithLabelValues(name, "direct"), steps.WithLabelValues(name, "lane")
 	}
@@ -62,12 +92,7 @@ func (s *stats) answered(wait time.Duration) {
 	s.waits[min(int(math.Ceil(bucketsToTwice*math.Log2(max(1, wait.Seconds()*1000/shortestWaitMs)))), waitBuckets-1)].Add(1)
 }
 
-func (s *stats) ended(hash common.Hash, t *txpool.Timeline) {
-	if len(s.timelines) >= keptTimelines {
-		clear(s.olderTimelines)
-		s.timelines, s.olderTimelines = s.olderTimelines, s.timelines
-	}
-	s.timelines[hash] = *t
+func (s *stats) ended(t *txpool.Timeline) {
 	observers := &s.steps[0]
 	if t.InLane {
 		observers = &s.steps[1]
@@ -78,9 +103,9 @@ func (s *stats) ended(hash common.Hash, t *txpool.Timeline) {
 }
 
 func (s *stats) timeline(hash common.Hash) (t txpool.Timeline, found bool) {
-	s.pipeline.world.Await(func() {
-		if t, found = s.timelines[hash]; !found {
-			t, found = s.olderTimelines[hash]
+	s.pipeline.askAll(func(shard *shard) {
+		if !found {
+			t, found = shard.timelines.find(hash)
 		}
 	})
 	return t, found
@@ -140,19 +165,25 @@ func (s *stats) export(f promauto.Factory) {
 	counter("evm_runs", "Runs of the EVM for transactions.", nil, func(c *counts) uint64 { return c.Runs + c.Finisher.Runs })
 	counter("round_trips", "Transactions' waits for the network, one after another.", nil, func(c *counts) uint64 { return c.RoundTrips })
 	counter("voids", "Attempts that turned out void.", nil, func(c *counts) uint64 { return c.Voids })
-	counter("repairs", "Ordered entries that were run again because an input was not as predicted.", nil, func(c *counts) uint64 { return c.Finisher.Repairs })
-	counter("settled_inputs", "Ordered entries that took an input from another node's settlement.", nil, func(c *counts) uint64 { return c.Finisher.Looked })
-	counter("host_outcomes", "Ordered entries whose outcome a host was asked for.", nil, func(c *counts) uint64 { return c.Finisher.FromHosts })
+	for _, m := range finish.Metrics {
+		counter(m.Name, m.Help, nil, func(c *counts) uint64 { return m.Of(&c.Finisher) })
+	}
 	counter("time_outs", "Waits for an update, a settlement or the lane that were given up. Without faults there should be none.", nil,
 		func(c *counts) uint64 { return c.TimeOuts + c.Reoffered + c.Finisher.TimeOuts })
 	counter("late", "Predictions that missed their block.", nil, func(c *counts) uint64 { return c.Late })
 	counter("offers", "Transactions sent to the lane.", nil, func(c *counts) uint64 { return c.Offers })
+	counter("own_chain_offers", "Those of the offers that stayed at this gateway, since only their senders' nonces chained them.", nil, func(c *counts) uint64 { return c.Stayed })
 	counter("returned", "Transactions that the lane has sent back.", nil, func(c *counts) uint64 { return c.Returned })
-	counter("brakes", "Times that a group fell behind, so that the rate of its transactions was limited.", nil, func(c *counts) uint64 { return c.Brakes })
+	counter("brakes", "Times that a transaction was held back because a group lagged.", nil, func(c *counts) uint64 { return c.Brakes })
+	counter("joined", "Resends that got their results from the gateway that had the original.", nil, func(c *counts) uint64 { return c.Joined })
 	counter("adopted", "Orphans taken over.", nil, func(c *counts) uint64 { return c.Adopted })
 	counter("bulk_pages", "Pages of a contract's state that were fetched in bulk.", nil, func(c *counts) uint64 { return c.Pages })
-	f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_busy_seconds_total", Help: "Time for which the pool's loop has worked."}, func() float64 {
-		return s.pipeline.world.Busy().Seconds()
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_busy_seconds_total", Help: "Time for which the pool's loops have worked, on average."}, func() float64 {
+		var busy time.Duration
+		for _, shard := range s.pipeline.shards {
+			busy += shard.world.Busy()
+		}
+		return busy.Seconds() / float64(len(s.pipeline.shards))
 	})
 
 	gauge := func(name, help string, labels prometheus.Labels, value func(txpool.Status) int) {

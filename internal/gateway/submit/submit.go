@@ -3,9 +3,8 @@
 package submit
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,51 +21,56 @@ import (
 	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
-	// otherCores are left for the loop, clients' connections, other nodes' replies and the runs after ordering.
-	otherCores = 3
-	// More workers than this would only wait for the loop.
-	mostCores = 12
-
 	orphanAge  = 600 * time.Millisecond
 	adoptEvery = 200 * time.Millisecond
 )
 
 // A Pipeline is one gateway's transactions in progress.
 type Pipeline struct {
-	env    *node.Env
-	world  *world
-	pool   *txpool.Pool // only the world's loop may use it
-	stats  *stats
-	intake intake
-
-	callers map[<-chan struct{}]*caller // only the loop may use it
-	late    func(common.Hash)           // likewise
-	dropped func(common.Hash, bool)     // likewise
+	env     *node.Env
+	stopped context.Context // ends when the loops do
+	cache   *cache.Cache
+	shards  []*shard
+	pools   txpool.Shards // those of the shards
+	stats   *stats
+	callers callers
 	answers answers
+	grown   chan struct{}
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
-	c := cache.New(rand.Uint64(), runner.Codes())
-	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}, dropped: func(common.Hash, bool) {}}
-	p.stats, p.intake.loop = newStats(p), p.world.Loop
+	return newPipeline(ctx, env, runner, meter, shardCount(env))
+}
+
+func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter, shards int) *Pipeline {
+	c := cache.New(env.TagSeed, runner.Codes())
+	p := &Pipeline{env: env, stopped: ctx, cache: c, callers: callers{byLeft: map[<-chan struct{}]*caller{}}, grown: make(chan struct{}, 1)}
+	p.stats = newStats(p)
 	config := txpool.Config{
-		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
-		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
-		Dropped: func(hash common.Hash, isShed bool) { p.dropped(hash, isShed) },
+		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Cache: c,
+		Waiting: env.Cluster.Limits.WithDefaults().Waiting,
 	}
 	if meter != nil {
 		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer
 		config.Charged = meter.Charged
 	}
-	p.pool = txpool.New(config, &p.world.Clock, p.world)
-	p.world.lane = lane.Start(ctx, env, c, p.report)
-	go p.world.Run(ctx, p.pool.Flush)
+	p.makeShards(ctx, shards, config, runner)
+	standby := lane.Start(ctx, env, c, p.report)
+	for _, s := range p.shards {
+		s.world.lane = standby
+		go s.world.Run(ctx, func() time.Duration {
+			defer p.giveAnswers()
+			return s.pool.Flush()
+		})
+	}
 
 	runner.Follow(guide{p})
 	p.stats.export(env.Metrics)
@@ -74,29 +78,31 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 		p.report(report)
 		reply(new(protocol.None), nil)
 	})
+	protocol.TellBacklog.HandleInline(env.Server, func(_ context.Context, news *protocol.BacklogNews, reply func(*protocol.None, error)) {
+		p.postToAll(func(pool *txpool.Pool) { pool.HearBacklog(news) })
+		reply(new(protocol.None), nil)
+	})
 	protocol.Timeline.Handle(env.Server, p.stats.describeSteps)
 	env.OnHealth(p.stats.describe)
 	go p.adoptOrphans(ctx)
 	go remote.FollowUpdates(ctx, env.Network, c, func(updates []byte) {
-		p.world.Post(func() { p.pool.Hear(updates) })
-		p.world.lane.Hear(updates)
+		news := txpool.NewsOf(updates)
+		p.postToAll(func(pool *txpool.Pool) { pool.Hear(news) })
+		standby.Hear(updates)
+		if len(news) > 0 {
+			wait.Signal(p.grown)
+		}
 	})
-	go env.Network.KeepWarm(ctx)
+	env.KeepWarm(ctx)
 	return p
 }
 
-// OnLate has tell called as txpool.Config.Late describes. It must not block.
-func (p *Pipeline) OnLate(tell func(common.Hash)) {
-	p.world.Post(func() { p.late = tell })
-}
+// Grown has a signal, for one listener, once the gateway has heard of a new entry or settlement.
+func (p *Pipeline) Grown() <-chan struct{} { return p.grown }
 
-// OnDropped has tell called as txpool.Config.Dropped describes. It must not block.
-func (p *Pipeline) OnDropped(tell func(hash common.Hash, isShed bool)) {
-	p.world.Post(func() { p.dropped = tell })
-}
-
+// report gives a lane's news to every shard. Each knows its own tickets.
 func (p *Pipeline) report(report *protocol.ReportRequest) {
-	p.world.Post(func() { p.pool.Report(report) })
+	p.postToAll(func(pool *txpool.Pool) { pool.Report(report) })
 }
 
 // adoptOrphans finishes what lanes, other gateways, or this one before a restart, left in the log.
@@ -108,7 +114,7 @@ func (p *Pipeline) adoptOrphans(ctx context.Context) {
 			continue
 		}
 		if len(orphans.Entries) > 0 {
-			p.world.Post(func() { p.pool.AdoptAll(orphans) })
+			p.postToAll(func(pool *txpool.Pool) { pool.AdoptAll(orphans) })
 		}
 		// Under overload all are only slow: don't list them so often.
 		time.Sleep(time.Duration(len(orphans.Entries)) * adoptEvery / 1000)
@@ -118,10 +124,11 @@ func (p *Pipeline) adoptOrphans(ctx context.Context) {
 // A guide lets calls guess from what the pool knows, and share its pages of slots.
 type guide struct{ *Pipeline }
 
-func (g guide) Guess(k entry.Key) (common.Hash, bool) { return g.world.cache.Remembered(k) }
+func (g guide) Guess(k entry.Key) (common.Hash, bool) { return g.cache.Remembered(k) }
 
 func (g guide) Load(client string, address common.Address) {
-	g.world.Post(func() { g.pool.Load(client, address) })
+	s := g.shards[0]
+	s.world.Post(func() { s.pool.Load(client, address) })
 }
 
 // Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,
@@ -140,13 +147,10 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 		return
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
-	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Missed: share.Missed(ctx)}, arrived: time.Now(), done: done}
+	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Missed: share.Missed(ctx)}, arrived: loop.Now(), done: done}
 	c.Done = func(result txpool.Result, err error) { p.answer(c, result, err) }
-	p.intake.add(c.Client, func() {
-		p.join(ctx, c)
-		p.pool.Receive(&c.Request)
-		share.HandOver(ctx) // the pool counts its transactions itself
-	})
+	c.home = p.shards[p.pools.Home(tx.Hash)]
+	p.begin(ctx, c)
 }
 
 // Send is Receive for a caller that waits.
@@ -162,17 +166,31 @@ func (p *Pipeline) Send(ctx context.Context, raw []byte) (result txpool.Result, 
 
 // Pending returns a transaction that is in progress here, or nil.
 func (p *Pipeline) Pending(hash common.Hash) (tx *evm.Tx) {
-	p.world.Await(func() { tx = p.pool.Pending(hash) })
+	p.askAll(func(s *shard) { tx = cmp.Or(tx, s.pool.Pending(hash)) })
 	return tx
+}
+
+// Unfinished lists a client's transactions that are in progress here.
+func (p *Pipeline) Unfinished(client string) (list []txpool.Unfinished) {
+	p.askAll(func(s *shard) { list = s.pool.AppendUnfinished(list, client) })
+	return list
 }
 
 // Status describes the pool.
 func (p *Pipeline) Status() (status txpool.Status, counts txpool.Counts) {
-	p.world.Await(func() { status, counts = p.pool.Status(), p.pool.Counts() })
+	p.askAll(func(s *shard) {
+		status.Add(s.pool.Status())
+		counts.Add(s.pool.Counts())
+	})
 	return status, counts
 }
 
-func (p *Pipeline) heldUp() (held map[string]int) {
-	p.world.Await(func() { held = p.pool.HeldUp() })
+func (p *Pipeline) heldUp() map[string]int {
+	held := map[string]int{}
+	p.askAll(func(s *shard) {
+		for state, n := range s.pool.HeldUp() {
+			held[state] += n
+		}
+	})
 	return held
 }

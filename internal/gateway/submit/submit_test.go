@@ -40,7 +40,7 @@ func start(t *testing.T, contracts map[common.Address]cluster.Account) (context.
 	c.Start("host-0-0", host.Run)
 	started := make(chan *submit.Pipeline, 1)
 	c.Start("gateway-0", func(ctx context.Context, env *node.Env) error {
-		started <- submit.New(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID), nil)
+		started <- submit.NewWithShards(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID), nil, 3)
 		<-ctx.Done()
 		return nil
 	})
@@ -71,6 +71,10 @@ func answerOnlyPings(ctx context.Context, env *node.Env) error {
 			<-ctx.Done()
 		}
 		return &protocol.WitnessReply{}, ctx.Err()
+	})
+	// An error in place of this reply would tell the gateway that the group is down.
+	protocol.Progress.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.ProgressReply, error) {
+		return &protocol.ProgressReply{}, nil
 	})
 	protocol.Await.Handle(env.Server, func(context.Context, *protocol.AwaitRequest) (*entry.Outcome, error) {
 		<-ctx.Done()

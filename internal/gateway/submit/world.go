@@ -1,7 +1,6 @@
 package submit
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/lane"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
@@ -23,12 +23,6 @@ import (
 
 // retryPause follows an upload of code that has failed. The sequencer will find it missing again.
 const retryPause = 100 * time.Millisecond
-
-// A group has progressWithin to say how far it has got. A host that is slower than progressPatience is waited for only if no other answers.
-const (
-	progressWithin   = 3 * time.Second
-	progressPatience = 50 * time.Millisecond
-)
 
 // world is the txpool.World of a gateway. Only its loop calls its methods.
 type world struct {
@@ -74,6 +68,16 @@ func (w *world) Offer(lane string, request *protocol.OfferRequest, done func(err
 			answer(nil, rpc.Errorf(rpc.Unreachable, "%s is not on the list of nodes", lane))
 		default:
 			protocol.Offer.Go(m.Peer, request, answer)
+		}
+	})
+}
+
+func (w *world) TellBacklog(gateway string, news *protocol.BacklogNews) {
+	w.Later(func() {
+		for _, m := range w.env.Network.Others(w.env.Network.WithRole(cluster.Gateway)) {
+			if gateway == "" || gateway == m.Name {
+				protocol.TellBacklog.Go(m.Peer, news, func(*protocol.None, error) {})
+			}
 		}
 	})
 }
@@ -124,45 +128,10 @@ func lastPlace(attempts []*entry.Entry, err error) (*entry.Place, error) {
 	return &attempts[len(attempts)-1].Place, nil
 }
 
-// Progress goes by a group's best host, so that one slow replica slows nobody. Most often only the first is asked.
-func (w *world) Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error)) {
-	remote.Background(w.World, func() (best *protocol.ProgressReply, _ error) {
-		ctx, cancel := context.WithTimeout(w.ctx, progressWithin)
-		defer cancel()
-		hosts := w.env.Network.Hosts(group)
-		replies := make(chan *protocol.ProgressReply, len(hosts))
-		for asked, open := 0, 0; asked < len(hosts) || open > 0; {
-			if asked < len(hosts) {
-				host := hosts[asked]
-				asked, open = asked+1, open+1
-				go func() {
-					reply, err := protocol.Progress.Call(ctx, host.Peer, new(protocol.None))
-					if err != nil {
-						reply = nil
-					}
-					replies <- reply
-				}()
-			}
-			select {
-			case reply := <-replies:
-				if open--; reply == nil {
-					continue
-				}
-				best = cmp.Or(best, reply)
-				if best.Light, best.Heavy = max(best.Light, reply.Light), max(best.Heavy, reply.Heavy); min(best.Light, best.Heavy) >= enough {
-					return best, nil
-				}
-			case <-time.After(progressPatience):
-				if asked == len(hosts) && best != nil {
-					return best, nil
-				}
-			}
-		}
-		if best == nil {
-			return nil, rpc.Errorf(rpc.Unreachable, "no host of group %d answers", group)
-		}
-		return best, nil
-	}, done)
+func (w *world) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
+	w.Later(func() {
+		peers.Go(w.ctx, w.env.Network.Hosts(group), protocol.Progress, new(protocol.None), peers.Patience, remote.Reply(w.World, done))
+	})
 }
 
 func (w *world) Balance(address common.Address, done func(entry.Witness, error)) {

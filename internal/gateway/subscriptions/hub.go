@@ -58,6 +58,8 @@ type Source interface {
 // A Config describes a hub.
 type Config struct {
 	Source Source
+	// Grown signals that the log may have a new entry. It only hastens the next round, and may be nil.
+	Grown <-chan struct{}
 	// These are called once for each event or header, however many subscriptions get it.
 	EncodeEvent  func(*protocol.Event) []byte
 	EncodeHeader func(*chain.Span) []byte
@@ -108,6 +110,7 @@ func NewHub(config Config) *Hub {
 		}),
 	}
 	if config.FewSubscriptions > 0 {
+		config.Grown = nil // a signal has one listener
 		h.crowd = &Hub{config: config, memory: h.memory, active: h.active, followed: h.followed}
 	}
 	return h
@@ -141,7 +144,11 @@ func (h *Hub) unseat(client string) {
 // awaitRound waits for the next multiple of the interval on the wall clock. All gateways
 // thus ask a host at about the same moment, and it wakes once for them all.
 func awaitRound(ctx context.Context, interval time.Duration) bool {
-	return wait.For(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+	return wait.For(ctx, untilRound(interval))
+}
+
+func untilRound(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // watchdog calls stuck whenever moved has not been called for Config.Silence, until the context ends.

@@ -21,7 +21,10 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-const groups = 4
+const (
+	groups        = 4
+	pagePositions = 5 // of a group's events
+)
 
 // A fakeLog is a Source with a transaction in each block, which is sealed at once. The tests run it on a simulated clock.
 type fakeLog struct {
@@ -124,7 +127,6 @@ func (l *fakeLog) LastEntries(_ context.Context, after, last entry.Position) (en
 }
 
 func (l *fakeLog) GroupEvents(_ context.Context, g entry.Group, first, last entry.Position) (*protocol.LogsReply, error) {
-	const pagePositions = 5
 	page := &protocol.LogsReply{Events: l.eventsOf(g, first, min(last, first+pagePositions-1))}
 	if first+pagePositions <= last {
 		page.Next = first + pagePositions

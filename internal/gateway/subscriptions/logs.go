@@ -14,11 +14,6 @@ import (
 )
 
 const (
-	// After a round that had more than manyGroups to ask, the next comes after twice the usual interval.
-	manyGroups = 100
-	// runTime is how long a round leaves its entries to be settled and run, before it asks for their events.
-	// A host that is asked sooner hurries its relay and other groups, which costs several times as much.
-	runTime = 30 * time.Millisecond
 	// releaseInterval lets the answers of several groups reach a reader together.
 	releaseInterval = 10 * time.Millisecond
 
@@ -62,6 +57,7 @@ type logFollower struct {
 
 	holding    map[*logSubscription]struct{} // those with held matches
 	progressed chan struct{}                 // asks for a release
+	fetchedAll chan struct{}                 // no other answer is to be waited for
 	matches    []*logSubscription            // reused for each event
 }
 
@@ -139,7 +135,7 @@ func (h *Hub) startLogFollower(head chain.Head) *logFollower {
 	f := &logFollower{
 		hub: h, stop: stop, index: newIndex(), planned: head.Position, plannedBlock: head.Number(), placements: head.Placements,
 		subscribers: map[*logSubscription]struct{}{}, holding: map[*logSubscription]struct{}{},
-		watchers: map[entry.Group]int{}, fetches: map[entry.Group]*fetch{}, progressed: make(chan struct{}, 1),
+		watchers: map[entry.Group]int{}, fetches: map[entry.Group]*fetch{}, progressed: make(chan struct{}, 1), fetchedAll: make(chan struct{}, 1),
 	}
 	go f.runRounds(ctx, head)
 	go f.runReleases(ctx)
@@ -212,7 +208,7 @@ func (f *logFollower) watched(g entry.Group) bool { return f.watchingAll > 0 || 
 func (f *logFollower) runRounds(ctx context.Context, last chain.Head) {
 	source := f.hub.config.Source
 	moved := f.hub.watchdog(ctx, func() { f.endAll(ErrNoLog) })
-	for interval := roundInterval; awaitRound(ctx, interval); {
+	for pace := newPace(f.hub.config.Grown); pace.awaitRound(ctx); {
 		// After a failure, the next round covers this one's positions too.
 		head, err := source.Head(ctx)
 		if err != nil {
@@ -228,7 +224,7 @@ func (f *logFollower) runRounds(ctx context.Context, last chain.Head) {
 		}
 		var lastEntries []protocol.LastEntry
 		if head.Position > last.Position {
-			if lastEntries, err = source.LastEntries(ctx, last.Position, head.Position); err != nil || !wait.For(ctx, runTime) {
+			if lastEntries, err = source.LastEntries(ctx, last.Position, head.Position); err != nil || !pace.awaitRuns(ctx, int(head.Position-last.Position)) {
 				continue
 			}
 		}
@@ -237,9 +233,7 @@ func (f *logFollower) runRounds(ctx context.Context, last chain.Head) {
 		if !ok {
 			continue
 		}
-		if last, interval = head, roundInterval; asked > manyGroups {
-			interval = 2 * roundInterval
-		}
+		last, pace.asked = head, asked
 	}
 }
 
@@ -275,12 +269,7 @@ func (f *logFollower) plan(ctx context.Context, head chain.Head, lastEntries []p
 	return asked, true
 }
 
-func (f *logFollower) askForRelease() {
-	select {
-	case f.progressed <- struct{}{}:
-	default:
-	}
-}
+func (f *logFollower) askForRelease() { wait.Signal(f.progressed) }
 
 // runFetch fetches a group's events until it has caught up.
 func (f *logFollower) runFetch(ctx context.Context, g entry.Group) {
@@ -327,7 +316,9 @@ func (f *logFollower) nextRange(g entry.Group) (first, last entry.Position, behi
 	f.askForRelease()
 	running := f.fetches[g]
 	if running.through >= running.target || !f.watched(g) {
-		delete(f.fetches, g)
+		if delete(f.fetches, g); len(f.fetches) == 0 {
+			wait.Signal(f.fetchedAll)
+		}
 		return 0, 0, false
 	}
 	return running.through + 1, running.target, true
@@ -388,7 +379,10 @@ func (f *logFollower) runReleases(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		wait.For(ctx, releaseInterval)
+		select {
+		case <-f.fetchedAll:
+		case <-time.After(releaseInterval):
+		}
 		f.release()
 	}
 }

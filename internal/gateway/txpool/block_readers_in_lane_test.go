@@ -2,7 +2,6 @@ package txpool_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,32 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
-	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 )
-
-// timedCores are a lane's serial.Cores. Its loop waits for the one that has most to do.
-type timedCores struct {
-	lane   *lane
-	worked []time.Duration
-}
-
-func (c *timedCores) Count() int { return len(c.worked) }
-
-func (c *timedCores) Each(n int, do func(core, i int)) {
-	clear(c.worked)
-	for i := range n {
-		do(slices.Index(c.worked, slices.Min(c.worked)), i)
-	}
-	c.lane.freeAt += slices.Max(c.worked)
-}
-
-func (c *timedCores) Lap(core int, gas uint64) time.Duration {
-	took := time.Duration(gas) * c.lane.n.perGas
-	c.worked[core] += took
-	return took
-}
 
 // This is what seed 144 of the simulation shows a little of.
 //
@@ -56,8 +32,7 @@ func TestCallsThatReadTheBlockDoNotStopTheLane(t *testing.T) {
 			}
 			n := start(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{nft: {Code: mint().Bytes()}, tally: {Code: code.Bytes()}}})
 			l := n.lane
-			config := serial.Config{ChainID: cluster.DevChainID, Cache: l.cache, Interprets: true, Cores: &timedCores{l, make([]time.Duration, 6)}}
-			l.Lane = serial.New(config, &l.clock, l)
+			l.restartWith(6)
 			n.perGas = 0
 			n.gateways[0].take(n.newAccount().call(0, tally, word(0).Bytes())).runs(time.Second)
 			n.pass(time.Second)

@@ -71,9 +71,10 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 
 func (p *Pool) checkTotals() error {
 	type totals struct {
-		inState                                       [ended]int
-		footprint, clientsFootprint                   footprint
-		backlog, offers, credits, ownWrites, ofSender int
+		inState                                        [ended]int
+		footprint, clientsFootprint                    footprint
+		backlog, offers, inFlight, ownWrites, ofSender int
+		stored                                         int
 	}
 	var counted totals
 	for _, j := range p.jobs {
@@ -87,7 +88,7 @@ func (p *Pool) checkTotals() error {
 			counted.offers++
 		}
 		if j.credit != nil {
-			counted.credits++
+			counted.inFlight += j.credits
 		}
 		if j.prepared != nil {
 			counted.ownWrites += len(j.prepared.written)
@@ -98,7 +99,7 @@ func (p *Pool) checkTotals() error {
 	}
 
 	r := &p.room
-	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lane.offers)}
+	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lane.offers), stored: r.stored.total}
 	kept.footprint = footprint{r.all.total, r.staying.total, r.spare.total, r.active.total, r.stranded}
 	for _, c := range r.clients {
 		kept.clientsFootprint.add(c.footprint)
@@ -106,10 +107,14 @@ func (p *Pool) checkTotals() error {
 			return fmt.Errorf("client %q gets no core, and has nothing under way that would change that", c.name)
 		}
 	}
-	for _, f := range p.flows {
-		kept.credits += f.used
-		if f.used == 0 {
-			return fmt.Errorf("%d jobs wait for the credit of a flow, and none holds any", f.waiting.Len())
+	for _, w := range p.windows {
+		if kept.inFlight += w.used; w.used == 0 {
+			return fmt.Errorf("%d jobs wait at a window that has no work in flight", w.waiting.Len())
+		}
+	}
+	for _, g := range p.lags.busy {
+		for _, e := range slices.Concat(g.light.entries.All(), g.heavy.entries.All()) {
+			counted.inFlight += e.work
 		}
 	}
 	for _, w := range p.writes.byTag {
@@ -117,6 +122,16 @@ func (p *Pool) checkTotals() error {
 	}
 	for _, s := range p.senders.byTag {
 		kept.ofSender += s.jobs.Len()
+	}
+	for _, s := range p.inboxes.byTag {
+		counted.stored += storedBytes + len(s.raw) + requestBytes*min(len(s.requests), 1)
+	}
+	for _, g := range p.originals.peers {
+		for _, waiting := range g.resends.All() {
+			if waiting.request != nil {
+				counted.stored += requestBytes + waiting.request.Tx.Bytes()
+			}
+		}
 	}
 	if kept != counted {
 		return fmt.Errorf("the pool's totals are %+v, but its jobs come to %+v", kept, counted)

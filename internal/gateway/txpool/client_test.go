@@ -70,6 +70,8 @@ func (a account) into(g entry.Group, nonce uint64) *evm.Tx {
 // A submission is a client's wait for its answer.
 type submission struct {
 	n            *network
+	gateway      *gateway
+	tx           *evm.Tx
 	request      txpool.Request
 	answered     bool
 	sentAt, took time.Duration
@@ -85,7 +87,7 @@ func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
 
 func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) *submission {
 	n := g.n
-	s := &submission{n: n, sentAt: n.now}
+	s := &submission{n: n, gateway: g, tx: tx, sentAt: n.now}
 	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Done: func(result txpool.Result, err error) {
 		if s.answered {
 			n.Errorf("a second answer: %v", err)

@@ -69,3 +69,22 @@ func TestACopyThatComesToWaitForSomethingElseIsShed(t *testing.T) {
 	}
 	copied.isRefused(2*time.Second+promptly, "the gateway is overloaded")
 }
+
+// The news that the nonce is taken overtakes the lane's word that it has the original. So no more news will end the copy's rest.
+func TestACopyThatIsReturnedAfterItsOriginalHasRunRestsBriefly(t *testing.T) {
+	n, full, other := startSlowLane(t)
+	tx := n.newAccount().call(0, hot, nil)
+	original := other.take(tx)
+	n.pass(promptly)
+	copied := full.take(tx)
+	n.until("the lane has returned it", promptly, func() bool { return full.Counts().Returned > 0 })
+	offers := full.Counts().Offers
+	full.holdAnswers[reports] = true
+	n.until("it is offered again", time.Second, func() bool { return full.Counts().Offers > offers })
+	n.pass(promptly)
+	n.lane.holdsAttempts = false
+	original.runs(time.Second)
+	n.pass(promptly)
+	full.holdAnswers[reports] = false
+	copied.runs(400 * ms)
+}

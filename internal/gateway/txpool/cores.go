@@ -3,14 +3,12 @@ package txpool
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/attempt/cache"
-	"weft.dev/weft/internal/attempt/predict"
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/fair"
 )
@@ -24,11 +22,15 @@ const (
 )
 
 // cores holds the jobs that wait for one, in the two classes of package fair. Even the signature check waits there.
-// A flow is a client's calls to one contract.
+//
+// A client's jobs go in the order of their arrival, whatever they call, since that is as a rule the order of each sender's nonces.
+// If contracts took turns, every sender would soon wait for a call of the busiest, and the cores would check only nonces that can't run.
 type cores struct {
 	fast, slow     fair.Queue[*job]
 	busy, busySlow int
 	idleFor        time.Duration // a core's usual wait between two batches
+	tasks          spares[Task]
+	drafts         spares[draft]
 
 	// A job whose keys follow the block needs several runs before one block. If each waited in a long queue, all jobs would be late, and
 	// the queue would stay long. So a few that have missed their blocks keep their turn until the next: their runs go before all others.
@@ -58,7 +60,34 @@ func flowOf(address *common.Address) uint64 {
 	return binary.LittleEndian.Uint64(address[12:]) | 1
 }
 
+// A streak is a client's run of calls to one contract. Such a flood must not hold up the client's other calls. So for each
+// overtakeShare of the streak, one call of another contract gets a flow of its own. That bounds the work that is done out of order.
+type streak struct {
+	contract uint64
+	length   int
+}
+
+const overtakeShare, longestStreak = 16, 1024
+
+// flowFor takes a new call, and returns its flow for the cores.
+func (s *streak) flowFor(to *common.Address) uint64 {
+	switch contract := flowOf(to); {
+	case contract == s.contract:
+		s.length = min(s.length+1, longestStreak)
+	case s.length >= overtakeShare:
+		s.length -= overtakeShare
+		return contract
+	default:
+		*s = streak{contract, 1}
+	}
+	return 0
+}
+
 func (j *job) isSlow() bool { return j.nature.heavy || j.client.cost > fair.SlowRun }
+
+// Copies of what is in the log need only their signatures checked to be answered, so they pass their client's
+// backlog. But they are only another flow. If they went first, those that clients keep repeating could take all the cores.
+const copyFlow = math.MaxUint64 - 1
 
 func (p *Pool) awaitCore(j *job) {
 	q := &p.cores.fast
@@ -71,7 +100,11 @@ func (p *Pool) awaitCore(j *job) {
 	if j.state != queued {
 		j.search.queuedAt = p.clock.Now()
 	}
-	p.enqueue(j, queued, q, cmp.Or(j.nature.lateFlow, flowOf(j.tx.To)))
+	flow := cmp.Or(j.nature.lateFlow, j.nature.coreFlow)
+	if j.nature.isCopy {
+		flow = copyFlow
+	}
+	p.enqueue(j, queued, q, flow)
 }
 
 // startTasks gives work to the free cores. The slow class gets half of them at most, and an only core last.
@@ -104,7 +137,7 @@ func (p *Pool) batchFor() time.Duration {
 
 func (p *Pool) startFast() {
 	c, batchFor, began := &p.cores, p.batchFor(), p.clock.Now()
-	var tasks []*Task
+	tasks := make([]*Task, 0, 8)
 	for cost := time.Duration(0); cost < batchFor && c.fast.Ready(); {
 		j := dequeue(&c.fast)
 		if j.sender != nil && j.isSlow() { // as has turned out while it waited
@@ -118,7 +151,7 @@ func (p *Pool) startFast() {
 		}
 		tasks, cost = append(tasks, t), cost+max(j.nature.cost, j.client.cost)
 	}
-	if tasks == nil {
+	if len(tasks) == 0 {
 		return
 	}
 	c.busy++
@@ -128,6 +161,8 @@ func (p *Pool) startFast() {
 		c.idleFor += (p.clock.Now() - began - last.waited - last.Took - c.idleFor) / 16
 		for _, t := range tasks {
 			p.taskDone(t, &c.fast)
+			*t = Task{}
+			c.tasks.put(t)
 		}
 	})
 }
@@ -141,7 +176,7 @@ func (p *Pool) startSlow(j *job) {
 		c.busy, c.busySlow = c.busy-1, c.busySlow-1
 		var rest time.Duration
 		if took := t.run.Cost(t.Took); took >= fair.SlowRun {
-			rest = took * time.Duration(max(p.participants(t.run)/2, 1))
+			rest = took * time.Duration(max(len(p.participants(t.run))/2, 1))
 		}
 		p.taskDone(t, &c.slow)
 		p.clock.After(rest, func() {
@@ -150,152 +185,4 @@ func (p *Pool) startSlow(j *job) {
 			p.forgetClient(client)
 		})
 	})
-}
-
-// participants counts the groups that will repeat a run.
-func (p *Pool) participants(r *predict.Run) int {
-	groups := map[entry.Group]bool{}
-	for i := range r.Result.Accesses {
-		if access := &r.Result.Accesses[i]; predict.Writes(access) {
-			groups[p.world.GroupOf(access.Key.Address)] = true
-		}
-	}
-	for i := range r.Extra {
-		groups[p.world.GroupOf(r.Extra[i].Address)] = true
-	}
-	return len(groups)
-}
-
-// A Task is a job's signature check, its run, or both.
-type Task struct {
-	// Took is for the driver to set, before it does the next task.
-	Took time.Duration
-
-	job         *job // not for the worker to use
-	tx          *evm.Tx
-	checks      bool
-	runs, heavy bool
-	env         evm.Env
-	rounds      int
-	before      *Task         // in its batch
-	within      time.Duration // it is given back if those before it take so long
-
-	waited  time.Duration // for those before it
-	invalid error
-	run     *predict.Run
-	reads   []read
-}
-
-// A read is how a run came by the value of one of its accesses.
-type read struct {
-	tag     uint64
-	guessed bool
-	site    cache.Site // of the guess, until it has been trained
-}
-
-func (p *Pool) newTask(j *job) *Task {
-	j.search.queuedFor += p.clock.Now() - j.search.queuedAt
-	p.setState(j, running)
-	if s := &j.search; s.aim == 0 && s.misses >= missesToUrge {
-		p.urge(j)
-	}
-	t := &Task{job: j, tx: j.tx, checks: j.sender == nil, heavy: j.nature.heavy, rounds: j.search.rounds}
-	t.runs = !t.checks || !j.isSlow()
-	t.env = p.log.EnvAt(p.aim(j))
-	return t
-}
-
-func (p *Pool) taskDone(t *Task, q *fair.Queue[*job]) {
-	j := t.job // nothing else moves a job that is running
-	if t.isGivenBack() {
-		q.Charge(j.client.id, -int64(j.nature.cost))
-		p.advance(j)
-		return
-	}
-	gas, _ := t.Gas()
-	took := fair.Cost(t.Took, gas)
-	q.Charge(j.client.id, int64(took-j.nature.cost))
-	if t.runs {
-		j.client.cost += (took - j.client.cost) / 8
-	}
-	if t.invalid != nil {
-		p.end(j, Invalid{t.invalid})
-		return
-	}
-	if t.checks {
-		j.tx = t.tx
-		if p.hasTooManyRivals(j.tx) {
-			p.end(j, errRivals)
-			return
-		}
-		p.joinSender(j)
-	}
-	if t.run != nil {
-		p.ran(j, &draft{run: t.run, reads: t.reads}, took)
-	}
-	p.advance(j)
-}
-
-func (t *Task) isGivenBack() bool { return t.before != nil && t.waited >= t.within }
-
-// Gas returns what the task's run used, and whether it checked a signature, for a simulation to charge.
-func (t *Task) Gas() (gas uint64, checked bool) {
-	if t.run != nil {
-		gas = t.run.Gas
-	}
-	return gas, t.checks && !t.isGivenBack()
-}
-
-// Run returns the task's run, or nil, for a simulation to spoil. That can cost time, but never a right answer.
-func (t *Task) Run() *predict.Run { return t.run }
-
-// A Worker does one task at a time.
-type Worker struct {
-	*predict.Runner
-	chainID uint64
-	cache   *cache.Cache
-	reads   []read
-}
-
-// NewWorker returns a worker for a pool with this cache.
-func NewWorker(chainID uint64, c *cache.Cache) *Worker {
-	return &Worker{Runner: predict.NewRunner(chainID, c), chainID: chainID, cache: c}
-}
-
-// Do does a task. It may be called on any goroutine, while the pool steps.
-func (w *Worker) Do(t *Task) {
-	if t.before != nil {
-		t.waited = t.before.waited + t.before.Took
-	}
-	if t.isGivenBack() {
-		return
-	}
-	if t.checks {
-		t.tx, t.invalid = evm.Check(t.tx.Raw, w.chainID)
-		t.runs = t.runs && t.invalid == nil && w.mayGoSoon(t.tx)
-	}
-	if t.runs {
-		w.reads = w.reads[:0]
-		t.run = w.Runner.Run(t.tx, t.env, w, t.rounds, t.heavy)
-		t.reads = append([]read(nil), w.reads[:min(len(w.reads), len(t.run.Result.Accesses))]...)
-	}
-}
-
-// mayGoSoon reports false if a transaction's run would probably be thrown away, since its nonce is used or has to wait.
-func (w *Worker) mayGoSoon(tx *evm.Tx) bool {
-	next := w.cache.NextNonce(tx.From)
-	return next == 0 || next == tx.Nonce || next+1 == tx.Nonce
-}
-
-// Read makes a worker a predict.Source.
-func (w *Worker) Read(k *entry.Key, guesser *predict.Runner) common.Hash {
-	r := read{tag: w.cache.Tag(k)}
-	known := w.cache.Look(k, r.tag)
-	value := known.Value
-	if !known.Witnessed {
-		r.guessed = true
-		value, r.site = guesser.Guess(k, &known)
-	}
-	w.reads = append(w.reads, r)
-	return value
 }

@@ -17,8 +17,13 @@ var dearMint = addressIn(0, "dear")
 
 // Each call of dearMint takes about 24 ms, and follows the one before.
 func startDear(t *testing.T, gateways int) *network {
+	return startDearWith(t, setup{gateways: gateways})
+}
+
+func startDearWith(t *testing.T, s setup) *network {
 	code := mint().Push(750_000).Op(vm.MLOAD, vm.POP).Bytes()
-	n := start(t, setup{gateways: gateways, contracts: map[common.Address]cluster.Account{dearMint: {Code: code}}})
+	s.contracts = map[common.Address]cluster.Account{dearMint: {Code: code}}
+	n := start(t, s)
 	n.perGas = 20 * time.Nanosecond
 	n.heat(entry.Key{Address: dearMint})
 	return n
@@ -29,7 +34,7 @@ func (n *network) endIn45Seconds(all []*submission, least int) {
 	n.Helper()
 	n.pass(45 * time.Second)
 	if left := unanswered(all); left > 0 {
-		n.Fatalf("%d of %d are unfinished", left, len(all))
+		n.Fatalf("%d of %d are unfinished: %v", left, len(all), n.gateways[0].Status().InState)
 	}
 	ran, last := 0, time.Duration(0)
 	for _, s := range all {
@@ -61,6 +66,53 @@ func TestDearBacklogsOfManyClientsAndGatewaysEndIn45Seconds(t *testing.T) {
 	n.endIn45Seconds(all, 200)
 }
 
+// burstOverShards gives each of eight shards so few very dear calls that it would keep them all, if it were alone.
+func burstOverShards(t *testing.T) (*network, []*submission) {
+	n := startDearWith(t, setup{gateways: 8, areShards: true})
+	n.perGas *= 16
+	var all []*submission
+	for range 50 * len(n.shards) {
+		tx := n.newAccount().call(0, dearMint, nil)
+		all = append(all, n.gateways[n.shards.Home(tx.Hash)].take(tx))
+	}
+	return n, all
+}
+
+func TestShardsKeepNoMoreOfADearBacklogThanOnePool(t *testing.T) {
+	n, _ := burstOverShards(t)
+	n.pass(17 * time.Second)
+	kept := 0
+	for _, g := range n.gateways {
+		kept += g.Status().Jobs - g.Status().InState["lane"]
+	}
+	atMost(n, "calls that wait at the gateway", kept, 64)
+}
+
+func TestAFewCallsOfASecondEachEndIn45Seconds(t *testing.T) {
+	known.Bug(t, 288)
+	n := startDear(t, 1)
+	n.perGas *= 40
+	n.endIn45Seconds(n.burst("client", 60, dearMint, nil), 1)
+}
+
+// The lane would take them faster than it runs them, and what it has can't be refused.
+func TestADearBacklogThatIsSpreadOverShardsEndsIn45Seconds(t *testing.T) {
+	n, all := burstOverShards(t)
+	n.endIn45Seconds(all, 50)
+}
+
+// Sixty-four of these at each gateway would take over a minute.
+func TestAFloodOfVeryDearCallsLeavesLittleBehind(t *testing.T) {
+	n := startDear(t, 3)
+	n.perGas *= 16
+	var all []*submission
+	for i := range 2000 {
+		all = append(all, n.gateways[i%3].take(n.newAccount().call(0, dearMint, nil)))
+		n.pass(10 * ms)
+	}
+	n.endIn45Seconds(all, 40)
+}
+
 func TestADearBacklogIsBoundedWhileAGroupThatItDoesNotNeedIsDown(t *testing.T) {
 	n := startDear(t, 1)
 	n.down[1] = true
@@ -74,9 +126,8 @@ func TestADearBacklogIsBoundedWhileAGroupThatItDoesNotNeedIsDown(t *testing.T) {
 // If a nonce were refused before a later one, that would be left with a gap.
 func TestADearChainLosesItsFurthestNonces(t *testing.T) { dearChainEnds(t, 1000) }
 
-// Some nonces beyond protocol.MaxPending reach the lane ahead of their turn. They can't be refused then, and so neither can those before them.
+// Some nonces beyond protocol.MaxPending reach the lane ahead of their turn. They are refused once it has returned them.
 func TestAVeryLongDearChainEndsIn45Seconds(t *testing.T) {
-	known.Bug(t, 288)
 	dearChainEnds(t, 1500)
 }
 

@@ -28,12 +28,12 @@ func (p *Pool) submit(j *job) {
 	a.Time, a.Ancestry = run.Block()
 	a.Independent = !j.nature.heavy // which has nowhere else to go
 	n := len(d.reads) + len(run.Extra)
-	a.Claims, a.Inputs, d.written = make(entry.Claims, 0, n), make([]common.Hash, n), nil
-	for at, i := range run.Order(make([]int32, 0, len(d.reads))) {
-		a.Claims, a.Inputs[at] = append(a.Claims, p.claim(run, int(i))), run.Result.Accesses[i].Before
+	a.Claims, a.Inputs = make(entry.Claims, 0, n), make([]common.Hash, n)
+	for at, i := range run.Order(make([]int32, 0, mostSpareKeys)) {
+		a.Claims, a.Inputs[at] = append(a.Claims, d.claim(int(i))), run.Result.Accesses[i].Before
 		if a.Claims[at].Write {
 			d.written = append(d.written, d.reads[i].tag)
-			p.writes.of(d.reads[i].tag).own++
+			p.writeOf(d.reads[i].tag).own++
 		}
 	}
 	a.Claims = append(a.Claims, run.Extra...)
@@ -44,9 +44,13 @@ func (p *Pool) submit(j *job) {
 
 // follow waits for the outcome of an attempt that this job did not get placed.
 func (p *Pool) follow(j *job, place *entry.Place) {
-	j.prepared = nil
-	p.order(j)
-	p.finisher.Follow(j.tx, place, j)
+	p.dropDraft(j)
+	isDuplicate := j.exposure == unsent && j.client.name != adopter // which as a rule is settled, and costs a host only a read
+	if p.order(j); isDuplicate {
+		p.finisher.Follow(j.tx, place, j)
+	} else {
+		p.rescues.usual.add(rescue{j, place})
+	}
 }
 
 func (p *Pool) order(j *job) {
@@ -101,16 +105,16 @@ func (p *Pool) handle(e *finish.Event) {
 		p.order(j)
 		return
 	}
-	if e.Outcome != nil {
+	if j.endRescue(); e.Outcome != nil {
 		p.learn(e.Attempt, e.Outcome)
-		if j.leftLaneAt != 0 && e.Place.Position <= j.lateUpTo && e.Outcome.Verdict != entry.Void && p.clock.Now()-j.leftLaneAt < silentAfter { // the hosts had it, and the lane had not
-			p.fellShort()
+		if j.leftLaneAt != 0 && e.Place.Position <= j.lateUpTo && e.Outcome.Verdict != entry.Void && p.clock.Now()-j.leftLaneAt < silentAfter/2 { // the hosts had it, and the lane had not
+			p.missedOutcome()
 		}
 	}
 	own := j.prepared != nil
 	if own {
 		for _, tag := range j.prepared.written {
-			p.writes.of(tag).own--
+			p.writeOf(tag).own--
 			p.wakeListeners(tag)
 		}
 	}
@@ -190,6 +194,10 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 		} else {
 			p.tryAgain(j)
 		}
+	case protocol.OtherDelegations:
+		p.takeDelegations(j, admission.Delegations)
+	case protocol.NonceHeld:
+		p.rest(j, forAuthority)
 	case protocol.Revoked:
 		p.keyRevoked(j)
 	case protocol.Full:

@@ -23,3 +23,6 @@ func (p *Pool) KeptKeys() (count int) {
 
 // RequestsOf returns those that wait for a transaction.
 func (p *Pool) RequestsOf(hash common.Hash) []*Request { return slices.Clone(p.find(hash).requests) }
+
+// Owner returns the index of a sender's shard.
+func (s Shards) Owner(sender common.Address) int { return s.owner(sender).index }

@@ -3,8 +3,6 @@ package txpool_test
 import (
 	"testing"
 	"time"
-
-	"weft.dev/weft/lab/known"
 )
 
 // stutter has nodes run only for a moment after each pause, for some time.
@@ -43,14 +41,17 @@ func TestALaneThatKeepsStoppingIsReplacedUntilItIsSteady(t *testing.T) {
 	}
 }
 
-// Its gaps are hardly longer than those of a lane that is idle.
+// Its gaps are no longer than those of a lane that is idle. It has a twentieth of a core, or less.
 func TestALaneThatKeepsStoppingBrieflyIsReplacedToo(t *testing.T) {
-	known.Bug(t, 244)
-	n := startHot(t, setup{gateways: 2})
-	stop := n.stream(20*ms, hot, nil)
-	n.stutter(130*ms, 5*time.Second, n.lane.node)
-	if _, longest := stop(); n.gateways[0].Status().Lane.Node == n.lane.name {
-		t.Errorf("it is still named, and a transaction waited for %v", longest)
+	for _, pause := range []time.Duration{70 * ms, 95 * ms, 130 * ms} {
+		t.Run(pause.String(), func(t *testing.T) {
+			n := startHot(t, setup{gateways: 2})
+			stop := n.stream(20*ms, hot, nil)
+			n.stutter(pause, 1500*ms, n.lane.node)
+			if _, longest := stop(); n.gateways[0].Status().Lane.Node == n.lane.name {
+				t.Errorf("it is still named, and a transaction waited for %v", longest)
+			}
+		})
 	}
 }
 

@@ -37,6 +37,24 @@ func startPools(t *testing.T, s setup) *network {
 	return n
 }
 
+// onEachPath runs a test on the network of startPools twice: with a lane that predicts every call, and with one that has found the calls steady.
+func onEachPath(t *testing.T, name string, s setup, test func(*testing.T, *network)) {
+	t.Run(name+", predicted", func(t *testing.T) {
+		n := startPools(t, s)
+		n.lane.penalty = 1 << 30
+		n.lane.restartWith(3)
+		n.pass(200 * ms)
+		test(t, n)
+	})
+	t.Run(name+", on the short path", func(t *testing.T) {
+		n := startPools(t, s)
+		if longestOf(n.load("client", 1000, 200*ms, nearPool, firstGateway)); n.lane.Counts.Short == 0 {
+			t.Fatal("no call has taken it")
+		}
+		test(t, n)
+	})
+}
+
 // load sends so many calls a second for a time, each from a new account, through the gateway that via chooses for it.
 func (n *network) load(client string, perSecond int, lasts time.Duration, to common.Address, via func(call int) int) (all []*submission) {
 	for passed := hop; passed <= lasts; passed += hop {
@@ -71,8 +89,7 @@ func TestAFlowIsFirstComeFirstServed(t *testing.T) {
 		"across gateways":         {func(call int) int { return call % 3 }, promptly},
 		"if one has most of them": {func(call int) int { return max(call%10-7, 0) }, promptly},
 	} {
-		t.Run(name, func(t *testing.T) {
-			n := startPools(t, setup{gateways: 3})
+		onEachPath(t, name, setup{gateways: 3}, func(t *testing.T, n *network) {
 			all := n.load("client", 7600, time.Second, nearPool, c.via)
 			if longestOf(all) < 500*ms {
 				t.Fatal("there was no backlog")
@@ -92,8 +109,7 @@ func TestOverloadOfOneFlowLeavesOthersPrompt(t *testing.T) {
 		"the same client on another pool": {"flood", farPool},
 		"the same client on a cold key":   {"flood", idle},
 	} {
-		t.Run(name, func(t *testing.T) {
-			n := startPools(t, setup{gateways: 2, waiting: 500})
+		onEachPath(t, name, setup{gateways: 2, waiting: 500}, func(t *testing.T, n *network) {
 			var flood, others []*submission
 			for i := range 300 {
 				flood = append(flood, n.load("flood", 10_000, 10*ms, nearPool, func(call int) int { return call % 2 })...)
@@ -266,7 +282,22 @@ func TestHostsThatLagHoldNewWorkBack(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+// One key can't use a second worker, so shares can be equal only with one.
 func TestAClientWithManyFlowsGetsNoMoreOfTheLane(t *testing.T) {
+	n, flood := shareLane(t, 1)
+	one, many := flood(4000, 3)
+	atMost(n, "receipts of the client with many flows", many, one*11/10)
+}
+
+func TestAClientWithManyFlowsGetsOnlyTheWorkersThatAnotherCannotUse(t *testing.T) {
+	n, flood := shareLane(t, 3)
+	alone, _ := flood(1000, 0)
+	one, _ := flood(1000, 8)
+	atMost(n, "the receipts that the client with one flow would have had alone", alone, one*11/10)
+}
+
+// shareLane's flood returns the new receipts of a client with one flow, and of a client that spreads so many calls in each step over many flows.
+func shareLane(t *testing.T, workers int) (_ *network, flood func(steps, calls int) (ofOne, ofMany int)) {
 	const flows = 512
 	contracts, addresses := map[common.Address]cluster.Account{}, []common.Address{}
 	for i := range flows + 1 {
@@ -274,6 +305,7 @@ func TestAClientWithManyFlowsGetsNoMoreOfTheLane(t *testing.T) {
 		contracts[address], addresses = cluster.Account{Code: counting()}, append(addresses, address)
 	}
 	n := start(t, setup{contracts: contracts})
+	n.lane.restartWith(workers)
 	n.perGas = 10 * time.Nanosecond
 	for _, address := range addresses {
 		n.gateways[0].take(n.newAccount().call(0, address, nil)).runs(promptly)
@@ -282,17 +314,20 @@ func TestAClientWithManyFlowsGetsNoMoreOfTheLane(t *testing.T) {
 		n.heat(entry.Key{Address: address})
 	}
 	var one, many []*submission
-	for step := range 4000 { // each client alone could fill the lane
-		one = append(one, n.burst("one", 2, addresses[0], nil)...)
-		for i := range 3 {
-			many = append(many, n.burst("many", 1, addresses[1+(3*step+i)%flows], nil)...)
-		}
-		n.step()
-	}
 	served := func(all []*submission) int {
-		return len(slices.DeleteFunc(all, func(s *submission) bool { return !s.answered || s.err != nil }))
+		return len(slices.DeleteFunc(slices.Clone(all), func(s *submission) bool { return !s.answered || s.err != nil }))
 	}
-	atMost(n, "receipts of the client with many flows", served(many), served(one)*11/10)
+	return n, func(steps, calls int) (int, int) {
+		hadOne, hadMany := served(one), served(many)
+		for step := range steps { // each client alone could fill the lane
+			one = append(one, n.burst("one", 2, addresses[0], nil)...)
+			for i := range calls {
+				many = append(many, n.burst("many", 1, addresses[1+(calls*step+i)%flows], nil)...)
+			}
+			n.step()
+		}
+		return served(one) - hadOne, served(many) - hadMany
+	}
 }
 
 // A call that needs no hot slot could still write one that a chain is about to use.

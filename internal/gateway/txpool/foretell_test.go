@@ -41,7 +41,11 @@ func TestNoClaimInTheLogHasTheMixOfALaterBlock(t *testing.T) {
 		s.runs(5 * time.Minute)
 	}
 	stop()
+	n.showsNoLaterMix()
+}
 
+// showsNoLaterMix demands that some claims have a mix as their slot, and that none has the mix of a block after its own.
+func (n *network) showsNoLaterMix() {
 	blockOf, followed := map[common.Hash]uint64{}, 0
 	for block := range n.rules.Head().Block + 100 {
 		blockOf[entry.MixSeed{}.Mix(block)] = block
@@ -49,14 +53,14 @@ func TestNoClaimInTheLogHasTheMixOfALaterBlock(t *testing.T) {
 	for _, l := range n.log {
 		for _, c := range l.work.Entry.Claims {
 			if block, isMix := blockOf[c.Slot]; block > l.work.Entry.Block {
-				t.Fatalf("an entry of block %d claims the mix of block %d", l.work.Entry.Block, block)
+				n.Fatalf("an entry of block %d claims the mix of block %d", l.work.Entry.Block, block)
 			} else if isMix {
 				followed++
 			}
 		}
 	}
 	if followed == 0 {
-		t.Error("no claim followed a mix")
+		n.Error("no claim followed a mix")
 	}
 }
 
@@ -91,4 +95,62 @@ func probeGuesses(t *testing.T, after time.Duration, memory, voids int) {
 			t.Errorf("position %d claims a slot that only a guess names", l.work.Entry.Position)
 		}
 	}
+}
+
+// The probes take the short path. Then their first slot begins to follow a busy tally, so that their gateway's last run guesses wrong.
+func TestNoClaimOnTheShortPathShowsAGuess(t *testing.T) {
+	secret, counter, teacher, twin := common.Hash{0: 0x5e, 31: 0xc7}, addressIn(0, "tally"), addressIn(1, "teacher"), addressIn(1, "twin")
+	code := program.New().StaticCall(nil, counter, 0, 0, 0, 32).Op(vm.PUSH0, vm.MLOAD, vm.PUSH0, vm.CALLDATALOAD, vm.ADD, vm.SLOAD, vm.SLOAD).Bytes()
+	table := map[common.Hash]common.Hash{}
+	for i := range 200 {
+		table[word(1+i)] = secret
+	}
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{counter: {Code: tallyCode()}, teacher: {Code: code, Storage: table}, twin: {Code: code}}})
+	call := func(to common.Address, slot int) {
+		n.gateways[0].take(n.newAccount().call(0, to, word(slot).Bytes())).runs(time.Second)
+	}
+	n.heat(entry.Key{Address: counter})
+	for i := range len(table) {
+		call(teacher, 1+i)
+	}
+	if n.lane.Counts.Short == 0 {
+		t.Fatal("no probe has taken the short path")
+	}
+	stop := n.stream(hop, counter, []byte{1})
+	n.pass(20 * ms)
+	call(twin, 1<<20)
+	stop()
+	for _, l := range n.log {
+		if slices.ContainsFunc(l.work.Entry.Claims, func(c entry.Claim) bool { return c.Address == twin && c.Slot == secret }) {
+			t.Errorf("position %d claims a slot that only a guess names", l.work.Entry.Position)
+		}
+	}
+}
+
+// Steady calls make a contract loose. While the leader stalls, the lane predicts a call that stores its
+// block's mix there, and one that claims the slot which the mix names. The first is turned down, and the second must be too.
+func TestNoClaimShowsAPredictedValueOfALooseContract(t *testing.T) {
+	const store, follow, stall = 32, 96, 5 * entry.BlockInterval
+	nft := addressIn(0, "nft") // is not loose, so the map has the first call's writes
+	code := program.New().Op(vm.CALLDATASIZE).Push(1).Op(vm.EQ).Push(store).Op(vm.JUMPI, vm.CALLDATASIZE).Push(follow).Op(vm.JUMPI).Append(counting())
+	code.Append(make([]byte, store-code.Size())).Op(vm.JUMPDEST, vm.PREVRANDAO).Push(1).Op(vm.SSTORE).Call(nil, nft, 0, 0, 0, 0, 0)
+	code.Append(make([]byte, follow-code.Size())).Op(vm.JUMPDEST).Push(1).Op(vm.SLOAD, vm.SLOAD)
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes(), nft: mint().Bytes()})
+	n.heat(entry.Key{Address: nearPool, Slot: word(1)})
+	call := func(data ...byte) *submission { return n.gateways[0].take(n.newAccount().call(0, nearPool, data)) }
+	call(1).runs(time.Second)
+	longestOf(n.load("client", 1000, time.Second, nearPool, firstGateway))
+
+	n.lane.takesOffersAfter = stall - entry.BlockInterval*3/2
+	both := []*submission{call(1)}
+	n.pass(10 * ms)
+	both = append(both, call(2, 2))
+	n.pass(10 * ms)
+	n.stalled = true
+	n.pass(stall)
+	if n.stalled = false; n.lane.Status().Unfinished != 2 {
+		t.Fatalf("the lane has not predicted both: %+v", n.lane.Status())
+	}
+	longestOf(both)
+	n.showsNoLaterMix()
 }

@@ -12,18 +12,10 @@ import (
 
 const (
 	// State may have led a job into a group that is down, and that may change. So all who wait for one are run again
-	// now and then: after retryEach for each of them, so that it takes a small and fixed share of a core.
-	retryEach    = time.Millisecond
-	soonestRetry = 2 * tickEvery
-	latestRetry  = 15 * time.Second
+	// now and then: after retryEach for each that waits for any group, so that it takes a small and fixed share of a core.
+	retryEach = time.Millisecond
 	// releaseAtOnce bounds the time for which a group's return holds up the pool.
 	releaseAtOnce = 256
-	// A backlog must not swamp its group. So it is released in rounds, each once the group has caught up with the log. They
-	// grow for as long as that takes no more than caughtUpWithin. However slow the group is, there are no more than mostRounds.
-	leastRound     = 64
-	mostRounds     = 100
-	roundEvery     = 5 * time.Millisecond
-	caughtUpWithin = 30 * time.Millisecond
 )
 
 // parked holds the jobs that wait for groups. They have no position, so no entry can depend on them.
@@ -36,12 +28,7 @@ type absentGroup struct {
 	id      entry.Group
 	queue   *fair.Queue[*job]
 	since   time.Duration
-	until   time.Duration // when it was unparked
-	isRetry bool          // its jobs were released although it has not returned
-
-	least, round, left int // jobs of the least round and of this one, and those that it has yet to release
-	isCatchingUp       bool
-	last               *job // that was released
+	isRetry bool // its jobs were released although it has not returned
 }
 
 // A rollCall asks every group for a witness. A gateway otherwise hears only from the groups that its own jobs need,
@@ -74,6 +61,10 @@ func (p *Pool) allGroupsAnswer() bool {
 // do not queue behind them. There is one for each group, and one for nonces. Other flows have odd numbers.
 const lateNonceFlow = 2
 
+// After an outage, a late flow gets one part of its client's time for each lateShare that another flow can use. A load that the
+// network was carrying may need more than an equal share. So the backlog drains on what that load leaves.
+const lateShare = 8
+
 func lateFlowOf(id entry.Group) uint64 { return lateNonceFlow + 2*(uint64(id)+1) }
 
 // parkIfSure deals with a job whose run leads into a group that is down. A parked job is not looked at for seconds. So it is parked
@@ -102,6 +93,7 @@ func (p *Pool) awaitGroup(j *job, id entry.Group) {
 		i, p.parked.groups = len(p.parked.groups), append(p.parked.groups, &absentGroup{id: id, queue: new(fair.Queue[*job]), since: p.clock.Now()})
 	}
 	j.nature.group, j.nature.needsGroup, j.nature.lateFlow = id, true, lateFlowOf(id)
+	j.rank = max(j.rank, j.timeline.Arrived) // a copy with the rank of its original would later race that to the lane
 	p.enqueue(j, awaitingGroup, p.parked.groups[i].queue, 0)
 	p.watchSender(j.sender)
 	p.trimRivals(j.sender, j.tx.Nonce)
@@ -111,8 +103,6 @@ func (p *Pool) awaitGroup(j *job, id entry.Group) {
 func (p *Pool) unpark(id entry.Group) {
 	if i := slices.IndexFunc(p.parked.groups, func(g *absentGroup) bool { return g.id == id }); i >= 0 {
 		g := p.parked.groups[i]
-		g.least = max(leastRound, g.queue.Len()/mostRounds)
-		g.round, g.left, g.until = g.least, g.least, p.clock.Now()
 		p.parked.released = append(p.parked.released, g)
 		p.parked.groups = slices.Delete(p.parked.groups, i, i+1)
 		p.room.troubledAt = p.clock.Now()
@@ -121,47 +111,24 @@ func (p *Pool) unpark(id entry.Group) {
 
 func (p *Pool) retryParked() {
 	for _, g := range slices.Clone(p.parked.groups) {
-		if p.clock.Now()-g.since >= min(max(time.Duration(g.queue.Len())*retryEach, soonestRetry), latestRetry) {
+		if p.clock.Now()-g.since >= min(max(time.Duration(p.inState[awaitingGroup])*retryEach, 2*tickEvery), longestWait) {
 			g.isRetry = true
 			p.unpark(g.id)
 		}
 	}
 }
 
-// releaseParked wakes some of those who may try again, and returns when it has more to do.
+// releaseParked wakes some of those who may try again, and returns when it has more to do. Their windows keep them from swamping anything.
 func (p *Pool) releaseParked() time.Duration {
-	p.parked.released = slices.DeleteFunc(p.parked.released, func(g *absentGroup) bool { return g.queue.Len() == 0 })
-	n := 0
-	for _, g := range p.parked.released {
-		for ; g.queue.Len() > 0 && (g.isRetry || g.left > 0); g.left-- {
-			if n++; n > releaseAtOnce {
+	for n := 0; len(p.parked.released) > 0; p.parked.released = p.parked.released[1:] {
+		for g := p.parked.released[0]; g.queue.Len() > 0; n++ {
+			if n == releaseAtOnce {
 				return p.clock.Now()
 			}
 			j := dequeue(g.queue)
 			j.nature.needsGroup = !g.isRetry
-			j.client.parkedUntil = max(j.client.parkedUntil, g.until)
-			g.last = j
 			p.wake(j)
-		}
-		if g.queue.Len() > 0 && !g.isCatchingUp {
-			g.isCatchingUp = true
-			p.clock.After(roundEvery, func() { p.awaitCatchUp(g) })
 		}
 	}
 	return step.Never
-}
-
-// awaitCatchUp begins a group's next round once that has reached the log's present end.
-func (p *Pool) awaitCatchUp(g *absentGroup) {
-	asked := p.clock.Now()
-	p.fetcher.Await([]*fetch.Fetch{p.fetcher.WantCaughtUp(g.id)}, func() {
-		switch {
-		case p.clock.Now()-asked > caughtUpWithin+p.log.Overdue():
-			g.round /= 2
-		case g.last.state != queued: // or else the group has yet to feel this round
-			g.round = min(2*g.round, g.queue.Len())
-		}
-		g.round = max(g.round, g.least)
-		g.left, g.isCatchingUp = g.round, false
-	})
 }

@@ -2,7 +2,6 @@ package txpool
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -56,15 +55,15 @@ const (
 // An ordinary one is queued, running, perhaps fetching and then running again, submitted, ordered and ended. One for
 // the lane is atLane in place of submitted and ordered. Only setState moves it on, and takes away what the next state may not hold.
 type job struct {
-	tx       *evm.Tx // without From until its signature has been checked
-	sender   *sender // nil until then
-	client   *client
-	tag      uint64 // of its protocol.TransactionKey
-	requests []*Request
-	serial   uint64 // its place in the order of arrival
-	// mayMissClient means that a request for it has been given up or repeated. See lateResults.
-	mayMissClient bool
-	missed        func(*entry.Outcome) // see Request
+	tx     *evm.Tx // without From until its signature has been checked
+	sender *sender // nil until then
+	client *client
+	tag    uint64 // of its protocol.TransactionKey
+	waiters
+	firstRequest [1]*Request   // memory for their requests
+	serial       uint64        // its number
+	rank         time.Duration // its place in queues: when its bytes first came to a gateway, even if they were turned away then
+	isAnnounced  bool          // other gateways have been told that it is here
 
 	state state
 	epoch uint32            // counts changes of state, so that what was meant for an earlier one can be ignored
@@ -77,19 +76,25 @@ type job struct {
 	voidBytes int
 	bill
 
-	nature     nature
-	search     search
-	credit     *flow // whose credit it holds, or nil
-	creditedAt time.Duration
-	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
-	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
-	leftLaneAt time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
-	lateUpTo   entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
-	footprint  footprint
-	isOverdue  bool          // it was under way at backlogAge, and has yet to be given room to stay
-	rivalUntil time.Duration // see awaitsRival
-	timeline   Timeline
-	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
+	nature        nature
+	search        search
+	credit        *window // whose credit it holds, or nil
+	credits       int     // how much of that
+	creditedAt    time.Duration
+	prepared      *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
+	offer         *protocol.Offered // while it is atLane, so that another lane can be sent it
+	staysHere     bool              // that offer is for the gateway's own lane. See mayStayHere
+	leftLaneAt    time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
+	lateUpTo      entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
+	footprint     footprint
+	arrival       int           // its number in room.lookedAt
+	overloadedFor time.Duration // it has waited so long for resources that worked. See isTooOld
+	followsShed   bool          // an earlier nonce of its sender was too old
+	rescuedIn     *rescueLine   // nil unless it counts among the open rescues
+	isOverdue     bool          // it was under way at backlogAge, and has yet to be given room to stay
+	rivalUntil    time.Duration // see awaitsRival
+	timeline      Timeline
+	freedAt       time.Duration // when it last stopped waiting for its sender's earlier transactions
 }
 
 // A nature is what has been learned of a transaction. It outlasts any wait.
@@ -98,18 +103,20 @@ type nature struct {
 	heavy      bool          // it needs more than fair.GasBudget
 	hot        bool          // it has used a hot or contended key, or been void
 	flow       uint64        // names the hot keys that it uses, once it is known to be for the lane
+	coreFlow   uint64        // see streak
 	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group      entry.Group   // the last that it waited for
 	needsGroup bool          // and that is not in doubt
 	inOutage   bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
-	lagging    entry.Group   // the last whose brake it waited for
-	passed     []*brake      // those that have let it go
+	lagging    entry.Group   // the last at whose window it waited
+	passed     []entry.Group // those at whose windows it has had its turn
 	setbacks   int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
 	outlasted  uint8         // see protocol.Returned
 	reserved   bool          // its last run writes a key that the lane has reserved
 	exact      bool          // the sequencers take only an exact attempt
 	insists    bool          // see protocol.Offered
 	isCopy     bool          // the updates had named it before its signature was checked
+	hasAsked   bool          // the log, about its authorities' nonces
 	funded     bool          // its sender was seen to have the value
 	failures   int           // rests so far
 	restsFor   cause         // of the last
@@ -168,7 +175,7 @@ func (p *Pool) setState(j *job, next state) {
 		p.passTurn(j)
 	}
 	if next <= queued || next == checking || next == ended {
-		j.prepared = nil
+		p.dropDraft(j)
 	}
 	if next <= queued && j.exposure == unsent { // its next run will be admitted anew
 		j.settle(nil)
@@ -191,6 +198,7 @@ func (p *Pool) setState(j *job, next state) {
 func (p *Pool) count(j *job, n int) {
 	if j.state != ended {
 		p.inState[j.state] += n
+		j.client.inState[j.state] += n
 	}
 }
 
@@ -198,11 +206,10 @@ func (p *Pool) count(j *job, n int) {
 func (p *Pool) enqueue(j *job, next state, q *fair.Queue[*job], flow uint64) {
 	p.setState(j, next)
 	j.queue = q
-	rank := int64(j.serial)
-	if j.nature.isCopy { // it goes first, since it needs only its signature checked to be answered
-		rank -= math.MaxInt64
+	if j.hasWaitedForGroup() || j.nature.lateFlow != 0 && j.nature.inOutage {
+		j.place.Surcharge = (lateShare - 1) * int64(j.nature.cost)
 	}
-	q.Push(&j.place, j.client.id, flow, rank, int64(j.nature.cost))
+	q.Push(&j.place, j.client.id, flow, int64(j.rank), int64(j.nature.cost))
 }
 
 // dequeue takes the next job out of a queue. The caller gives it another state, or wakes it.
@@ -264,6 +271,8 @@ func (p *Pool) advance(j *job) {
 		p.findOriginal(j)
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		p.awaitNonce(j)
+	case j.lacksDelegation():
+		p.takeDelegations(j, ofDelegatedSender(j.tx.Delegations))
 	case j.prepared != nil:
 		p.advancePrepared(j)
 	case j.nature.needsGroup && p.fetcher.IsSuspected(j.nature.group):
@@ -275,28 +284,58 @@ func (p *Pool) advance(j *job) {
 	}
 }
 
+func (p *Pool) tagOf(hash common.Hash) uint64 {
+	key := protocol.TransactionKey(hash)
+	return p.cache.Tag(&key)
+}
+
 // find returns a transaction's job, or nil.
 func (p *Pool) find(hash common.Hash) *job {
-	key := protocol.TransactionKey(hash)
-	if j := p.jobs[p.cache.Tag(&key)]; j != nil && j.tx.Hash == hash {
+	if j := p.jobs[p.tagOf(hash)]; j != nil && j.tx.Hash == hash {
 		return j
 	}
 	return nil
 }
 
-// newJob returns nil if there is no room, or if another transaction has the same tag.
-func (p *Pool) newJob(tx *evm.Tx, clientName string) *job {
-	j := &job{tx: tx, serial: p.nextSerial(), state: checking, timeline: Timeline{Arrived: p.clock.Now()}}
-	key := protocol.TransactionKey(tx.Hash)
-	j.tag = p.cache.Tag(&key)
-	if p.jobs[j.tag] != nil || !p.makeRoom(j, clientName) {
-		return nil
-	}
-	j.place.Value, j.nature.cost, j.logEnd = j, fair.UsualCost, p.log.Head.Position
-	j.nature.isCopy = p.cache.Look(&key, j.tag).Writer != 0
-	p.jobs[j.tag] = j
-	p.count(j, +1)
+// nextRank is for a transaction that has not been seen before.
+func (p *Pool) nextRank() time.Duration {
+	p.lastRank = max(p.clock.Now(), p.lastRank+1)
+	return p.lastRank
+}
+
+func newJob(tx *evm.Tx, tag uint64, rank, arrived time.Duration) *job {
+	j := &job{tx: tx, tag: tag, rank: rank, nature: nature{cost: fair.UsualCost}, timeline: Timeline{Arrived: arrived}}
+	j.requests = j.firstRequest[:0]
 	return j
+}
+
+// isOrdered reports whether the updates have named a transaction.
+func (p *Pool) isOrdered(hash common.Hash, tag uint64) bool {
+	key := protocol.TransactionKey(hash)
+	return p.cache.Look(&key, tag).Writer != 0
+}
+
+// tryAdd is add, unless there is no room, or another transaction has the same tag.
+func (p *Pool) tryAdd(j *job, clientName string) bool {
+	c := p.room.clients[clientName]
+	if c == nil {
+		c = &client{name: clientName, id: fair.ClientID(clientName)}
+	}
+	if p.jobs[j.tag] != nil || !p.room.hasRoom(c) {
+		return false
+	}
+	p.room.clients[clientName] = c
+	p.add(j, c)
+	return true
+}
+
+// add makes a job this pool's.
+func (p *Pool) add(j *job, c *client) {
+	p.takeRoom(j, c)
+	j.serial, j.state, j.place.Value, j.logEnd = p.nextSerial(), checking, j, p.log.Head.Position
+	p.jobs[j.tag] = j
+	*p.unchecked.of(j.tag)++
+	p.count(j, +1)
 }
 
 // finish answers a job's requests with its final outcome.
@@ -305,7 +344,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		j.missed(outcome)
 	}
 	for _, r := range j.requests {
-		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
+		p.answer(r, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, nil)
 	}
 	j.requests = nil
 	if j.charge != nil && len(j.client.postponed) > 0 {
@@ -314,16 +353,12 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	j.settle(j.owedFor(place, outcome))
 	if p.age(j) > backlogAge {
 		j.client.lateUntil, j.mayMissClient = p.clock.Now()+gapPatience, true
-		p.noteLateEnd(j)
 	}
+	p.originals.hasMoved = p.originals.hasMoved || p.clock.Now()-j.rank > backlogAge
 	if j.mayMissClient {
-		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())
-		if p.config.Late != nil {
-			p.config.Late(j.tx.Hash)
-		}
-		j.mayMissClient = false // so that it does not count as dropped
+		p.late.keep(Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, p.clock.Now())
 	}
-	p.watchGroups(place.Groups)
+	p.sendToGroups(j, place)
 	p.noteAttempt(j)
 	p.end(j, nil)
 }
@@ -331,18 +366,26 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 // end forgets a job. Its requests, if it has any left, get the error.
 func (p *Pool) end(j *job, err error) {
 	p.answerSome(j, func(*Request) bool { return true }, err)
-	if j.mayMissClient && p.config.Dropped != nil {
-		p.config.Dropped(j.tx.Hash, errors.Is(err, errFull))
+	if errors.Is(err, ErrFull) {
+		p.keepPlace(j.tx.Hash, j.rank)
 	}
-	p.setState(j, ended)
+	p.remove(j)
 	j.settle(j.owedFor(nil, nil))
-	delete(p.jobs, j.tag)
 	if j.exposure == ambiguous && j.sender.free <= j.tx.Nonce {
 		p.unanswered.Add(j.tx.Hash, struct{}{})
 	}
-	p.freeRoom(j)
 	if j.sender != nil {
 		p.leaveSender(j)
 	}
-	j.tx, j.missed = nil, nil // a jobRef may keep the job in memory for a second
+	j.tx, j.missed = nil, nil // a jobRef may keep the job in memory for a while
+}
+
+// remove undoes add.
+func (p *Pool) remove(j *job) {
+	p.setState(j, ended)
+	delete(p.jobs, j.tag)
+	if j.sender == nil {
+		*p.unchecked.of(j.tag)--
+	}
+	p.freeRoom(j)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -16,9 +17,10 @@ import (
 const (
 	// While an offer is unanswered the next waits so long, and so grows.
 	offerEvery = 400 * time.Microsecond
-	// A lane that fails, or leaves an offer unanswered for silentAfter, is sent all its transactions again. The sequencers
-	// usually name another by then. If they have not after bypassAfter, the gateway uses its own for bypassFor.
-	silentAfter = 400 * time.Millisecond
+	// A lane that fails is sent all its transactions again. The sequencers usually name another at once. If they have not after bypassAfter,
+	// the gateway uses its own for bypassFor. So it does if an offer is unanswered for silentAfter, or for longer while the log is slow too.
+	// Until then it repeats nothing: a lane that is only slow would get ever more to do.
+	silentAfter = 800 * time.Millisecond
 	bypassAfter = 600 * time.Millisecond
 	bypassFor   = 2 * time.Second
 	// An offer is made again after reportWithin, since a report can be lost.
@@ -28,7 +30,7 @@ const (
 	passFor       = 8 * time.Second
 	shortfallLife = 2*reportWithin + bypassAfter
 	// A healthy lane too suspects a group now and then, and takes a moment to find it back. So that counts only
-	// once it has gone on for absentFor, without a break of absentBreak, which outlasts the longest rest of a job that is returned.
+	// once it has gone on for absentFor with the same group, without a break of absentBreak, which outlasts the longest rest of a job that is returned.
 	absentFor   = 1200 * time.Millisecond
 	absentBreak = time.Second
 )
@@ -47,11 +49,14 @@ type laneLink struct {
 
 	failingSince, bypassUntil time.Duration // 0 unless it is so
 
-	reportedAt            time.Duration
-	shortSince, shortAt   time.Duration // the first and the last time that it fell short. See fellShort
-	absentSince, absentAt time.Duration // likewise, that it called a group absent which this gateway hears
-	checksGroup           bool          // a question is open about one that the lane calls absent
+	reportedAt, finishedAt time.Duration // when it last reported anything, and an outcome
+	shortSince, shortAt    time.Duration // the first and the last time that it fell short. See fellShort
+	absences               map[entry.Group]absence
+	checksGroup            bool // a question is open about a group that the lane calls absent
 }
+
+// An absence is the first and the last time that the lane called a group absent which this gateway hears.
+type absence struct{ since, at time.Duration }
 
 type sentOffer struct {
 	ticket uint64
@@ -66,7 +71,7 @@ type call struct {
 }
 
 func (l *laneLink) init(seed uint64) {
-	l.lastTicket, l.offers = seed, map[uint64]*job{}
+	l.lastTicket, l.offers, l.absences = seed, map[uint64]*job{}, map[entry.Group]absence{}
 }
 
 // offer hands a prepared job to the lane.
@@ -74,14 +79,20 @@ func (p *Pool) offer(j *job) {
 	run := j.prepared.run
 	o := &protocol.Offered{
 		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.reads)),
-		Client: j.client.name, Flow: j.credit.id, Replaces: j.replaces,
-		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verifies: run.Verified, Admitted: j.admitted,
-		Outlasted: j.nature.outlasted, Payer: j.payer,
+		Client: j.client.name, Flow: j.credit.key.id, Replaces: j.replaces,
+		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verified: run.Verified, Admitted: j.admitted,
+		Outlasted: j.nature.outlasted, Payer: j.payer, Delegations: j.tx.Delegations, Run: run.Summary(),
 	}
 	for i := range o.Keys {
-		o.Keys[i] = p.claim(run, i)
+		o.Keys[i] = j.prepared.claim(i)
 	}
-	j.prepared = nil
+	if j.prepared.isAstray { // its claims must not reach the log: see submitInTime
+		o.Run = protocol.RunSummary{}
+	}
+	p.dropDraft(j)
+	// Others may be about to use a contract's variables, and two lanes would spoil each other's chains.
+	writesVariable := func(c entry.Claim) bool { return c.Write && cache.IsVariable(&c.Key) }
+	j.staysHere = j.mayStayHere() && !slices.ContainsFunc(o.Keys, writesVariable)
 	p.lane.addOffer(j, o)
 	p.setState(j, atLane)
 }
@@ -120,7 +131,8 @@ func (p *Pool) flushOffers() time.Duration {
 
 func (p *Pool) sendOffers() {
 	l, now := &p.lane, p.clock.Now()
-	request := &protocol.OfferRequest{Gateway: p.config.Name, Block: p.log.Head.Block, Time: p.log.Head.Time}
+	request := &protocol.OfferRequest{Gateway: p.config.Name}
+	own := new(*request)
 	for size := 0; l.outbox.Len() > 0 && size < limits.PieceBytes; {
 		j := l.offers[l.outbox.Pop()]
 		if j == nil {
@@ -128,8 +140,16 @@ func (p *Pool) sendOffers() {
 		}
 		o := j.offer
 		o.AgeMicros, o.Next, o.Term = p.age(j).Microseconds(), j.sender.next, l.named.Term
-		request.Offers, size = append(request.Offers, *o), size+o.Msgsize()
-		l.sent.Push(sentOffer{o.Ticket, now, p.log.Head.Position, l.node})
+		to, node := request, l.node
+		if j.staysHere {
+			to, node = own, p.config.Name
+		}
+		to.Offers, size = append(to.Offers, *o), size+o.Msgsize()
+		l.sent.Push(sentOffer{o.Ticket, now, p.log.Head.Position, node})
+	}
+	if own.Offers != nil {
+		p.counts.Offers, p.counts.Stayed = p.counts.Offers+uint64(len(own.Offers)), p.counts.Stayed+uint64(len(own.Offers))
+		p.world.Offer(p.config.Name, own, func(error) {}) // what gets no report is offered again
 	}
 	if request.Offers == nil {
 		return
@@ -162,7 +182,8 @@ func (p *Pool) followLane() {
 
 func (p *Pool) switchLane(node string) {
 	l := &p.lane
-	l.node, l.failingSince, l.shortSince, l.absentAt = node, 0, 0, 0
+	l.node, l.failingSince, l.shortSince = node, 0, 0
+	clear(l.absences)
 	p.recallAll()
 }
 
@@ -188,14 +209,23 @@ func (p *Pool) fellShort() {
 	l.shortAt = now
 }
 
-// missedGroup is fellShort for a group that the lane does not hear.
-func (p *Pool) missedGroup() {
-	l, now := &p.lane, p.clock.Now()
-	if l.absentAt == 0 || now-l.absentAt > absentBreak {
-		l.absentSince = now
+// missedOutcome is fellShort for an outcome that hosts had long before the lane. A lane that ends other attempts is only behind.
+// If the gateways all used their own lanes then, those would spoil each other's chains, and each would fall behind in turn.
+func (p *Pool) missedOutcome() {
+	if p.clock.Now()-p.lane.finishedAt >= reportWithin {
+		p.fellShort()
 	}
-	if l.absentAt = now; now-l.absentSince >= absentFor {
-		l.shortSince, l.shortAt = l.absentSince, now
+}
+
+// missedGroup is fellShort for a group that the lane does not hear.
+func (p *Pool) missedGroup(group entry.Group) {
+	l, now := &p.lane, p.clock.Now()
+	last, isKnown := l.absences[group]
+	if !isKnown || now-last.at > absentBreak {
+		last.since = now
+	}
+	if l.absences[group] = (absence{last.since, now}); now-last.since >= absentFor {
+		l.shortSince, l.shortAt = last.since, now
 	}
 }
 
@@ -209,7 +239,7 @@ func (p *Pool) checkGroup(address common.Address) {
 	p.fetcher.Await([]*fetch.Fetch{p.fetcher.Want(&entry.Key{Address: address, Kind: entry.Nonce}, p.log.Renew)}, func() {
 		l.checksGroup = false
 		if _, isAbsent := p.fetcher.Absent(address); !isAbsent && p.clock.Now()-asked < 2*p.log.Overdue() {
-			p.missedGroup()
+			p.missedGroup(p.world.GroupOf(address))
 		}
 	})
 }
@@ -218,8 +248,9 @@ func (p *Pool) watchLane() {
 	l, now := &p.lane, p.clock.Now()
 	switch {
 	case l.bypassUntil != 0 && now >= l.bypassUntil: // what its own lane has, that can finish
-		l.node, l.bypassUntil, l.shortSince, l.absentAt = l.named.Node, 0, 0, 0
-	case l.unanswered.Len() > 0 && now-l.unanswered.Peek().sentAt > silentAfter:
+		l.node, l.bypassUntil, l.shortSince = l.named.Node, 0, 0
+		clear(l.absences)
+	case l.unanswered.Len() > 0 && now-l.unanswered.Peek().sentAt > max(silentAfter, 8*p.log.Overdue()) && !p.finisher.IsCongested():
 		p.laneFailed(l.unanswered.Peek().sentAt)
 	case l.shortSince != 0 && l.shortAt-l.shortSince >= bypassAfter && l.node != p.config.Name:
 		l.bypassUntil = now + passFor
@@ -269,26 +300,36 @@ func (p *Pool) recallAll() {
 // recall gives up on an offer, which may yet run. It is made again: a lane that has it goes on with it, and any other returns it if the log has its nonce.
 func (p *Pool) recall(j *job) {
 	j.noteUnanswered()
-	j.offer.Verifies = false // or a lane with a long queue would run all of that again, every few seconds
 	p.lane.addOffer(j, j.offer)
 }
 
 // Report takes a lane's news.
 func (p *Pool) Report(report *protocol.ReportRequest) {
 	l := &p.lane
+	before := l.reportedAt
 	l.reportedAt = p.clock.Now()
+	jobOf := func(ticket uint64) *job {
+		j := l.offers[ticket]
+		if j != nil && j.staysHere { // so this report says nothing of the named lane
+			l.reportedAt = before
+		}
+		return j
+	}
 	for _, taken := range report.Taken {
-		if j := l.offers[taken.Ticket]; j != nil {
+		if j := jobOf(taken.Ticket); j != nil {
 			p.taken(j, micros(taken.WaitMicros))
 		}
 	}
 	for i := range report.Finished {
-		if j := l.offers[report.Finished[i].Ticket]; j != nil {
+		if j := jobOf(report.Finished[i].Ticket); j != nil {
+			if !j.staysHere {
+				l.finishedAt = p.clock.Now()
+			}
 			p.finished(j, &report.Finished[i])
 		}
 	}
 	for i := range report.Returned {
-		if j := l.offers[report.Returned[i].Ticket]; j != nil {
+		if j := jobOf(report.Returned[i].Ticket); j != nil {
 			p.returned(j, &report.Returned[i])
 		}
 	}
@@ -305,7 +346,7 @@ func (p *Pool) finished(j *job, f *protocol.Finished) {
 	t.Predicted = t.Submitted - micros(f.HoldMicros)
 	p.noteEnd(j)
 	j.notePlaced()
-	for _, address := range f.Outcome.Growth.Created { // as learn does for the pool's own attempts
+	for _, address := range j.changedCode(f.Outcome) { // as learn does for the pool's own attempts
 		p.cache.LearnWriter(p.cache.Tag(&entry.Key{Address: address, Kind: entry.Code}), f.Place.Position)
 	}
 	p.finish(j, &f.Place, f.Outcome)
@@ -327,8 +368,12 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	case protocol.NonceTaken:
 		p.findOriginal(j)
 	case protocol.NonceOffered: // the other will probably take the nonce, and news of that ends the rest
-		j.rivalUntil = p.clock.Now() + backlogAge
-		p.restFor(j, forRival, longestRest)
+		rest := longestRest
+		if j.rivalUntil != 0 && !j.sender.hasPassed(j) { // each try costs a run, and the longer the lane takes, the more jobs try
+			rest *= 4
+		}
+		j.rivalUntil = p.clock.Now() + rest - longestRest + backlogAge
+		p.restFor(j, forRival, rest)
 		p.watchSender(j.sender)
 	case protocol.NonceEarly:
 		j.sender.isStuck = true
@@ -346,6 +391,8 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	case protocol.GroupAbsent:
 		p.checkGroup(r.Absent)
 		p.rest(j, forLaneGroup)
+	case protocol.AuthorityHeld:
+		p.rest(j, forAuthority)
 	case protocol.KeyRevoked:
 		p.keyRevoked(j)
 	case protocol.LogFull:

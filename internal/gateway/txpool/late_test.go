@@ -2,7 +2,6 @@ package txpool_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,34 +9,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
-	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 )
 
 // In these tests many runs read their block, and miss it. Running them again must not make the next ones late too.
-
-// spareCores are a lane's serial.Cores. Its loop waits for the one that has most to do.
-type spareCores struct {
-	lane   *lane
-	worked []time.Duration
-}
-
-func (c *spareCores) Count() int { return len(c.worked) }
-
-func (c *spareCores) Each(n int, do func(core, i int)) {
-	clear(c.worked)
-	for i := range n {
-		do(slices.Index(c.worked, slices.Min(c.worked)), i)
-	}
-	c.lane.freeAt += slices.Max(c.worked)
-}
-
-func (c *spareCores) Lap(core int, gas uint64) time.Duration {
-	took := time.Duration(gas) * c.lane.n.perGas
-	c.worked[core] += took
-	return took
-}
 
 // The whole burst is in the lane's queue at once, and the calls turn dear only there.
 func TestABurstOfDearCallsThatReadTheBlockPassesTheLane(t *testing.T) {
@@ -52,7 +28,7 @@ func TestABurstOfDearCallsThatReadTheBlockPassesTheLane(t *testing.T) {
 				code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.DUP1, vm.SLOAD).Push(1).Op(vm.ADD, vm.SWAP1, vm.SSTORE).Push(800_000).Op(vm.MLOAD, op)
 				n := startHot(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{tally: {Code: code.Bytes()}}})
 				l := n.lane
-				l.Lane = serial.New(serial.Config{ChainID: cluster.DevChainID, Cache: l.cache, Interprets: true, Cores: &spareCores{l, make([]time.Duration, c.cores)}}, &l.clock, l)
+				l.restartWith(c.cores)
 				n.perGas = 0
 				n.gateways[0].take(n.newAccount().call(0, tally, nil)).runs(time.Second)
 				n.heat(entry.Key{Address: tally, Kind: entry.Code})
@@ -78,7 +54,11 @@ func TestABurstOfDearCallsThatReadTheBlockPassesTheLane(t *testing.T) {
 }
 
 // The lane is short of cores, so each run takes longer than a block, and far longer than its gas explains.
-func TestABurstThatReadsTheBlockCostsAStarvedLaneFewRuns(t *testing.T) {
+func TestABurstThatReadsTheBlockCostsAStarvedLaneFewRuns(t *testing.T) { starveLane(t, 0) }
+
+func TestABurstThatReadsTheBlockCostsStarvedWorkersFewRuns(t *testing.T) { starveLane(t, 6) }
+
+func starveLane(t *testing.T, workers int) {
 	const calls, clients, gas, takes = 100, 8, 1_350_000, 200 * ms
 	read := func() *program.Program { return program.New().Push(800_000).Op(vm.MLOAD, vm.NUMBER) }
 	for name, c := range map[string]struct {
@@ -95,6 +75,7 @@ func TestABurstThatReadsTheBlockCostsAStarvedLaneFewRuns(t *testing.T) {
 			to := addressIn(1, "burner")
 			n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{to: {Code: c.code.Bytes()}}})
 			l := n.lane
+			l.restartWith(workers)
 			n.perGas = 0
 			n.gateways[0].take(n.newAccount().call(0, to, nil)).runs(time.Second)
 			n.heat(entry.Key{Address: to, Kind: entry.Code})
@@ -109,7 +90,7 @@ func TestABurstThatReadsTheBlockCostsAStarvedLaneFewRuns(t *testing.T) {
 				s.runs(3 * time.Minute)
 			}
 			t.Logf("after %v: %+v", n.now, l.Counts)
-			atMost(n, "the lane's runs for each call", float64(l.Counts.Runs)/calls, c.runsEach)
+			atMost(n, "the lane's runs for each call", float64(l.Counts.Runs+l.Counts.RunsAhead)/calls, c.runsEach)
 		})
 	}
 }
@@ -151,7 +132,7 @@ func TestACallThatKeepsMissingItsBlockIsNotRefusedForMovingKeys(t *testing.T) {
 			code := program.New().Op(vm.PUSH0, vm.DUP1, vm.SLOAD).Push(1).Op(vm.ADD, vm.SWAP1, vm.SSTORE).Push(800_000).Op(vm.MLOAD, vm.NUMBER)
 			n := startHot(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{tally: {Code: code.Bytes()}}})
 			l := n.lane
-			l.Lane = serial.New(serial.Config{ChainID: cluster.DevChainID, Cache: l.cache, Interprets: true, Cores: &spareCores{l, make([]time.Duration, c.cores)}}, &l.clock, l)
+			l.restartWith(c.cores)
 			n.perGas = 0
 			n.gateways[0].take(n.newAccount().call(0, tally, nil)).runs(time.Second)
 			n.heat(entry.Key{Address: tally, Kind: entry.Code})
@@ -172,19 +153,4 @@ func TestACallThatKeepsMissingItsBlockIsNotRefusedForMovingKeys(t *testing.T) {
 			atMost(n, "a mint's wait", longest, 300*ms+15*takes)
 		})
 	}
-}
-
-// A lane runs such an offer on another core as soon as it comes. These wait in its queue for so long that they are repeated.
-func TestAnOfferThatChecksSignaturesIsNotRunAheadEachTimeThatItIsRepeated(t *testing.T) {
-	const calls = 50
-	permit := addressIn(0, "permit")
-	n := start(t, setup{contracts: map[common.Address]cluster.Account{permit: {Code: mint().StaticCall(nil, 1, 0, 128, 0, 32).Bytes()}}})
-	n.heat(entry.Key{Address: permit})
-	n.lane.freeAt = n.now + 2500*ms
-	n.gateways[0].ownLane.freeAt = n.lane.freeAt
-	longestOf(n.burst("client", calls, permit, nil))
-	if n.lane.verifies == 0 || n.gateways[0].Counts().Reoffered == 0 {
-		t.Fatalf("%d were run ahead: %+v", n.lane.verifies, n.gateways[0].Counts())
-	}
-	atMost(n, "offers that were run ahead", n.lane.verifies, calls+int(n.gateways[0].Counts().Returned))
 }

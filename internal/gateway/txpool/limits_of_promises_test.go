@@ -12,6 +12,7 @@ import (
 func TestATransactionWhoseFirstAttemptIsVoidRunsOnceAtItsReceiptsPosition(t *testing.T) {
 	n, g, spring := startSnare(t, cluster.NoQuota)
 	n.perGas, g.holdQuestions[submissions] = time.Nanosecond, true
+	n.lane.holdAnswers[updates] = true // or it would wait for the write, and predict rightly
 	s := g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil))
 	n.pass(promptly)
 	spring()

@@ -3,6 +3,7 @@ package txpool_test
 import (
 	"fmt"
 	"math/rand"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -138,7 +140,7 @@ func TestALaneIsPassedForAnOldAttemptButNotForARecentRetry(t *testing.T) {
 				all = append(all, g.take(a.call(0, hot, nil)))
 				n.pass(promptly)
 				key := protocol.SenderKey(a.address())
-				g.Hear((&entry.Update{Tag: g.cache.Tag(&key), News: entry.Written, Value: word(1)}).Append(nil))
+				g.Hear(txpool.NewsOf((&entry.Update{Tag: g.cache.Tag(&key), News: entry.Written, Value: word(1)}).Append(nil)))
 				n.pass(time.Second)
 			}
 			for _, s := range all {
@@ -198,5 +200,45 @@ func TestALaneIsNotPassedAgainForWhatTheGatewaysOwnHasFailedAt(t *testing.T) {
 	before := n.lane.Counts.Finished
 	if g.take(n.newAccount().call(0, hot, nil)).runs(time.Second); n.lane.Counts.Finished == before {
 		t.Error("the gateway has left the lane again")
+	}
+}
+
+// Of hundreds of busy groups, nearly always some group is late for a moment.
+func TestALaneIsNotPassedForSuspectingOneGroupAfterAnother(t *testing.T) {
+	n := startPools(t, setup{})
+	g := n.gateways[0]
+	n.lane.takesOffersAfter = time.Hour // the test answers in its place
+	g.onOffer = func(o *protocol.Offered) {
+		absent := [...]common.Address{nearPool, farPool}[min(n.now/(1200*ms), 1)]
+		report := &protocol.ReportRequest{Returned: []protocol.Returned{{Ticket: o.Ticket, Reason: protocol.GroupAbsent, Absent: absent}}}
+		g.answer(reports, func() { g.Report(report) })
+	}
+	n.pass(200*ms - n.now)
+	n.load("client", 100, 2*time.Second, nearPool, firstGateway)
+	if offers := g.ownLane.Counts.Offers; offers > 0 || g.Counts().Returned < 200 {
+		t.Errorf("the gateway's own lane has had %d offers, after %d were returned", offers, g.Counts().Returned)
+	}
+}
+
+// The lane reports nothing on one pool's calls, as if its finisher were far behind with them. It ends the other pool's calls at once.
+func TestALaneThatEndsOtherAttemptsIsNotPassedForLateOnes(t *testing.T) {
+	n := startPools(t, setup{})
+	g := n.gateways[0]
+	stop := n.stream(100*ms, farPool, nil)
+	var late []*submission
+	g.onOffer = func(o *protocol.Offered) {
+		if slices.ContainsFunc(late, func(s *submission) bool { return s.tx.Hash == o.Hash }) {
+			o.Ticket += 1 << 32 // so no report on it counts
+		}
+	}
+	for range 10 {
+		late = append(late, g.take(n.newAccount().call(0, nearPool, nil)))
+		n.pass(200 * ms)
+	}
+	n.pass(5 * time.Second)
+	longestOf(late)
+	stop()
+	if offers, asked := g.ownLane.Counts.Offers, g.Counts().Finisher.FromHosts; offers > 0 || asked < 10 {
+		t.Errorf("the gateway's own lane has had %d offers, after hosts gave %d outcomes", offers, asked)
 	}
 }

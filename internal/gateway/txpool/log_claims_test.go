@@ -72,6 +72,7 @@ func TestManyWrongPredictionsOfLogsLeaveABlocksIndicesSmall(t *testing.T) {
 	code := baited(func(p *program.Program) { emit(p.Push(0).Push(700_000).Op(vm.MSTORE), logs) }, func(*program.Program) {})
 	n := start(t, setup{gateways: 2, logTakes: 80 * ms, contracts: map[common.Address]cluster.Account{trap: {Code: code}}})
 	n.perGas = 0
+	n.lane.holdAnswers[updates] = true // or it would wait for the write, and predict rightly
 	n.pass(time.Second)
 	n.gateways[0].take(n.newAccount().withGas(3_000_000, &trap, nil)).runs(time.Second)
 	all := []*submission{n.gateways[1].take(n.newAccount().call(0, trap, make([]byte, 64)))}

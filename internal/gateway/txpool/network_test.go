@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -38,9 +39,10 @@ type network struct {
 	now      time.Duration
 	messages []message
 	gateways []*gateway
-	lane     *lane   // on a node of its own, unless the setup has none
-	lanes    []*lane // that, and the gateways' own
-	names    int     // of accounts and addresses so far
+	shards   txpool.Shards // if the setup says so
+	lane     *lane         // on a node of its own, unless the setup has none
+	lanes    []*lane       // that, and the gateways' own
+	names    int           // of accounts and addresses so far
 	// unrefused counts each transaction's submissions, but for those that were refused.
 	unrefused map[common.Hash]int
 	story     *story // nil unless a transcript is being written
@@ -67,8 +69,10 @@ type network struct {
 	perGas       time.Duration         // what a run takes
 	slowFor      *common.Address       // hosts give no outcome of an entry that claims a key of it
 
-	hostsNeed   time.Duration // for each entry, one after the other. Their witnesses lag accordingly
-	hostsFreeAt time.Duration
+	hostsNeed       time.Duration // for each entry, one after the other. Their witnesses lag accordingly
+	hostsFreeAt     time.Duration
+	logReachesHosts time.Duration  // this long after it is written, however much of it there is
+	hostsJump       entry.Position // unless it is 0, they report their progress in steps of so many entries
 	// vouchAhead has hosts that lag give witnesses up to a key's first writer that they have yet to run, as real ones do.
 	vouchAhead bool
 }
@@ -79,6 +83,7 @@ type logged struct {
 	work             entry.Work
 	outcome          *entry.Outcome
 	placedAt, doneAt time.Duration
+	settlement       *entry.Settlement
 }
 
 // A message is delivered once it is due and nothing holds it.
@@ -90,6 +95,7 @@ type message struct {
 
 type setup struct {
 	gateways   int           // 1 unless it says otherwise
+	areShards  bool          // the gateways are the shards of one. Their caches give the same tags
 	noLaneNode bool          // so the sequencers name a gateway's own lane
 	waiting    int           // the room for transactions that wait for long; plenty unless it says otherwise
 	logTakes   time.Duration // longer than usual to answer a submission
@@ -117,7 +123,14 @@ func startAlone(t *testing.T, s setup) *network {
 		n.lane = n.newNode("lane", 0).startLane(true)
 	}
 	for i := range max(s.gateways, 1) {
-		n.newNode(fmt.Sprint("gateway-", i), i+1).startGateway(cmp.Or(s.waiting, 100_000))
+		number := i + 1
+		if s.areShards {
+			number = 1
+		}
+		n.newNode(fmt.Sprint("gateway-", i), number).startGateway(cmp.Or(s.waiting, 100_000))
+		if s.areShards {
+			n.shards = txpool.Join(append(n.shards, n.gateways[i].Pool)...)
+		}
 	}
 	t.Cleanup(func() {
 		n.check()
@@ -204,7 +217,7 @@ func (n *network) until(what string, within time.Duration, holds func() bool) {
 func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitReply {
 	proposal := &protocol.Proposal{WallMs: startMs + n.now.Milliseconds(), Crowded: n.crowded, Requests: requests}
 	batch, replies := n.rules.Apply(proposal)
-	n.feed.Add(proposal, batch, n.rules.IsHot)
+	n.feed.Add(proposal.Requests, batch.Pack())
 	for _, e := range batch.Entries {
 		work := entry.Work{Entry: e, Doomed: e.Previous != 0 && n.log[e.Previous-1].outcome.Verdict == entry.Void}
 		for _, c := range e.Claims {
@@ -217,11 +230,12 @@ func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitR
 			work.Inputs = append(work.Inputs, c.Value)
 		}
 		outcome := n.execute(work)
-		n.hostsFreeAt = max(n.hostsFreeAt, n.now) + n.hostsNeed
-		n.log = append(n.log, logged{e, batch.Seq, work, outcome, n.now, n.hostsFreeAt})
+		n.hostsFreeAt = max(n.hostsFreeAt, n.now+n.logReachesHosts) + n.hostsNeed
+		n.log = append(n.log, logged{e, batch.Seq, work, outcome, n.now, n.hostsFreeAt, nil})
 		n.store(outcome)
 	}
 	for _, s := range batch.Settled {
+		n.log[s.Position-1].settlement = &s
 		want := n.log[s.Position-1].outcome.Settlement(s.Sender, s.Nonce)
 		if s.Verdict != want.Verdict || s.Outputs != nil && !bytes.Equal(s.Outputs, want.Outputs) {
 			n.Errorf("position %d is settled as %+v, but the log yields %+v", s.Position, s, want)

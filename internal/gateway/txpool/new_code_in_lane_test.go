@@ -31,3 +31,26 @@ func TestAContractThatWasCreatedInTheLaneIsNotPredictedToHaveNoCode(t *testing.T
 		t.Errorf("the first call took %d attempts", len(second.attempts()))
 	}
 }
+
+// Bug 372. One gateway has yet to hear that its payer may not deploy. Its creations fail, so they must not be expected to use up addresses.
+func TestCreationsOfABarredPayerVoidFewOthers(t *testing.T) {
+	factory := addressIn(0, "barred factory")
+	code := program.New().Mstore(program.New().Return(0, 1).Bytes(), 0).Push(32).Op(vm.PUSH0, vm.PUSH0, vm.CREATE)
+	n := start(t, setup{
+		gateways: 2, anonymous: &cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: cluster.Unlimited},
+		contracts: map[common.Address]cluster.Account{factory: {Nonce: 1, Code: code.Bytes()}},
+	})
+	n.gateways[1].payer.Team = cluster.Anonymous
+	n.heat(entry.Key{Address: factory, Kind: entry.Nonce})
+	create := func() {
+		for _, s := range n.load("client", 1000, 200*ms, factory, func(call int) int { return call % 2 }) {
+			if s.await(10 * time.Second); s.err != nil || (s.result.Outcome.Verdict == entry.Committed) != (s.gateway == n.gateways[0]) {
+				t.Fatalf("a creation through %s ended with %+v, %v", s.gateway.name, s.result.Outcome, s.err)
+			}
+		}
+	}
+	create()
+	before := n.voids()
+	create()
+	atMost(n, "voids of 200 later calls", n.voids()-before, 10)
+}

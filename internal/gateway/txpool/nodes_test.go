@@ -20,7 +20,9 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/step"
+	"weft.dev/weft/internal/sequencer/order/logtest"
 )
 
 // A topic is a kind of call.
@@ -34,6 +36,7 @@ const (
 	outcomes
 	updates
 	coreWork // likewise
+	backlogs // likewise
 	others
 	topics
 )
@@ -44,6 +47,7 @@ type node struct {
 	name    string
 	cache   *cache.Cache
 	hearers []func(updates []byte)
+	meter   detector.Meter
 
 	paused bool // it does nothing, and what is sent to it waits
 	killed bool // likewise, but an offer to it fails
@@ -61,7 +65,16 @@ type node struct {
 func (n *network) newNode(name string, number int) *node {
 	d := &node{n: n, name: name, cache: cache.New(uint64(number+1)<<40, lru.NewSizeConstrainedCache[common.Hash, []byte](1<<30))}
 	(&loop{node: d}).followUpdates(&protocol.UpdatesRequest{Seed: d.cache.Seed})
+	d.measureSpeed()
 	return d
+}
+
+// measureSpeed is as node.Env.MeasureSpeed.
+func (d *node) measureSpeed() {
+	d.n.send(detector.SampleEvery, d.isStopped, func() {
+		d.meter.Add(d.n.now, detector.Sample{})
+		d.measureSpeed()
+	})
 }
 
 func (d *node) isStopped() bool { return d.paused || d.killed }
@@ -121,7 +134,7 @@ func (l *loop) followUpdates(request *protocol.UpdatesRequest) {
 					hear(page.Updates)
 				}
 			}
-			request.After = page.Next
+			request.After = page.Seq
 			l.followUpdates(request)
 		}
 	})
@@ -136,9 +149,12 @@ func (l *loop) GroupOf(address common.Address) entry.Group {
 
 func (l *loop) Samples() []common.Address { return placement.New(groups).Samples() }
 
-func (l *loop) Hung(entry.Group) {}
+// IsDown is that of groups which still answer pings, and so take the longest to be suspected.
+func (l *loop) IsDown(entry.Group) bool { return false }
 
-func (l *loop) Witness(group entry.Group, wants []protocol.Want, done func(*protocol.WitnessReply, error)) {
+func (l *loop) Overdue(entry.Group) func() { return func() {} }
+
+func (l *loop) Witness(group entry.Group, wants []protocol.Want, _ bool, done func(*protocol.WitnessReply, error)) {
 	n := l.n
 	n.story.fetched(l.name, group, wants)
 	isBehind := func(want protocol.Want) bool { return n.witnessedAt(want.Key) < want.After }
@@ -183,6 +199,7 @@ func (l *loop) Slots(group entry.Group, request *protocol.SlotsRequest, done fun
 }
 
 func (l *loop) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
+	request.WaitedMs = uint32(l.meter.Waited().Milliseconds())
 	encoded, _ := request.MarshalMsg(nil) // the sequencer stamps its own copy
 	due := l.n.now + l.n.logTakes
 	hasAttempts := len(request.Submissions) > 0
@@ -204,6 +221,19 @@ func (l *loop) Outputs(request *protocol.OutputsRequest, done func(*protocol.Out
 	})
 }
 
+func (l *loop) Entries(request *protocol.EntriesRequest, done func(*protocol.EntriesReply, error)) {
+	n := l.n
+	l.ask(others, nil, func() func() {
+		if slices.Min(request.Positions) <= n.pruned {
+			return func() { done(nil, errors.New("pruned")) }
+		}
+		reply := logtest.WithSources(request.Positions, 512, func(p entry.Position) (*entry.Entry, *entry.Settlement) {
+			return n.log[p-1].Entry, n.log[p-1].settlement
+		})
+		return func() { done(reply, nil) }
+	})
+}
+
 func (l *loop) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 	n := l.n
 	e := n.log[place.Position-1]
@@ -217,15 +247,18 @@ func (l *loop) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 	})
 }
 
-func (l *loop) Execute(runs []*finish.Run, done func()) {
-	var took time.Duration
-	for _, r := range runs {
-		r.Run(l.n.executor)
-		if r.Outcome != nil {
-			took += l.n.timeOf(r.Outcome.GasUsed)
+func (l *loop) Execute(w *finish.Worker) { l.drive(w, l.n.now) }
+
+// drive has a worker go on from the end of its last run, which may lie between two of the network's steps.
+func (l *loop) drive(w *finish.Worker, at time.Duration) {
+	for w.Next(func() { l.afterWork(0, func() {}) }) {
+		took := time.Duration(w.Run(l.n.executor)) * l.n.perGas
+		w.Charge(took)
+		if at += took; at >= l.n.now+hop/2 || l.holdAnswers[coreWork] {
+			l.afterWork(max(at-l.n.now, hop/2), func() { l.drive(w, max(at, l.n.now-hop)) })
+			return
 		}
 	}
-	l.afterWork(took, done)
 }
 
 // timeOf returns how long a run keeps one of several cores. Less than half a hop counts as no time.
@@ -248,8 +281,8 @@ type gateway struct {
 
 	sponsors map[common.Address]*sponsor // they are asked in its place
 	charged  []*entry.Outcome
-	onTask   func(*txpool.Task) // if set, it sees each once that is done
-	onDrop   func(hash common.Hash, isShed bool)
+	onTask   func(*txpool.Task)      // if set, it sees each once that is done
+	onOffer  func(*protocol.Offered) // likewise, as it is sent
 }
 
 func (d *node) startGateway(waiting int) {
@@ -257,19 +290,14 @@ func (d *node) startGateway(waiting int) {
 	g.worker.Interprets = true
 	g.Pool = txpool.New(txpool.Config{
 		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
-		Admit: g.admit, Extend: g.extend,
+		Admit: g.admit, Extend: g.extend, Post: func(event func()) { d.n.send(0, g.isBusy, event) },
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
 		Payer:   func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
 		Charged: func(string, *evm.Tx) protocol.Payer { return g.payer },
-		Dropped: func(hash common.Hash, isShed bool) {
-			if g.onDrop != nil {
-				g.onDrop(hash, isShed)
-			}
-		},
 	}, &g.clock, g)
-	d.hearers, d.n.gateways = append(d.hearers, g.Hear), append(d.n.gateways, g)
+	d.hearers, d.n.gateways = append(d.hearers, func(updates []byte) { g.Hear(txpool.NewsOf(updates)) }), append(d.n.gateways, g)
 	g.adoptOrphans()
 }
 
@@ -316,6 +344,9 @@ func (g *gateway) Work(tasks []*txpool.Task, done func()) {
 func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(error)) {
 	to := g.n.lanes[slices.IndexFunc(g.n.lanes, func(l *lane) bool { return l.name == name })]
 	g.n.story.offered(g.name, name, request)
+	for i := 0; g.onOffer != nil && i < len(request.Offers); i++ {
+		g.onOffer(&request.Offers[i])
+	}
 	g.n.send(hop, func() bool { return to.paused || g.holdQuestions[offers] && to != g.ownLane }, func() {
 		if to.killed {
 			g.answer(offers, func() { done(errors.New("connection refused")) })
@@ -328,9 +359,6 @@ func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(e
 				g.n.Fatal(err)
 			}
 			decoded = append(decoded, offer)
-			if offer.Verifies {
-				to.verifies++
-			}
 		}
 		take := func() { to.post(func() { to.Take(g.name, decoded) }) }
 		if to.takesOffersAfter > 0 {
@@ -340,6 +368,14 @@ func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(e
 		}
 		g.answer(offers, func() { done(nil) })
 	})
+}
+
+func (g *gateway) TellBacklog(name string, news *protocol.BacklogNews) {
+	for _, to := range g.n.gateways {
+		if g.n.shards == nil && to != g && (name == "" || name == to.name) {
+			to.answer(backlogs, func() { to.HearBacklog(news) })
+		}
+	}
 }
 
 func (g *gateway) SendCode(missing []protocol.CodeRef, done func([][]byte)) {
@@ -382,17 +418,27 @@ func (g *gateway) FindRecent(hash common.Hash, seq uint64, done func(*entry.Plac
 	})
 }
 
-func (g *gateway) Progress(group entry.Group, _ entry.Position, done func(*protocol.ProgressReply, error)) {
+func (g *gateway) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
 	n := g.n
 	g.ask(others, nil, func() func() {
 		reached := n.watermark()
 		if int(reached) == len(n.log) {
 			reached = entry.Forever
+		} else if n.hostsJump != 0 {
+			reached -= reached % n.hostsJump
 		}
 		if n.down[group] {
 			return func() { done(nil, errors.New("no host answers")) }
 		}
-		return func() { done(&protocol.ProgressReply{Light: reached, Heavy: reached}, nil) }
+		reply := &protocol.ProgressReply{Light: reached, Heavy: reached}
+		if n.logReachesHosts != 0 {
+			reply.Taken = reached
+		}
+		if ran := n.watermark(); ran > 0 {
+			ago := max((n.now - n.log[ran-1].doneAt).Milliseconds(), 1)
+			reply.LightAgoMs, reply.HeavyAgoMs = ago, ago
+		}
+		return func() { done(reply, nil) }
 	})
 }
 
@@ -410,12 +456,12 @@ type lane struct {
 	loop
 	finisher  *finish.Finisher
 	finishing loop
-	verifies  int // the offers that a real one would first run on another core
+	penalty   int // as in serial.Config
 }
 
 func (d *node) startLane(laneOnly bool) *lane {
 	l := &lane{loop: loop{node: d}, finishing: loop{node: d}}
-	l.Lane = serial.New(serial.Config{ChainID: cluster.DevChainID, Cache: d.cache, Interprets: true}, &l.clock, l)
+	l.restartWith(3)
 	config := finish.Config{Name: d.name, LaneOnly: laneOnly, ChainID: cluster.DevChainID, Seed: d.cache.Seed + 1<<39, Codes: d.cache.Codes}
 	l.finisher = finish.New(config, &l.finishing.clock, &l.finishing)
 	d.hearers = append(d.hearers, func(updates []byte) { l.post(func() { l.Hear(l.Sift(updates)) }) })

@@ -166,3 +166,19 @@ func TestABacklogDrainsAlthoughEveryAttemptIsSlow(t *testing.T) {
 		s.runs(7*time.Second - n.now)
 	}
 }
+
+// The client's other calls take three quarters of the cores, which is more than an equal share with the backlog.
+func TestABacklogLeavesItsClientsLoadTheCoresThatItNeeds(t *testing.T) {
+	n := start(t, setup{})
+	n.perGas, n.down[1] = 12*time.Nanosecond, true
+	var backlog []*submission
+	for range 2000 {
+		backlog = append(backlog, n.gateways[0].take(n.newAccount().into(1, 0)))
+	}
+	n.gateways[0].awaitWaiting(1, len(backlog))
+	n.down[1] = false
+	load := n.load("client", 12_000, 900*ms, idle, firstGateway)
+	atMost(n, "left of the backlog", unanswered(backlog), len(backlog)*3/4)
+	atMost(n, "a new call's wait", longestOf(load), promptly)
+	longestOf(backlog)
+}

@@ -2,10 +2,10 @@
 //
 // The pool checks the signature, runs the transaction to find its keys, and fetches their witnesses (prepare.go). If none of
 // them is hot, it submits the attempt itself (direct.go). Otherwise it offers the transaction to the lane (lane.go), as far as it has
-// credit (credit.go). It takes no locks, and builds on no attempt.
+// credit (window.go). It takes no locks, and builds on no attempt.
 //
 // Whatever can't go on waits as bytes, without a run, a witness or a timer, and is prepared again when its turn comes: for a
-// core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go) or lags (brakes.go).
+// core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go) or lags (lag.go).
 //
 // No outcome is decided here: see package finish. The one promise that rests on this package is that a refused submission
 // never executes, and refuse, in refusal.go, keeps it. The rest decides only how long things take.
@@ -15,6 +15,8 @@
 package txpool
 
 import (
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -43,6 +45,8 @@ type World interface {
 	Work(tasks []*Task, done func())
 	// Offer tries only once. A gateway's standby lane goes by the gateway's name.
 	Offer(lane string, request *protocol.OfferRequest, done func(error))
+	// TellBacklog tries only once. If no gateway is named, the news is for all the others.
+	TellBacklog(gateway string, news *protocol.BacklogNews)
 
 	// SendCode puts code in the log, but for a small rest, which is to travel with the next request.
 	SendCode(missing []protocol.CodeRef, done func(rest [][]byte))
@@ -52,15 +56,15 @@ type World interface {
 	Find(hash common.Hash, seq uint64, done func(*entry.Place, error))
 	// FindRecent is Find in only as much of the log as the relays have, so it needs no history, and nil proves nothing.
 	FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error))
-	// Progress tries each of a group's hosts once, until one has got as far as enough. It returns the furthest that any has.
-	Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error))
+	// Progress asks a group's healthiest host how far it has got.
+	Progress(group entry.Group, done func(*protocol.ProgressReply, error))
 	// Samples returns one address of each group that hosts any.
 	Samples() []common.Address
 	// Balance reads an account's balance at the end of the log.
 	Balance(address common.Address, done func(entry.Witness, error))
 }
 
-// A Config describes one gateway.
+// A Config describes a pool.
 type Config struct {
 	Name    string
 	ChainID uint64
@@ -68,8 +72,10 @@ type Config struct {
 	Seed  uint64
 	Cache *cache.Cache
 	Cores int // how many calls of Work may be open
-	// Waiting bounds the transactions that have waited for long, if they are small.
+	// Waiting bounds the gateway's transactions that have waited for long, if they are small.
 	Waiting int
+	// Post has an event happen in a later step, in the order of the calls. The gateway's other shards call it, on their own loops.
+	Post func(event func())
 	// Admit, if set, is asked before each submission or offer of a transaction that is not saved, and may answer protocol.Postponed.
 	// charge is called once: with the outcome; with nil, if this admission does not get the transaction into
 	// the log after all; or with an outcome that has no verdict, if the gateway will never know.
@@ -85,11 +91,6 @@ type Config struct {
 	Charged func(client string, tx *evm.Tx) protocol.Payer
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
-	// Late, if set, is told of each transaction whose outcome some client may have missed, whoever took it there.
-	Late func(common.Hash)
-	// Dropped, if set, is told of each transaction that leaves without an outcome after a request for it was given up or repeated.
-	// isShed means that there was no room for it, nor a core to refuse it.
-	Dropped func(hash common.Hash, isShed bool)
 }
 
 // Counts are totals since the pool began.
@@ -101,66 +102,91 @@ type Counts struct {
 	Voids      uint64 // of its own attempts
 	Late       uint64 // predictions that missed their block
 	Offers     uint64
+	Stayed     uint64 // those of them that were for the gateway's own lane, as links of a sender's chain
 	Returned   uint64 // by the lane
 	TimeOuts   uint64 // waits for an update that were given up
 	Reoffered  uint64 // for want of a report
 	Adopted    uint64
-	Brakes     uint64 // times that a group lagged, so that its work was limited
+	Joined     uint64 // resends that got their results from other gateways
+	Brakes     uint64 // times that a transaction was held back because a group lagged
 	Pages      uint64 // of a contract's state, fetched in bulk
 	Finisher   finish.Counts
 }
 
-// A Pool is one gateway's transactions in progress. It is not safe for concurrent use.
+// Add adds another shard's totals.
+func (c *Counts) Add(other Counts) { addFields(reflect.ValueOf(c).Elem(), reflect.ValueOf(other)) }
+
+func addFields(sum, more reflect.Value) {
+	if sum.Kind() != reflect.Struct {
+		sum.SetUint(sum.Uint() + more.Uint())
+		return
+	}
+	for i := range sum.NumField() {
+		addFields(sum.Field(i), more.Field(i))
+	}
+}
+
+// A Pool is the transactions in progress of one gateway, or of one of its Shards. It is not safe for concurrent use.
 type Pool struct {
 	config   Config
 	clock    *step.Clock
 	world    World
 	cache    *cache.Cache
+	view     *cache.View
 	log      *predict.Log
 	fetcher  *fetch.Fetcher
 	finisher *finish.Finisher
 	counts   Counts
+	shards   Shards // this pool is one of them
+	index    int    // among those
+	seen     sightings
 
-	serial   uint64          // numbers jobs
+	serial   uint64 // numbers jobs
+	lastRank time.Duration
 	jobs     map[uint64]*job // by tag
 	inState  [ended]int
 	runnable step.FIFO[jobRef]         // to be looked at in this step
 	awaited  step.FIFO[awaitedOutcome] // oldest first; some have come
 	tickedAt time.Duration
-	// witnesses has one for each access of the run that was last inspected.
-	witnesses []entry.Witness
+	fetches  []*fetch.Fetch // spare memory for findings
 	// unanswered has the transactions whose jobs have ended while a lane or a leader may still have them.
 	unanswered lru.BasicLRU[common.Hash, struct{}]
-	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
+	// signers has the senders of transactions that were refused for now. See rememberSigner.
 	signers lru.BasicLRU[common.Hash, common.Address]
 
+	unchecked interests    // of the jobs that have no sender yet
+	interests interests    // of senders and writes
+	leaving   [][]handOver // by shard, until the step ends
 	deadlines deadlines
 	late      lateResults
 	room      room
-	paces     paces
 	cores     cores
 	senders   senders
 	probes    probes
 	writes    writes
 	parked    parked
 	rollCall  rollCall
-	brakes    brakes
-	flows     map[flowKey]*flow
+	lags      lags
+	windows   map[windowKey]*window
 	lane      laneLink
+	rescues   rescues
+	originals originals
+	inboxes   inboxes
 }
 
 // New returns an empty pool.
 func New(config Config, clock *step.Clock, world World) *Pool {
-	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, jobs: map[uint64]*job{}, flows: map[flowKey]*flow{}}
+	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, view: config.Cache.NewView(), jobs: map[uint64]*job{}, windows: map[windowKey]*window{}}
 	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
 	p.log = p.finisher.Log()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
-	p.deadlines.due = map[time.Duration][]*Request{}
-	p.room.init(config.Waiting)
+	p.deadlines.due = map[time.Duration]*tick{}
+	Join(p)
 	p.senders.byTag = map[uint64]*sender{}
+	p.inboxes.byTag = map[uint64]*stored{}
 	p.writes.byTag = map[uint64]*write{}
 	p.lane.init(config.Seed)
 	return p
@@ -177,51 +203,32 @@ func (p *Pool) Flush() time.Duration {
 		p.tickedAt = now
 		p.expireRequests()
 		p.shedExcess()
-		p.trimBacklogs()
 		p.late.expire(now)
 		p.retryParked()
-		p.adjustBrakes()
+		p.watchLags()
 		p.probeWaitingSenders()
 		p.watchLane()
 		p.checkOnParticipants()
+		p.tellBacklog()
 	}
 	due := p.releaseParked()
+	p.emptyInboxes()
 	for p.runnable.Len() > 0 {
 		if j := p.runnable.Pop().job(); j != nil {
 			p.advance(j)
 		}
 	}
 	p.startTasks()
+	p.startRescues(now)
+	p.flushHandOvers()
 	due = min(due, p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.finisher.Flush())
 	switch {
 	case p.runnable.Len() > 0:
 		return now
-	case len(p.jobs) > 0:
+	case len(p.jobs)+len(p.inboxes.clients) > 0 || !p.originals.isIdle():
 		return min(due, p.tickedAt+tickEvery)
 	}
 	return due
-}
-
-// Hear takes a page of the sequencers' updates.
-func (p *Pool) Hear(updates []byte) {
-	if len(p.jobs) == 0 {
-		return
-	}
-	for u := range entry.Updates(updates) {
-		switch u.News {
-		case entry.Claimed:
-			if j := p.jobs[u.Tag]; j != nil && j.sender == nil && j.state == queued {
-				j.nature.isCopy = true
-				p.wake(j)
-			}
-		case entry.Written:
-			if s := p.senders.byTag[u.Tag]; s != nil {
-				p.advanceSender(s, protocol.NonceOf(u.Value))
-			} else {
-				p.wakeListeners(u.Tag)
-			}
-		}
-	}
 }
 
 // Load has the next page of a contract fetched, as far as the client's share allows.
@@ -252,9 +259,27 @@ type Status struct {
 	InState map[string]int // transactions, by what they wait for
 	Waiting []protocol.GroupCount
 	Jobs    int
-	Backlog int           // of those, how many have waited for over a second
+	Backlog int           // of those, how many have waited for over a second, or are in an inbox
 	Bytes   int           // of the transactions, without their runs and offers
 	Lane    protocol.Lane // as the sequencers name it
+}
+
+// Add adds what another shard holds.
+func (s *Status) Add(other Status) {
+	s.Jobs, s.Backlog, s.Bytes, s.Lane = s.Jobs+other.Jobs, s.Backlog+other.Backlog, s.Bytes+other.Bytes, other.Lane
+	if s.InState == nil {
+		s.InState = map[string]int{}
+	}
+	for state, n := range other.InState {
+		s.InState[state] += n
+	}
+	for _, more := range other.Waiting {
+		if i := slices.IndexFunc(s.Waiting, func(w protocol.GroupCount) bool { return w.Group == more.Group }); i >= 0 {
+			s.Waiting[i].Count += more.Count
+		} else {
+			s.Waiting = append(s.Waiting, more)
+		}
+	}
 }
 
 // HeldUp counts the transactions that have had no outcome for over protocol.HeldUpAfter through no fault of their senders,
@@ -271,7 +296,8 @@ func (p *Pool) HeldUp() map[string]int {
 
 // Status describes the pool.
 func (p *Pool) Status() Status {
-	s := Status{InState: map[string]int{}, Jobs: len(p.jobs), Backlog: p.room.backlog, Bytes: p.room.all.total, Lane: p.log.Lane}
+	stored := len(p.inboxes.byTag)
+	s := Status{InState: map[string]int{stateNames[queued]: stored}, Jobs: len(p.jobs) + stored, Backlog: p.room.backlog + stored, Bytes: p.room.all.total + p.room.stored.total, Lane: p.log.Lane}
 	for state, n := range p.inState {
 		s.InState[stateNames[state]] += n
 	}

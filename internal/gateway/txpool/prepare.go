@@ -10,7 +10,6 @@ import (
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
-	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -44,19 +43,15 @@ type search struct {
 	listened  bool        // it has waited for a write
 	askedFor  common.Hash // the code that it last waited for
 
+	assumptions    assumptions
+	assumesNothing bool
+
 	// Its keys may follow the block, so all its runs aim at one time while that is within reach.
 	// That is chosen when the first of them gets its core, however long it has waited for that.
 	aim, aimedAt, lead  time.Duration
 	misses              int
 	isUrgent            bool          // see cores.urgent
 	queuedAt, queuedFor time.Duration // its last wait for a core began then, and all since aimedAt took so long
-}
-
-// A draft is a run that has yet to become an attempt or an offer.
-type draft struct {
-	run     *predict.Run
-	reads   []read   // for each access
-	written []uint64 // once it is submitted: the tags of the keys that it claims to write
 }
 
 // aim returns the time for whose block the job's next run is made.
@@ -114,30 +109,45 @@ type findings struct {
 
 	astrayAt  int    // the first access whose value was guessed wrong, or -1. The keys after it may be of no use
 	lastWrong int    // the last such access, or -1
+	assumes   bool   // it has used an assumption that has not come true yet
 	overtaken bool   // another value has been written since
 	written   uint64 // the tag of a key whose write is under way, or 0
 	writtenAt int    // its access
 	hot       uint64 // names the contracts of its hot keys, or is 0
+
+	hotCode     uint64 // the tag of the code of a contract that is hot as a whole, or 0
+	hasHotState bool   // another kind of key is hot
 }
 
-// inspect also leaves the witnesses that it finds in p.witnesses.
-func (p *Pool) inspect(d *draft) findings {
-	f := findings{astrayAt: -1, lastWrong: -1}
-	p.witnesses = p.witnesses[:0]
+// inspect looks again at the keys whose witnesses are missing or old. A look mostly waits for memory, and the worker has just
+// had one. So the other keys get a second look only if their values matter now: the lane has its own, and a fetch has to be waited for.
+func (p *Pool) inspect(j *job) findings {
+	d, f := j.prepared, findings{fetches: p.fetches[:0], astrayAt: -1, lastWrong: -1}
+	isForLane := !j.nature.heavy && (d.isHot || j.nature.hot || j.sender.isChained(j))
+	valuesMatter := p.fetcher.Suspects() || !d.needsFetch && (!isForLane || d.run.Result.Err != nil)
+	d.needsFetch = false
 	hot := make([]uint64, 0, 8)
 	for i := range d.reads {
 		r, access := &d.reads[i], &d.run.Result.Accesses[i]
-		known := p.cache.Look(&access.Key, r.tag)
-		p.witnesses = append(p.witnesses, known.Witness)
+		known := &r.known
+		if !r.needsFetch && known.Witness.AsOf != entry.Forever && (valuesMatter || !known.Witnessed || known.Witness.AsOf < p.mustReach(&access.Key, known)) {
+			*known = p.view.Look(&access.Key, r.tag)
+		}
+		r.needsFetch = false
 		if known.Witness.AsOf != entry.Forever {
 			if f.group, f.absent = p.fetcher.Absent(access.Key.Address); f.absent {
 				break
 			}
 		}
+		if known.Hot && access.Key.Kind == entry.Code {
+			f.hotCode = r.tag
+		} else if known.Hot {
+			f.hasHotState = true
+		}
 		if contract := flowOf(&access.Key.Address); known.Hot && len(hot) < cap(hot) && !slices.Contains(hot, contract) {
 			hot, f.hot = append(hot, contract), (f.hot+entry.Mix(0, contract))|1
 		}
-		if after := p.mustReach(&access.Key, &known); !known.Witnessed || known.Witness.AsOf < after {
+		if after := p.mustReach(&access.Key, known); !known.Witnessed || known.Witness.AsOf < after {
 			f.fetches = append(f.fetches, p.fetcher.Want(&access.Key, after))
 			continue
 		}
@@ -147,6 +157,8 @@ func (p *Pool) inspect(d *draft) findings {
 		}
 		switch {
 		case known.Value == access.Before:
+		case r.isAssumed:
+			f.assumes = true
 		case !r.guessed:
 			f.overtaken = true
 		case f.astrayAt < 0:
@@ -154,20 +166,22 @@ func (p *Pool) inspect(d *draft) findings {
 		default:
 			f.lastWrong = i
 		}
-		if known.IsBeingWritten() || p.writes.isOwn(r.tag) {
+		if valuesMatter && (known.IsBeingWritten() || known.Witness.AsOf != entry.Forever && p.isOwnWrite(r.tag)) {
 			f.written, f.writtenAt = r.tag, i
 		}
 	}
 	if !f.absent && d.run.IsWhole() {
-		p.inspectParticipants(d.run, &f)
+		p.inspectParticipants(d, &f)
 	}
+	p.fetches = f.fetches
 	return f
 }
 
 // inspectParticipants has a run wait for the groups that will repeat it, though it may need no witness of theirs that can expire.
 // Otherwise nothing would hold it back while they lag. Those are the groups of the contracts that
 // only log or, if it neither writes nor logs, that of any of its keys. Its sender's group must hold up nothing (P5).
-func (p *Pool) inspectParticipants(run *predict.Run, f *findings) {
+func (p *Pool) inspectParticipants(d *draft, f *findings) {
+	run := d.run
 	await := func(address common.Address) {
 		if group, absent := p.fetcher.Absent(address); absent {
 			f.group, f.absent = group, true
@@ -185,7 +199,7 @@ func (p *Pool) inspectParticipants(run *predict.Run, f *findings) {
 		return
 	}
 	for i := range accesses {
-		if p.witnesses[i].AsOf == entry.Forever {
+		if d.reads[i].known.Witness.AsOf == entry.Forever {
 			await(accesses[i].Key.Address)
 		}
 	}
@@ -223,11 +237,14 @@ func (j *job) isForLane() bool {
 // advancePrepared decides what a job that has a run does next.
 //
 // The first case that applies counts, and they come in the order of what can stand in a job's way: a group that is down, and
-// credit, since no fetch is spent on a job that has to wait; then the witnesses, keys and code that its run lacked; then its
-// nonce. What is left is offered to the lane, or else submitted from here as soon as its values are fresh.
+// credit, since no fetch is spent on a job that has to wait; then the counts, witnesses, keys and code that its run lacked; then its
+// nonce, and those of its authorities. What is left is offered to the lane, or else submitted from here as soon as its values are fresh.
 func (p *Pool) advancePrepared(j *job) {
 	d, s := j.prepared, &j.search
-	f := p.inspect(d)
+	f := p.inspect(j)
+	if f.hotCode != 0 && !f.hasHotState && !j.nature.hot {
+		p.cache.NoteDiverted(f.hotCode)
+	}
 	j.nature.hot = j.nature.hot || f.hot != 0 || f.written != 0 && s.listened
 	j.nature.reserved = p.writesReserved(d.run)
 	forLane := j.isForLane()
@@ -242,13 +259,19 @@ func (p *Pool) advancePrepared(j *job) {
 	if needsNonce {
 		p.probe(j.sender)
 	}
+	mayAssume := forLane && !f.absent && !j.isSlow()
 
 	switch {
-	case f.absent && f.astrayAt < 0 && f.fetches == nil:
+	case !mayAssume && s.assumptions != nil:
+		s.assumptions, s.assumesNothing = nil, true
+		p.awaitCore(j)
+	case f.absent && f.astrayAt < 0 && len(f.fetches) == 0:
 		p.parkIfSure(j, &f)
 	case forLane && !p.takeCredit(j):
 		p.awaitCredit(j)
-	case f.fetches != nil:
+	case mayAssume && j.assumeCount():
+		p.awaitCore(j)
+	case len(f.fetches) > 0:
 		p.awaitFetches(j, f.fetches)
 	case f.astrayAt >= 0 && (s.getsFurther(&f) || f.absent || !d.run.IsWhole()):
 		p.searchOn(j, &f)
@@ -261,9 +284,12 @@ func (p *Pool) advancePrepared(j *job) {
 		p.awaitProbe(j)
 	case p.isTooEarly(j), !forLane && !j.sender.isNext(j):
 		p.awaitNonce(j)
-	case forLane:
+	case forLane && p.doubtsAuthorities(j):
+		p.askAuthorities(j)
+	case forLane && !s.mayBeTorn(d, &f):
+		d.isAstray = f.astrayAt >= 0 || f.assumes
 		p.admit(j, p.offer)
-	case f.written != 0 && !s.listened:
+	case f.written != 0 && !s.listened && !forLane:
 		p.awaitWrite(j, &f)
 	case f.overtaken && s.overtaken < maxOvertaken:
 		s.overtaken++
@@ -271,6 +297,12 @@ func (p *Pool) advancePrepared(j *job) {
 	default:
 		p.submitInTime(j, &f)
 	}
+}
+
+// mayBeTorn reports whether a run is to be repeated because it may have failed only for a write that fell between its reads.
+// A swap fails if it sees a pool's new reserves with its old balances. The lane would have to predict it, and fetch its other keys.
+func (s *search) mayBeTorn(d *draft, f *findings) bool {
+	return d.run.Result.Err != nil && d.run.Gas <= lightGas && f.overtaken && s.overtaken < maxOvertaken
 }
 
 func (p *Pool) awaitFetches(j *job, fetches []*fetch.Fetch) {
@@ -355,7 +387,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	result := j.prepared.run.Result
 	switch {
 	case j.exposure != unsent:
-	case j.client.void >= voidBytes:
+	case j.client.void >= p.room.mostVoid:
 		p.refuse(j, &protocol.Refusal{Message: "too many of this client's saved transactions are unfinished: try again later", Retry: true})
 		return
 	case errors.Is(result.Err, evm.ErrTooMuchCode):
@@ -381,10 +413,10 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	send(j)
 }
 
-// claim returns that of one of a run's accesses, which has just been inspected.
-func (p *Pool) claim(run *predict.Run, i int) entry.Claim {
-	access := &run.Result.Accesses[i]
-	return entry.Claim{Key: access.Key, Write: predict.Writes(access), Witness: p.witnesses[i]}
+// claim returns that of one of a draft's accesses, which has just been inspected.
+func (d *draft) claim(i int) entry.Claim {
+	access := &d.run.Result.Accesses[i]
+	return entry.Claim{Key: access.Key, Write: predict.Writes(access), Witness: d.reads[i].known.Witness}
 }
 
 // writes holds the keys whose value somebody here is about to change, or waits for.
@@ -398,22 +430,30 @@ type write struct {
 	listeners []jobRef
 }
 
-func (w *writes) isOwn(tag uint64) bool { return w.byTag[tag] != nil && w.byTag[tag].own > 0 }
-
-func (w *writes) of(tag uint64) *write {
-	if w.byTag[tag] == nil {
-		w.byTag[tag] = new(write)
-	}
-	return w.byTag[tag]
+func (p *Pool) isOwnWrite(tag uint64) bool {
+	return *p.interests.of(tag) > 0 && p.writes.byTag[tag] != nil && p.writes.byTag[tag].own > 0
 }
 
-// awaitWrite waits for as long as a write takes: a few trips to the log and, if its outcome has to come from hosts, finish.HostsTake more.
+func (p *Pool) writeOf(tag uint64) *write {
+	w := p.writes.byTag[tag]
+	if w == nil {
+		w = new(write)
+		p.writes.byTag[tag] = w
+		*p.interests.of(tag)++
+	}
+	return w
+}
+
+// hostsTake is how long a healthy host may take to read an entry from the log, if it takes its entries in batches.
+const hostsTake = 100 * time.Millisecond
+
+// awaitWrite waits for as long as a write takes: a few trips to the log and, if its outcome has to come from hosts, hostsTake more.
 func (p *Pool) awaitWrite(j *job, f *findings) {
 	key, tag := j.prepared.run.Result.Accesses[f.writtenAt].Key, f.written
 	p.counts.RoundTrips++
 	p.setState(j, awaitingWrite)
 	j.search.listened = true
-	w := p.writes.of(tag)
+	w := p.writeOf(tag)
 	w.listeners = append(w.listeners, j.ref())
 	if len(w.listeners) > 1 {
 		return
@@ -426,8 +466,8 @@ func (p *Pool) awaitWrite(j *job, f *findings) {
 		}
 	}
 	p.clock.After(2*p.log.Overdue(), func() {
-		if known := p.cache.Look(&key, tag); known.IsBeingWritten() || p.writes.isOwn(tag) {
-			p.clock.After(finish.HostsTake, giveUp)
+		if known := p.cache.Look(&key, tag); known.IsBeingWritten() || p.isOwnWrite(tag) {
+			p.clock.After(hostsTake, giveUp)
 		} else { // the write is over, so more time would only hide that nothing has woken the job
 			giveUp()
 		}
@@ -445,5 +485,6 @@ func (p *Pool) wakeListeners(tag uint64) {
 	w.listeners = nil
 	if w.own == 0 {
 		delete(p.writes.byTag, tag)
+		*p.interests.of(tag)--
 	}
 }

@@ -244,6 +244,8 @@ func raceChains(t *testing.T, unheard, settled bool) {
 		}
 		g.holdAnswers[updates] = unheard
 	}
+	looked := func() uint64 { return n.gateways[0].Counts().Finisher.Looked + n.gateways[1].Counts().Finisher.Looked }
+	lookedBefore := looked()
 	for _, g := range n.gateways {
 		for range 4 {
 			all = append(all, g.take(n.newAccount().call(0, tally, nil)))
@@ -252,8 +254,8 @@ func raceChains(t *testing.T, unheard, settled bool) {
 	for _, s := range all {
 		s.runs(promptly)
 	}
-	if unheard && settled && n.gateways[0].Counts().Finisher.Repairs+n.gateways[1].Counts().Finisher.Repairs == 0 {
-		t.Error("no prediction was wrong")
+	if unheard && settled && looked() == lookedBefore {
+		t.Error("no prediction missed the other gateway's write")
 	}
 	n.isLeftEmpty()
 }

@@ -51,7 +51,7 @@ func TestAGroupThatHasReturnedIsNotCalledSilent(t *testing.T) {
 	}
 	n.pass(900 * ms)
 	n.gateways[0].awaitWaiting(1, len(all))
-	n.down[1], n.hostsNeed = false, ms
+	n.down[1], n.hostsNeed, n.perGas = false, ms, 100*time.Nanosecond
 	reasons := reasonsOf(all)
 	if reasons["group 1 is working off a backlog and too many transactions wait for it: try again later"] == 0 {
 		t.Errorf("the refusals are %v", reasons)

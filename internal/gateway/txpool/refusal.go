@@ -23,7 +23,8 @@ var overAnothersQuota = &protocol.Refusal{Message: "another client sent this tra
 // about the nonce after the requests have come, and a job that may have reached the log gets an error that promises nothing.
 // So does a later job for the same bytes, if its client is to send them again in any case.
 func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
-	if j.state == awaitingNonce {
+	if refusal.Retry || refusal.Gap {
+		p.keepPlace(j.tx.Hash, j.rank)
 		p.rememberSigner(j)
 	}
 	p.setState(j, checking)

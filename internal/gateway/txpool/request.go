@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/evm"
@@ -26,13 +27,23 @@ type Request struct {
 	// Missed, if set, is told of an outcome that no request gets, if this was the last to be abandoned. It must not block.
 	Missed func(*entry.Outcome)
 
-	job     *job
-	place   int  // in its job's requests
-	asked   bool // it was here when the log was asked whether its transaction may be refused
-	revoked bool // the log has turned down an attempt under its Key
-	// Its place among the deadlines:
-	tick  time.Duration
+	// passedTo is the shard that has the request, unless that is its home. Only the shard that has it uses the other fields.
+	passedTo atomic.Pointer[Pool]
+
+	job      *job
+	stored   *stored       // in place of that
+	place    int           // among the waiters of either
+	asked    bool          // it was here when the log was asked whether its transaction may be refused
+	revoked  bool          // the log has turned down an attempt under its Key
+	deadline time.Duration // or 0
+	// Its place among the deadlines, or nil:
+	tick  *tick
 	index int
+
+	// A request without a job may wait for the holder of its original. There, a request of the asker stands for it, without a Done.
+	holder *peer
+	asker  string
+	ticket uint64 // between those two
 }
 
 // A Result is what is known of a transaction.
@@ -41,6 +52,8 @@ type Result struct {
 	Place   entry.Place
 	Outcome *entry.Outcome
 	Saved   bool // it is in the log, so it will run
+	// RetryAfter goes with ErrFull. The transaction's turn will come no sooner.
+	RetryAfter time.Duration
 }
 
 // An Invalid is the error for bytes that can never execute.
@@ -50,45 +63,141 @@ func (i Invalid) Error() string { return i.Err.Error() }
 func (i Invalid) Unwrap() error { return i.Err }
 
 // Receive takes a transaction to its final outcome. A duplicate joins the original, and keeps its place.
+// Of several Shards, the pool must be the transaction's home.
 func (p *Pool) Receive(r *Request) {
-	j := p.find(r.Tx.Hash)
-	if j != nil {
-		j.mayMissClient = true
-	} else if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
+	if r.Patience > 0 {
+		r.deadline = p.clock.Now() + r.Patience
+	}
+	p.route(r)
+}
+
+func (p *Pool) route(r *Request) {
+	tag := p.tagOf(r.Tx.Hash)
+	owner := p
+	if seen := p.seen.find(idOf(r.Tx.Hash)); seen != nil {
+		owner = p.shards[seen.shard]
+	}
+	if r.Checked {
+		owner = p.shards.owner(r.Tx.From)
+	}
+	if owner != p {
+		p.passOn(r, tag, owner)
+	} else {
+		p.receive(r, tag)
+	}
+}
+
+func (p *Pool) receive(r *Request, tag uint64) {
+	if j := p.jobs[tag]; j != nil && j.tx.Hash == r.Tx.Hash {
+		if j.mayMissClient = true; r.asker != "" && (j.state == awaitingGroup || len(j.requests) >= mostAskers) {
+			p.answer(r, Result{}, errNotHeld) // the asker may hear that group
+		} else {
+			p.attach(r, j)
+		}
+		return
+	}
+	if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
 		p.answer(r, late.Result, nil)
 		return
-	} else {
-		if j = p.newJob(r.Tx, r.Client); j == nil {
-			p.answer(r, Result{Tx: r.Tx}, errFull)
+	}
+	if s := p.inboxes.byTag[tag]; s != nil && s.hash == r.Tx.Hash && (r.asker == "" || len(s.requests) < mostAskers) {
+		if s.mayMissClient = true; r.asker == "" {
+			r.Tx = &evm.Tx{Hash: s.hash, Raw: s.raw} // only one copy of its bytes is counted
+		}
+		p.awaitStored(r, s)
+		return
+	}
+	if r.asker != "" {
+		p.answer(r, Result{}, errNotHeld)
+		return
+	}
+	rank := p.nextRank()
+	if seen := p.seen.find(idOf(r.Tx.Hash)); seen != nil {
+		if rank = seen.rank; p.awaitOriginal(r, *seen) {
 			return
 		}
-		if j.key = r.Key; r.Checked {
-			p.joinSender(j)
-		} else {
-			p.recallSigner(j)
+	}
+	p.recallSigner(r)
+	if c := p.room.clients[r.Client]; !p.accept(r, c, tag, rank) {
+		p.keepPlace(r.Tx.Hash, rank)
+		p.answer(r, Result{Tx: r.Tx, RetryAfter: c.untilTurn(rank)}, ErrFull)
+	}
+}
+
+// accept takes a transaction that is new here, and reports false if there is no room for it. Its client is nil if that is new too.
+func (p *Pool) accept(r *Request, c *client, tag uint64, rank time.Duration) bool {
+	flow, isCopy := uint64(0), false
+	if c != nil && !r.Checked {
+		flow = c.streak.flowFor(r.Tx.To)
+		if p.isBehind(c) {
+			if isCopy = p.isOrdered(r.Tx.Hash, tag); flow == 0 && !isCopy {
+				return p.store(r, c, tag, rank)
+			}
 		}
+	}
+	j := newJob(r.Tx, tag, rank, p.clock.Now())
+	j.key, j.nature.coreFlow, j.nature.isCopy = r.Key, flow, isCopy
+	if !p.tryAdd(j, r.Client) {
+		return false
+	}
+	if p.attach(r, j); !r.Checked || p.joinSender(j) {
 		p.wake(j)
 	}
-	r.Tx = j.tx // only one copy of its bytes is counted
-	r.job, r.place, j.requests = j, len(j.requests), append(j.requests, r)
-	if r.Patience > 0 {
-		p.deadlines.add(r, p.clock.Now())
+	return true
+}
+
+// waiters are the requests for one transaction.
+type waiters struct {
+	requests []*Request
+	missed   func(*entry.Outcome) // see Request
+	// mayMissClient means that a request has been given up or repeated. See lateResults.
+	mayMissClient bool
+}
+
+func (p *Pool) addWaiter(w *waiters, r *Request) {
+	r.place, w.requests = len(w.requests), append(w.requests, r)
+	if r.deadline > 0 {
+		p.deadlines.add(r)
 	}
+}
+
+func (w *waiters) abandon(r *Request) {
+	if r.asker == "" {
+		w.mayMissClient, w.missed = true, r.Missed
+	}
+	last := len(w.requests) - 1
+	w.requests[r.place], w.requests[last].place = w.requests[last], r.place
+	w.requests[last], w.requests = nil, w.requests[:last]
+}
+
+func (p *Pool) attach(r *Request, j *job) {
+	r.Tx, r.job = j.tx, j // only one copy of its bytes is counted
+	p.addWaiter(&j.waiters, r)
 }
 
 // Abandon answers a request with an error, unless it has been answered. The transaction goes on.
 // That takes constant time, since a client may have any number of requests for one transaction.
 func (p *Pool) Abandon(r *Request, err error) {
-	j := r.job
-	if j == nil {
+	if owner := r.passedTo.Load(); owner != nil && owner != p {
+		p.flushHandOversTo(owner)
+		owner.config.Post(func() { owner.Abandon(r, err) })
 		return
 	}
-	j.mayMissClient, j.missed = true, r.Missed
-	last := len(j.requests) - 1
-	j.requests[r.place], j.requests[last].place = j.requests[last], r.place
-	j.requests[last], j.requests = nil, j.requests[:last]
-	p.answer(r, Result{Tx: j.tx, Saved: j.exposure == saved}, err)
+	switch j := r.job; {
+	case j != nil:
+		j.abandon(r)
+		p.answer(r, Result{Tx: j.tx, Saved: j.exposure == saved}, err)
+	case r.stored != nil:
+		p.leaveStored(r)
+		p.answer(r, Result{Tx: r.Tx}, err)
+	case r.holder != nil:
+		p.leaveOriginal(r)
+		p.answer(r, Result{Tx: r.Tx}, err)
+	}
 }
+
+// adopter is the client of adopted transactions.
+const adopter = ""
 
 // Adopt takes over an attempt that its gateway or lane seems to have dropped: what is saved runs even if nobody waits for it.
 func (p *Pool) Adopt(e *entry.Entry) {
@@ -125,27 +234,32 @@ func (p *Pool) adoptVoid(e *entry.Entry) *job {
 	return p.adopt(e)
 }
 
-// adopt returns a new job for an entry's transaction, or nil if it has one already, or there is no room.
+// adopt returns a new job for an entry's transaction, or nil if it has one already, is another shard's, or finds no room.
 func (p *Pool) adopt(e *entry.Entry) *job {
-	if p.find(e.Hash) != nil {
+	if p.shards.owner(e.Sender) != p || p.find(e.Hash) != nil {
 		return nil
 	}
 	tx, err := evm.Decode(e.Raw, e.Sender)
 	if err != nil {
 		return nil
 	}
-	tx.Hash = e.Hash
-	j := p.newJob(tx, "")
-	if j != nil {
-		p.counts.Adopted++
-		p.joinSender(j)
+	tx.Hash, tx.Delegations = e.Hash, e.Delegations
+	j := newJob(tx, p.tagOf(tx.Hash), p.nextRank(), p.clock.Now())
+	if !p.tryAdd(j, adopter) {
+		return nil
 	}
+	p.counts.Adopted++
+	p.joinSender(j)
 	return j
 }
 
 func (p *Pool) answer(r *Request, result Result, err error) {
 	r.job = nil
 	p.deadlines.remove(r)
+	if r.asker != "" {
+		p.answerAsker(r, &result, err)
+		return
+	}
 	switch _, refused := errors.AsType[*protocol.Refusal](err); {
 	case refused:
 		p.counts.Refused++
@@ -174,19 +288,29 @@ func (p *Pool) answerSome(j *job, which func(*Request) bool, err error) {
 
 // deadlines holds the requests that have one, by the number of the tick at which it passes. A timer for each would make a backlog dear.
 type deadlines struct {
-	due    map[time.Duration][]*Request // nil for one that has been answered
+	due    map[time.Duration]*tick
+	last   *tick // that a request was added to. Most have the same patience
 	passed time.Duration
 }
 
-func (d *deadlines) add(r *Request, now time.Duration) {
-	r.tick = max((now+r.Patience)/tickEvery, d.passed) + 1
-	r.index = len(d.due[r.tick])
-	d.due[r.tick] = append(d.due[r.tick], r)
+type tick struct {
+	number   time.Duration
+	requests []*Request // nil for one that has been answered
+}
+
+func (d *deadlines) add(r *Request) {
+	if number := max(r.deadline/tickEvery, d.passed) + 1; d.last == nil || d.last.number != number {
+		if d.last = d.due[number]; d.last == nil {
+			d.last = &tick{number: number}
+			d.due[number] = d.last
+		}
+	}
+	r.tick, r.index, d.last.requests = d.last, len(d.last.requests), append(d.last.requests, r)
 }
 
 func (d *deadlines) remove(r *Request) {
-	if requests := d.due[r.tick]; requests != nil {
-		requests[r.index] = nil
+	if r.tick != nil {
+		r.tick.requests[r.index], r.tick = nil, nil
 	}
 }
 
@@ -194,7 +318,10 @@ func (p *Pool) expireRequests() {
 	d, now := &p.deadlines, p.clock.Now()/tickEvery
 	for d.passed < now && len(d.due) > 0 {
 		d.passed++
-		for _, r := range d.due[d.passed] {
+		if d.due[d.passed] == nil {
+			continue
+		}
+		for _, r := range d.due[d.passed].requests {
 			if r != nil {
 				p.Abandon(r, context.DeadlineExceeded)
 			}

@@ -21,9 +21,9 @@ const (
 // Without it, such a resend would wait for a core, have its signature checked, and be looked for in the log and at the hosts. That
 // is dearer than the transaction was, and under overload it takes so long that the next answer misses the client as well.
 type lateResults struct {
-	byHash map[common.Hash]*lateResult
-	order  step.FIFO[*lateResult] // oldest first
-	bytes  int
+	byHash           map[common.Hash]*lateResult
+	order            step.FIFO[*lateResult] // oldest first
+	bytes, mostBytes int
 }
 
 type lateResult struct {
@@ -52,7 +52,7 @@ func (l *lateResults) find(hash common.Hash, now time.Duration) *lateResult {
 }
 
 func (l *lateResults) expire(now time.Duration) {
-	for l.order.Len() > 0 && (l.bytes > keptBytes || now-l.order.Peek().at >= keptFor) {
+	for l.order.Len() > 0 && (l.bytes > l.mostBytes || now-l.order.Peek().at >= keptFor) {
 		r := l.order.Pop()
 		delete(l.byHash, r.Tx.Hash)
 		l.bytes -= r.bytes

@@ -16,6 +16,12 @@ import (
 const (
 	// backlogAge is when a job that still waits is refused, unless there is room for it to stay. It outlasts a change of leader.
 	backlogAge = time.Second
+	// Room is in bytes, but a few hundred expensive jobs are a minute of work. So a job is also refused once it has waited for
+	// longestWait in an overload, unless its client has only leastKept in the gateway's backlog: so few may be slow for reasons of their own.
+	longestWait = 15 * time.Second
+	leastKept   = 64
+	// A client whose jobs have just been refused for that keeps only floodKept expensive jobs, and the rest are refused without so long a wait.
+	floodKept = 16
 	// youngBytes is the room for younger jobs, on top of the operator's room for the backlog.
 	youngBytes = 256 << 20
 	// Jobs that wait for a group may fill the backlog for as long as that is down. That must not have
@@ -37,17 +43,25 @@ const (
 	maxSenderJobs = 8192
 )
 
-var errFull = errors.New("the gateway is full")
+var (
+	// ErrFull is the answer to a transaction that is shed. It promises nothing, since the sender may not be known.
+	ErrFull     = errors.New("the gateway is full")
+	tooMuchWork = &protocol.Refusal{Message: "this client has more transactions waiting than can be run soon: try again later", Retry: true}
+)
 
 type room struct {
 	clients map[string]*client
 	// all counts every job, staying those of the backlog, spare those beside it, and active those that have a run or an offer.
 	all, staying, spare, active tally
-	stranded                    int // all clients' together: see footprint
+	stored                      tally // what has no job: the inboxes, and the requests that wait for other gateways
+	stranded                    int   // all clients' together: see footprint
+	mostVoid                    int   // this shard's part of voidBytes
 
-	young      step.FIFO[arrival] // jobs that have not been given room to stay; some have ended
+	lookedAt   step.FIFO[arrival] // each job, to be looked at once in each backlogAge; nil if it has left
+	looks      int                // how many have been taken out of that
 	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
 	backlog    int
+	backlogs   *backlogs     // of all shards
 	troubledAt time.Duration // when a job last reached backlogAge, unless that may have been for a gap in its nonces; or when a group was last seen to be down
 }
 
@@ -72,47 +86,59 @@ type client struct {
 	name      string
 	id        uint64
 	footprint footprint
+	inState   [ended]int
 	cost      time.Duration // of its recent runs
-	pace      pace
+	backlog   int           // its jobs there
+	inbox     inbox
+	streak    streak
+	stored    int // its part of room.stored
 	void      int // the sum of its jobs' voidBytes
 
 	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
 	lateUntil time.Duration
-	// Until parkedUntil, one of its jobs waited for a group. See mayHaveMetOutage.
-	parkedUntil time.Duration
 
 	postponed map[string]*step.FIFO[jobRef] // by payer, each with a timer. See postpone
+
+	floodsUntil time.Duration // longestWait after a job of its present backlog was last too old. See floodKept
 
 	takesTurn bool // in the slow class: it has a core, or rests after that
 	isPaused  bool // it has its share of the active bytes
 }
 
-func (r *room) init(waiting int) {
-	r.clients, r.troubledAt = map[string]*client{}, -time.Hour
+func (r *room) init(waiting, shards int, all *backlogs) {
+	waiting, r.mostVoid = (waiting+shards-1)/shards, voidBytes/shards
+	r.clients, r.backlogs, r.troubledAt = map[string]*client{}, all, -time.Hour
 	r.staying.size, r.active.size = waiting*(jobBytes+512), activeBytes
 	r.spare.size = waiting / spareShare * (jobBytes + 512)
-	r.all.size = r.staying.size + youngBytes
+	r.all.size, r.stored.size = r.staying.size+youngBytes/shards, r.staying.size+min(r.staying.size, youngBytes/shards)/2
 }
 
-func (p *Pool) makeRoom(j *job, name string) bool {
+// hasRoom reports whether a client may bring another transaction. What is stored counts with the jobs.
+func (r *room) hasRoom(c *client) bool {
+	return (&tally{r.all.total + r.stored.total, r.all.size}).admits(c.footprint.all + c.stored)
+}
+
+func (r *room) addStored(c *client, bytes int) {
+	c.stored, r.stored.total = c.stored+bytes, r.stored.total+bytes
+}
+
+func (p *Pool) takeRoom(j *job, c *client) {
 	r := &p.room
-	c := r.clients[name]
-	if c == nil {
-		c = &client{name: name, id: fair.ClientID(name)}
-	}
-	if !r.all.admits(c.footprint.all) {
-		return false
-	}
-	j.client, r.clients[name], j.footprint.all = c, c, jobBytes+j.tx.Bytes()
+	j.client, j.footprint.all = c, jobBytes+j.tx.Bytes()
 	c.footprint.all, r.all.total = c.footprint.all+j.footprint.all, r.all.total+j.footprint.all
-	r.young.Push(arrival{j, p.clock.Now()})
-	return true
+	r.lookLater(j, p.clock.Now())
+}
+
+func (r *room) lookLater(j *job, now time.Duration) {
+	j.arrival = r.looks + r.lookedAt.Len()
+	r.lookedAt.Push(arrival{j, now})
 }
 
 func (p *Pool) freeRoom(j *job) {
 	r, c := &p.room, j.client
 	c.footprint.all, r.all.total = c.footprint.all-j.footprint.all, r.all.total-j.footprint.all
 	c.void -= j.voidBytes
+	r.lookedAt.All()[j.arrival-r.looks].j = nil
 	r.leaveBacklog(j)
 	r.setSpare(j, 0)
 	p.forgetClient(c)
@@ -123,7 +149,11 @@ func (r *room) leaveBacklog(j *job) {
 		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
 		c.footprint.stranded, r.stranded = c.footprint.stranded-j.footprint.stranded, r.stranded-j.footprint.stranded
 		j.footprint.staying, j.footprint.stranded = 0, 0
-		r.backlog--
+		r.backlog, c.backlog = r.backlog-1, c.backlog-1
+		r.backlogs.add(c.id, -1)
+		if c.backlog == 0 {
+			c.floodsUntil = 0
+		}
 	}
 }
 
@@ -133,7 +163,7 @@ func (r *room) setSpare(j *job, bytes int) {
 }
 
 func (p *Pool) forgetClient(c *client) {
-	if c.footprint.all == 0 && !c.takesTurn {
+	if c.footprint.all == 0 && c.stored == 0 && !c.takesTurn {
 		delete(p.room.clients, c.name)
 	}
 }
@@ -143,9 +173,9 @@ func (p *Pool) measure(j *job) {
 	bytes := 0
 	switch {
 	case j.offer != nil:
-		bytes = j.footprint.all + keyBytes*len(j.offer.Keys)
+		bytes = j.footprint.all + keyBytes*len(j.offer.Keys) + cap(j.offer.Verified)
 	case j.prepared != nil:
-		bytes = j.footprint.all + keyBytes*len(j.prepared.reads)
+		bytes = j.footprint.all + keyBytes*len(j.prepared.reads) + cap(j.prepared.run.Verified)
 		if j.isSlow() { // gas that the run lost in an instant, as a failed frame does, may be real work at the hosts
 			bytes = max(bytes, int(activeBytes*fair.LongestRun(j.prepared.run.Gas)/activeWork))
 		}
@@ -185,47 +215,85 @@ func (p *Pool) pace(c *client) {
 // shedExcess deals with the jobs that have reached backlogAge.
 func (p *Pool) shedExcess() {
 	r, now := &p.room, p.clock.Now()
-	for r.young.Len() > 0 && now-r.young.Peek().at >= backlogAge {
-		if j := r.young.Pop().j; j.state != ended && j.footprint.staying == 0 {
-			p.keepOrShed(j)
+	for r.lookedAt.Len() > 0 && now-r.lookedAt.Peek().at >= backlogAge {
+		r.looks++
+		if j := r.lookedAt.Pop().j; j != nil {
+			r.lookLater(j, now)
+			p.lookAt(j)
 		}
 	}
 	for r.overdue.Len() > 0 {
-		if j := r.overdue.Pop().job(); j != nil && j.isOverdue && j.footprint.spare == 0 && !p.awaitsRival(j) { // or else young has it still
+		if j := r.overdue.Pop().job(); j != nil && j.isOverdue && j.footprint.spare == 0 && !p.awaitsRival(j) {
 			p.keepOrShed(j)
 		}
 	}
 }
 
+// lookAt is called once in each backlogAge of a job's life.
+func (p *Pool) lookAt(j *job) {
+	j.nature.inOutage = j.nature.inOutage || j.hasWaitedForGroup() || j.client.footprint.stranded > 0 && p.fetcher.Suspects()
+	if j.sender != nil && !j.nature.inOutage && !j.isStranded() && !p.finisher.IsCongested() {
+		j.overloadedFor += backlogAge
+	}
+	switch {
+	case j.footprint.staying == 0:
+		p.keepOrShed(j)
+	case p.isTooOld(j):
+		p.shedWithLaterNonces(j)
+	}
+}
+
+// isTooOld reports whether a job is to be refused for its long wait. A fault only delays (P5), so a wait for a group or for the log does not count.
+// An unchecked job is kept: it may be next in line, with any number of later nonces behind it.
+func (p *Pool) isTooOld(j *job) bool {
+	mayRefuse := j.sender != nil && j.exposure != saved && (j.state.isWaiting() || j.state == queued) && !p.awaitsRival(j)
+	isExpensive := j.isSlow() || j.nature.cost > fair.SlowRun
+	patience, kept := longestWait, leastKept
+	if isExpensive && p.clock.Now() < j.client.floodsUntil {
+		patience, kept = backlogAge, floodKept
+	}
+	return mayRefuse && (j.followsShed || j.overloadedFor >= patience && p.room.backlogs.of(j.client.id) > kept)
+}
+
+// shedWithLaterNonces also has the client's later nonces of the same sender refused, as soon as they wait. They could only wait for the gap.
+func (p *Pool) shedWithLaterNonces(j *job) {
+	if !j.followsShed {
+		for _, later := range j.sender.jobs.From(j.tx.Nonce + 1) {
+			later.followsShed = later.followsShed || later.client == j.client && !later.nature.inOutage
+		}
+	}
+	j.client.floodsUntil = p.clock.Now() + longestWait
+	p.refuse(j, tooMuchWork)
+}
+
+// keepOrShed gives a late job room to stay, or else refuses it.
 func (p *Pool) keepOrShed(j *job) {
 	r, c := &p.room, j.client
 	if j.state != awaitingNonce && j.state != atLane { // that may wait for a nonce too
 		r.troubledAt = p.clock.Now()
 	}
-	j.nature.inOutage = j.nature.inOutage || c.footprint.stranded > 0 && p.fetcher.Suspects()
-	why := p.reasonForWait(j)
 	switch {
 	case j.exposure == saved:
-	case why == "": // it can't be taken back now, but may come to wait again
-		p.lookAgainLater(j)
+	case j.state > queued: // it can't be taken back now, but may come to wait again
+		j.isOverdue = true
 		return
-	case j.sender != nil && j.tx.Nonce-j.sender.first().tx.Nonce >= maxSenderJobs:
+	case j.sender != nil && len(j.sender.jobs.Between(0, j.tx.Nonce)) >= maxSenderJobs:
 		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
 		return
 	case r.staying.admits(c.footprint.staying):
 	case p.awaitsRival(j):
-		p.lookAgainLater(j)
+		j.isOverdue = true
 		return
 	case r.maySpare(j):
 		r.setSpare(j, j.footprint.all)
-		p.lookAgainLater(j)
+		j.isOverdue = true
 		return
 	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
-		p.end(j, errFull)
+		p.end(j, ErrFull)
 		return
 	case j.state != awaitingGroup && p.displaceLaterNonces(j): // the later ones are kept for a rival that avoids the group
 	default:
-		p.refuse(j, &protocol.Refusal{Message: why + ": try again later", Retry: true})
+		p.refuse(j, &protocol.Refusal{Message: p.reasonForWait(j) + ": try again later", Retry: true})
 		return
 	}
 	j.footprint.staying, j.isOverdue = j.footprint.all, false
@@ -235,7 +303,11 @@ func (p *Pool) keepOrShed(j *job) {
 		r.stranded += j.footprint.all
 	}
 	r.setSpare(j, 0)
-	r.backlog++
+	r.backlog, c.backlog = r.backlog+1, c.backlog+1
+	r.backlogs.add(c.id, +1)
+	if !j.isAnnounced {
+		p.announce(j.tx.Hash, j.rank, !j.hasWaitedForGroup()) // another gateway may hear that group
+	}
 	j.noteDisplaceable()
 }
 
@@ -263,7 +335,7 @@ func (p *Pool) displaceLaterNonces(j *job) bool {
 		needed -= later.footprint.staying
 		r.leaveBacklog(later)
 		p.refuse(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
-		p.lookAgainLater(later) // it goes on if the log turns out to have its nonce
+		later.isOverdue = true // it goes on if the log turns out to have its nonce
 	}
 	return true
 }
@@ -295,11 +367,6 @@ func (r *room) maySpare(j *job) bool {
 	return !j.isStranded() && (j.footprint.spare > 0 || moving.admits(own.staying-own.stranded) && r.spare.admits(own.spare))
 }
 
-func (p *Pool) lookAgainLater(j *job) {
-	j.isOverdue = true
-	p.room.young.Push(arrival{j, p.clock.Now()})
-}
-
 // awaitsRival reports whether the lane has just said that it has a job with this nonce, as a rule the same transaction from another gateway.
 // That one is under way, and its end decides this one's answer, so this one needs no room to stay either.
 // The lane must say so again within backlogAge, so a job that comes to wait for something else is not spared for long.
@@ -308,7 +375,11 @@ func (p *Pool) awaitsRival(j *job) bool { return p.clock.Now() < j.rivalUntil }
 // reasonForWait returns nothing if the job is under way, and can't be taken back.
 // It says only what the pool knows: a group that is suspected may be down, or merely slow, or this gateway may be.
 func (p *Pool) reasonForWait(j *job) string {
-	switch j.state {
+	state := j.state
+	if state == queued && j.hasWaitedForGroup() {
+		state = awaitingGroup
+	}
+	switch state {
 	case awaitingGroup:
 		if !p.fetcher.IsSuspected(j.nature.group) {
 			return fmt.Sprintf("group %d is working off a backlog and too many transactions wait for it", j.nature.group)

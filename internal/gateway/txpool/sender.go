@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/nonces"
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
 )
@@ -17,10 +16,12 @@ import (
 const (
 	// Nonces that pass through the log one after another, from any gateways, take up to nonceEvery each. A sender that is faster goes to the lane.
 	nonceEvery = 30 * time.Millisecond
+	// So many more than that are still no reason to use a lane that is overloaded.
+	shortChain = 8
 	// A sender's reach begins at firstReach, unless its client has a backlog, and grows with each nonce that the log takes.
 	// Its half-life is reachLife times the log's Overdue, which outlasts a nonce's way through the lane and the log, and back.
 	// It should be no wider than that: the further ahead of its turn a job is run, the fewer of its keys are found.
-	firstReach = 64
+	firstReach = protocol.MaxPending / 4
 	reachLife  = 3
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
@@ -48,6 +49,8 @@ type sender struct {
 	known      bool   // next is more than a default
 	changes    uint32 // counts what has been learned, so that an older answer does not undo it
 
+	hasDelegated bool // as far as is known. See entry.Delegations
+
 	fast     bool    // two of its nonces have come closer together than nonceEvery each
 	reach    float64 // as of movedAt. See isTooEarly
 	isStuck  bool    // the lane has waited in vain for one of its nonces, and next has not grown since
@@ -72,12 +75,8 @@ func (p *Pool) findSender(address common.Address) (*sender, uint64) {
 	}
 }
 
-func (p *Pool) hasTooManyRivals(tx *evm.Tx) bool {
-	s, _ := p.findSender(tx.From)
-	if s == nil {
-		return false
-	}
-	rivals := s.jobs.At(tx.Nonce)
+func (s *sender) hasTooManyRivals(nonce uint64) bool {
+	rivals := s.jobs.At(nonce)
 	return len(rivals) >= 2*maxRivals || len(rivals) >= maxRivals && !slices.ContainsFunc(rivals, (*job).hasWaitedForGroup)
 }
 
@@ -100,14 +99,21 @@ func (p *Pool) trimRivals(s *sender, nonce uint64) {
 	}
 }
 
-func (p *Pool) joinSender(j *job) {
+// joinSender takes a job whose signature is right. It reports false if it has ended the job, for having too many rivals.
+func (p *Pool) joinSender(j *job) bool {
 	s, tag := p.findSender(j.tx.From)
+	if s != nil && j.client.name != adopter && s.hasTooManyRivals(j.tx.Nonce) {
+		p.end(j, errRivals)
+		return false
+	}
 	if s == nil {
-		s = &sender{address: j.tx.From, tag: tag, next: p.cache.NextNonce(j.tx.From), movedAt: p.clock.Now()}
+		s = &sender{address: j.tx.From, tag: tag, movedAt: p.clock.Now()}
+		s.next, s.hasDelegated = p.cache.NextNonce(j.tx.From)
 		if j.client.footprint.staying == 0 {
 			s.reach = firstReach
 		}
 		s.known, p.senders.byTag[tag] = s.next > 0, s
+		*p.interests.of(tag)++
 	}
 	wasFast := s.fast
 	for _, others := range [...][]*job{s.jobs.Last(0, j.tx.Nonce), s.jobs.First(j.tx.Nonce + 1)} {
@@ -117,10 +123,12 @@ func (p *Pool) joinSender(j *job) {
 		}
 	}
 	j.sender = s
+	*p.unchecked.of(j.tag)--
 	s.jobs.Add(j.tx.Nonce, j)
 	if s.fast && !wasFast {
 		p.wakeFirstEarly(s)
 	}
+	return true
 }
 
 func (p *Pool) leaveSender(j *job) {
@@ -128,6 +136,7 @@ func (p *Pool) leaveSender(j *job) {
 	s.jobs.Remove(j.tx.Nonce, j)
 	if s.jobs.Len() == 0 {
 		delete(p.senders.byTag, s.tag)
+		*p.interests.of(s.tag)--
 	}
 	p.wakeSuccessors(j)
 }
@@ -154,12 +163,32 @@ func (s *sender) holdsUp(j *job) bool {
 }
 
 // isChained reports whether the job should follow its sender's earlier ones in the lane, where a link costs no round trip.
+//
+// Behind an overloaded lane nearly every sender has several jobs waiting. If all went there, the lane would carry fewer
+// of those that need it. So they then go one at a time, unless they have come faster than that could take them.
 func (s *sender) isChained(j *job) bool {
+	if j.client.overloadsLane() {
+		first, last := s.first(), s.jobs.All()[s.jobs.Len()-1]
+		return last.tx.Nonce-first.tx.Nonce > uint64((last.rank-first.rank).Abs()/nonceEvery+shortChain)
+	}
 	if s.fast && s.jobs.Len() > 1 {
 		return true
 	}
 	isAtLane := func(other *job) bool { return other.state == atLane }
 	return !s.isNext(j) && (j.tx.Nonce > s.next+1 || slices.ContainsFunc(s.jobs.Last(s.next, j.tx.Nonce), isAtLane))
+}
+
+// mayStayHere reports whether the gateway's own lane can predict a job that is for a lane. That is so if only its sender's chain
+// takes it there, and all of that chain is at this gateway. After a gap, the nonces meet in the lane that the sequencers name.
+func (j *job) mayStayHere() bool {
+	if n := &j.nature; n.hot || n.reserved || n.heavy || j.exposure != unsent {
+		return false
+	}
+	s := j.sender
+	chain := s.jobs.From(s.next)
+	isWhole := len(chain) > 0 && chain[len(chain)-1].tx.Nonce-s.next == uint64(len(chain)-1)
+	isAway := func(other *job) bool { return other.state == atLane && !other.staysHere }
+	return isWhole && !slices.ContainsFunc(s.jobs.Last(0, j.tx.Nonce), isAway)
 }
 
 // isTooEarly reports whether the job has to wait here for its nonce.
@@ -198,7 +227,8 @@ func (p *Pool) wakeEarly(jobs []*job) {
 		if j.state != awaitingNonce {
 			continue
 		}
-		if j.nature.lateFlow == 0 && p.age(j) > backlogAge {
+		// A job stays in the flow of its sender's first job, or it could overtake the nonces between them.
+		if first := j.sender.first(); j.nature.lateFlow == 0 && p.age(j) > backlogAge && (first == j || first.nature.lateFlow != 0) {
 			j.nature.lateFlow = lateNonceFlow
 		}
 		p.wake(j)

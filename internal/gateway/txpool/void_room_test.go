@@ -24,6 +24,7 @@ func TestOneClientLeavesOnlySoManyVoidsInTheLog(t *testing.T) {
 	}
 	n := start(t, setup{gateways: 2, contracts: contracts})
 	n.perGas = 0
+	n.lane.holdAnswers[updates] = true // or it would wait for the write, and predict rightly
 	g := n.gateways[0]
 	n.down[1] = true
 	var all []*submission

@@ -78,6 +78,17 @@ func BenchmarkLookups(b *testing.B) {
 		attempts, err := c.Attempts(b.Context(), hashAt(end.Last+1+rand.N(entry.Forever/2)), end.LastBlock)
 		return len(attempts), err
 	})
+	for name, address := range map[string]func() common.Address{
+		"the-busiest-contract": func() common.Address { return contract(0) },
+		"a-contract":           func() common.Address { return contract(1 + rand.N(l.contracts-1)) },
+		"an-unknown-address":   func() common.Address { return account(l.senders + rand.N(l.senders)) },
+	} {
+		measure("a-page-of-"+name, func() (int, error) {
+			page, err := c.Activity(b.Context(), &protocol.FindActivityRequest{Addresses: []common.Address{address()}, Last: end.Last, NewestFirst: true, Limit: 25})
+			must(b, err)
+			return len(page.Transactions), nil
+		})
+	}
 	logs := func(filter protocol.Filter) (int, error) {
 		found, err := events(b.Context(), c, protocol.LogsRequest{First: 1, Last: end.Last, Filter: filter})
 		return len(found), err

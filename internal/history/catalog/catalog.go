@@ -68,6 +68,8 @@ type state struct {
 	anchors  sync.Map // of the hashes of batches that the running log is known to go on from: see Anchor
 	disputes atomic.Pointer[[]dispute]
 
+	addresses addressIndexes
+
 	files   *lru.Cache[segment.Ref, *segment.File]
 	pages   *lru.SizeConstrainedCache[pageKey, []byte]
 	code    *lru.SizeConstrainedCache[common.Hash, []byte]
@@ -78,7 +80,7 @@ type state struct {
 func New(store objects.Store, file *cluster.File) *Catalog {
 	c := &Catalog{state: &state{
 		vouchedBefore: file.History.VouchedBeforeBlock,
-		store:         store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
+		store:         store, from: max(file.History.DroppedBeforeBlock, file.GenesisBlock+1), genesis: map[common.Hash][]byte{},
 		adding:  make(chan struct{}, 1),
 		wholeAt: lru.NewCache[segment.Ref, time.Time](cachedFiles),
 		files:   lru.NewCache[segment.Ref, *segment.File](cachedFiles),
@@ -88,7 +90,7 @@ func New(store objects.Store, file *cluster.File) *Catalog {
 	for _, account := range file.Genesis {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
 	}
-	c.current.Store(&contents{})
+	c.current.Store(&contents{first: file.GenesisBlock + 1})
 	c.disputes.Store(new([]dispute))
 	return c
 }
@@ -98,8 +100,9 @@ type Gap struct{ First, Last uint64 }
 
 // contents is the store at one moment. It never changes, but for what has been learnt of its links.
 type contents struct {
+	first    uint64        // the log's first block
 	segments []segment.Ref // each begins and ends after the one before
-	gaps     []Gap         // before and between those, from block 1 on
+	gaps     []Gap         // before and between those, from first on
 	merged   []segment.Ref
 	indexes  []segment.Ref // the fewest of segments and undamaged merged that cover the most blocks, in order
 
@@ -136,7 +139,7 @@ func gapsIn(chained []segment.Ref, first, last uint64) (gaps []Gap) {
 }
 
 // unindexed returns the blocks before the end in which no hash can be looked up.
-func (s *contents) unindexed() []Gap { return gapsIn(s.indexes, 1, s.end().LastBlock) }
+func (s *contents) unindexed() []Gap { return gapsIn(s.indexes, s.first, s.end().LastBlock) }
 
 // before returns the last segment that ends before a block, or zero if there is none.
 func (s *contents) before(block uint64) segment.Ref {
@@ -162,7 +165,7 @@ func (s *contents) after(block uint64) []segment.Ref {
 // install makes new contents current: the old with more segments, and with these merged indexes.
 // Its cost does not grow with history as long as the segments follow the old ones. The lock is held.
 func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
-	s := &contents{segments: old.segments, gaps: old.gaps, merged: merged}
+	s := &contents{first: old.first, segments: old.segments, gaps: old.gaps, merged: merged}
 	offered := slices.Concat(old.overlapping, added)
 	if added = chain(added); len(added) > 0 && added[0].FirstBlock == old.end().LastBlock+1 {
 		s.segments = append(s.segments, added...) // older contents do not see beyond their own length
@@ -170,7 +173,7 @@ func (c *Catalog) install(old *contents, added, merged []segment.Ref) {
 	} else if len(added) > 0 {
 		offered = append(offered, s.segments...)
 		s.segments = chain(slices.Concat(s.segments, added))
-		s.gaps = gapsIn(s.segments, 1, s.end().LastBlock)
+		s.gaps = gapsIn(s.segments, s.first, s.end().LastBlock)
 	}
 	s.overlapping = newestOverlapping(offered, s.segments)
 	var reached uint64
@@ -194,7 +197,7 @@ func (c *Catalog) Refresh(ctx context.Context, all bool) error {
 	old := c.current.Load()
 	var after string
 	if all {
-		old = &contents{}
+		old = &contents{first: old.first}
 	} else if end := old.end(); end.LastBlock > 0 {
 		after = end.Name()
 	}
@@ -262,6 +265,9 @@ func (c *Catalog) put(ctx context.Context, ref segment.Ref, data io.Reader) erro
 	c.install(old, []segment.Ref{ref}, old.merged)
 	return nil
 }
+
+// FirstBlock returns the number of the log's first block, whether or not the store has it.
+func (c *Catalog) FirstBlock() uint64 { return c.current.Load().first }
 
 // End returns the last segment, or zero if there is none.
 func (c *Catalog) End() segment.Ref { return c.current.Load().end() }

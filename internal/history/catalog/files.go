@@ -98,7 +98,9 @@ func (c *Catalog) blame(ref segment.Ref, err error) error {
 	if objects.IsUnreadable(err) {
 		err = fmt.Errorf("%w: %w", segment.ErrDamaged, err)
 	}
-	if errors.Is(err, segment.ErrDamaged) {
+	if ref.OnlyAddresses {
+		c.addresses.note(ref, err)
+	} else if errors.Is(err, segment.ErrDamaged) {
 		c.damaged.LoadOrStore(ref, false)
 	}
 	err = c.explain(fmt.Errorf("%s: %w", ref.Name(), err))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
@@ -31,7 +32,7 @@ func contract(n uint64) common.Address     { return common.Address(word(2, n).By
 func account(n uint64) common.Address      { return common.Address(word(3, n).Bytes()) }
 func topicOf(a common.Address) common.Hash { return common.BytesToHash(a[:]) }
 
-var transferTopic = word(4, 0)
+var transferTopic = crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)"))
 
 func (l log) block(number uint64) *segment.Block {
 	last := entry.Position(number * l.perBlock)

@@ -86,6 +86,7 @@ func (c *Catalog) merge(ctx context.Context, parts []segment.Ref) (err error) {
 	}
 	first, last := parts[0], parts[len(parts)-1]
 	ref := segment.Ref{FirstBlock: first.FirstBlock, LastBlock: last.LastBlock, First: first.First, Last: last.Last, Level: first.Level + 1, ID: rand.Uint64(), Log: last.Log}
+	ref.OnlyAddresses = first.OnlyAddresses
 	data, pipe := io.Pipe()
 	written := make(chan error, 1)
 	go func() {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -79,7 +80,7 @@ func (c *Catalog) Record(ctx context.Context, p entry.Position) (*segment.Record
 	return inSegment(ctx, c, (*contents).withPosition, (*segment.File).Record, p)
 }
 
-// Each visits the records at some positions, which are in order, until visit returns false. A record
+// Each visits the records at some positions, which rise or fall, until visit returns false. A record
 // may have megabytes, so only the one at hand is decoded; the pages of the next wait in the cache.
 func (c *Catalog) Each(ctx context.Context, positions []uint64, visit func(*segment.Record) bool) error {
 	for len(positions) > 0 {
@@ -100,11 +101,38 @@ func (c *Catalog) EachIn(ctx context.Context, first, last entry.Position, visit 
 	return c.Each(ctx, consecutive(uint64(first), uint64(last)), visit)
 }
 
+// EachOf visits all of a block's records. They are that very block's, even if the store has meanwhile been given another side of the log.
+func (c *Catalog) EachOf(ctx context.Context, block *segment.Block, visit func(*segment.Record)) error {
+	ref, err := c.current.Load().withBlock(block.Number)
+	if err != nil {
+		return err
+	}
+	_, err = read(ctx, c, ref, func(f *segment.File) (bool, error) {
+		if own, err := f.Block(ctx, block.Number); err != nil || own.Hash != block.Hash {
+			return false, cmp.Or(err, entry.ErrFork)
+		}
+		for positions := consecutive(uint64(block.First), uint64(block.Last)); len(positions) > 0; {
+			var ahead []uint64
+			ahead, positions = nextPages(positions)
+			c.prefetch(ctx, ahead)
+			for _, p := range ahead {
+				r, err := f.Record(ctx, entry.Position(p))
+				if err != nil {
+					return false, err
+				}
+				visit(r)
+			}
+		}
+		return true, nil
+	})
+	return err
+}
+
 // nextPages splits off the positions that lie in about pagesAhead pages.
 func nextPages(positions []uint64) (ahead, rest []uint64) {
 	n := 1
 	for span := uint64(0); n < len(positions) && span < pagesAhead*recordsPerPage; n++ {
-		span += min(positions[n]-positions[n-1], recordsPerPage)
+		span += min(max(positions[n], positions[n-1])-min(positions[n], positions[n-1]), recordsPerPage)
 	}
 	return positions[:n], positions[n:]
 }
@@ -137,13 +165,22 @@ func consecutive(first, last uint64) (all []uint64) {
 // search returns the values of any of the terms from first on, in order. They are all that these
 // indexes have up to through, which is last unless some term has many in one of them.
 func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []segment.Term, first, last uint64, limit int) (values []uint64, through uint64, _ error) {
+	return c.searchEitherWay(ctx, indexes, terms, first, last, limit, false)
+}
+
+// searchEitherWay is search, or else its mirror image, which goes from last down to through.
+func (c *Catalog) searchEitherWay(ctx context.Context, indexes []segment.Ref, terms []segment.Term, first, last uint64, limit int, down bool) (values []uint64, through uint64, _ error) {
+	search := (*segment.File).Search
+	if down {
+		search = (*segment.File).SearchBack
+	}
 	found, ends := make([][]uint64, len(indexes)*len(terms)), make([]uint64, len(indexes)*len(terms))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i := range found {
 		group.Go(func() (err error) {
 			found[i], err = read(ctx, c, indexes[i/len(terms)], func(f *segment.File) (values []uint64, err error) {
-				values, ends[i], err = f.Search(ctx, terms[i%len(terms)], first, last, limit)
+				values, ends[i], err = search(f, ctx, terms[i%len(terms)], first, last, limit)
 				return values, err
 			})
 			return err
@@ -152,10 +189,16 @@ func (c *Catalog) search(ctx context.Context, indexes []segment.Ref, terms []seg
 	if err := group.Wait(); err != nil {
 		return nil, 0, err
 	}
-	through = slices.Min(append(ends, last))
-	values = slices.DeleteFunc(slices.Concat(found...), func(v uint64) bool { return v > through })
+	values = slices.Concat(found...)
 	slices.Sort(values)
-	return slices.Compact(values), through, nil
+	values = slices.Compact(values)
+	if down {
+		through = slices.Max(append(ends, first))
+		slices.Reverse(values)
+		return slices.DeleteFunc(values, func(v uint64) bool { return v < through }), through, nil
+	}
+	through = slices.Min(append(ends, last))
+	return slices.DeleteFunc(values, func(v uint64) bool { return v > through }), through, nil
 }
 
 // lookUp passes the values of a hash's term to a function, until that says that it has what it wants. If it
@@ -244,7 +287,7 @@ func (c *Catalog) blockHas(ctx context.Context, number uint64, hash common.Hash)
 	return false, nil
 }
 
-// Sent returns one more than the nonce of an account's last transaction up to a position, or 0 if it had sent none.
+// Sent returns one more than the nonce of an account's last transaction or valid authorization up to a position, or 0 if it had sent none.
 func (c *Catalog) Sent(ctx context.Context, sender common.Address, at entry.Position) (uint64, error) {
 	return persist(ctx, c, func(s *contents) (uint64, error) {
 		if at > s.end().Last {
@@ -270,8 +313,8 @@ func (c *Catalog) Sent(ctx context.Context, sender common.Address, at entry.Posi
 			if err != nil {
 				return 0, err
 			}
-			if r.Entry.Sender == sender {
-				return r.Entry.Nonce + 1, nil
+			if next := r.Entry.NextNonce(sender); next != 0 {
+				return next, nil
 			}
 			rest = entry.Position(p) - 1 // another account has the same term
 		}

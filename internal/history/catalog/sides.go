@@ -94,13 +94,35 @@ func (c *Catalog) ContradictsBatch(ctx context.Context, seq, tenure uint64) (boo
 
 // SideOfHash compares history with a batch that has this hash, anywhere in the block with this number. It can tell for dropped blocks too, by their index.
 func (c *Catalog) SideOfHash(ctx context.Context, number, hash uint64) (segment.Side, error) {
-	return persist(ctx, c, func(s *contents) (segment.Side, error) {
-		for _, refs := range [][]segment.Ref{s.segments, s.indexes} {
-			if i := slices.IndexFunc(refs, func(r segment.Ref) bool { return r.FirstBlock <= number && number <= r.LastBlock }); i >= 0 {
-				return read(ctx, c, refs[i], func(f *segment.File) (segment.Side, error) { return f.SideOfHash(ctx, number, hash) })
-			}
+	return persist(ctx, c, func(s *contents) (segment.Side, error) { return c.sideOfHash(ctx, s, number, hash) })
+}
+
+func (c *Catalog) sideOfHash(ctx context.Context, s *contents, number, hash uint64) (segment.Side, error) {
+	ref, err := s.withBlock(number)
+	if err != nil {
+		i := slices.IndexFunc(s.indexes, func(r segment.Ref) bool { return r.FirstBlock <= number && number <= r.LastBlock })
+		if i < 0 {
+			return segment.Unlinked, nil
 		}
-		return segment.Unlinked, nil
+		ref = s.indexes[i]
+	}
+	return read(ctx, c, ref, func(f *segment.File) (segment.Side, error) { return f.SideOfHash(ctx, number, hash) })
+}
+
+// A BlockEnd names a block on one side of the log.
+type BlockEnd struct {
+	Number uint64
+	Hash   uint64 // of its last batch
+}
+
+// SidesOf is SideOfHash for several blocks, which it compares with the same segments whatever happens to the store meanwhile.
+func (c *Catalog) SidesOf(ctx context.Context, ends []BlockEnd) ([]segment.Side, error) {
+	return persist(ctx, c, func(s *contents) (sides []segment.Side, err error) {
+		sides = make([]segment.Side, len(ends))
+		for i := 0; i < len(ends) && err == nil; i++ {
+			sides[i], err = c.sideOfHash(ctx, s, ends[i].Number, ends[i].Hash)
+		}
+		return sides, err
 	})
 }
 

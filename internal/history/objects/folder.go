@@ -84,9 +84,6 @@ func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64)
 	draft, path := f.path(unfinished+"/"+rand.Text()), f.path(name)
 	f.drafts.Store(draft, true)
 	defer f.drafts.Delete(draft)
-	if err := f.makeFolder(f.fs.PathDir(path)); err != nil {
-		return err
-	}
 	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -97,12 +94,27 @@ func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64)
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = f.fs.Rename(draft, path)
+		err = f.publish(draft, path)
 	}
 	if err != nil {
 		return errors.Join(err, f.fs.RemoveAll(draft))
 	}
 	return snapshot.SyncFolder(f.fs, f.fs.PathDir(path))
+}
+
+// publish gives a finished draft its name. The draft shows whether the store is still there: to make a directory
+// while the store is away would make the store's own folder anew, in the way of its return.
+func (f *folder) publish(draft, path string) error {
+	directory := f.fs.PathDir(path)
+	if _, err := f.fs.Stat(directory); err != nil {
+		if _, err := f.fs.Stat(draft); err != nil {
+			return err
+		}
+		if err := f.makeFolder(directory); err != nil {
+			return err
+		}
+	}
+	return f.fs.Rename(draft, path)
 }
 
 func (f *folder) removeAbandoned() {

@@ -86,6 +86,25 @@ func TestAFolderSurvivesALossOfPower(t *testing.T) {
 	}
 }
 
+// vanishing moves the store away just after a Put has seen that it is there.
+type vanishing struct{ vfs.FS }
+
+func (v vanishing) GetDiskUsage(root string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, v.Rename(root, root+".away")
+}
+
+func TestAPutDoesNotMakeAFolderAnewThatHasGoneAway(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "store")
+	store := objects.Folder(vanishing{vfs.Default}, root)
+	must(t, store.Create(t.Context()))
+	if store.Put(t.Context(), "a/1", strings.NewReader("x"), 1) == nil {
+		t.Error("the object was called stored")
+	}
+	if _, err := vfs.Default.Stat(root); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("something is in the store's place: %v", err)
+	}
+}
+
 type nearlyFull struct{ vfs.FS }
 
 func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {

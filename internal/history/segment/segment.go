@@ -116,6 +116,8 @@ func (r *Record) Receipt() *entry.Outcome {
 const (
 	Segments = "segments"
 	Indexes  = "indexes"
+	// Addresses has the objects of AddressIndex.
+	Addresses = "addresses"
 )
 
 // A Ref is what an object's name and size say of it, so that listing a store is enough to know what it holds.
@@ -124,6 +126,8 @@ type Ref struct {
 	First, Last           entry.Position
 	// Level is 0 for a segment, and for a merged index one more than that of its parts.
 	Level int
+	// OnlyAddresses marks an AddressIndex, or a merge of some. Its Level is at least 1.
+	OnlyAddresses bool
 	// ID keeps two writers of the same blocks from writing the same object. A segment's is the xxHash64 of its bytes.
 	ID uint64
 	// Log is the name of the log that its last block was read from. After a recovery, two logs have blocks of the same numbers.
@@ -137,7 +141,9 @@ const nameFormat = "%012d-%012d-%d-%d-%d-%016x-%016x"
 // Name returns the object's.
 func (r Ref) Name() string {
 	directory := Segments
-	if r.Level > 0 {
+	if r.OnlyAddresses {
+		directory = Addresses
+	} else if r.Level > 0 {
 		directory = Indexes
 	}
 	return directory + "/" + fmt.Sprintf(nameFormat, r.LastBlock, r.FirstBlock, r.First, r.Last, r.Level, r.ID, r.Log)
@@ -146,12 +152,13 @@ func (r Ref) Name() string {
 // ParseRef inverts Name.
 func ParseRef(name string, bytes int64) (r Ref, ok bool) {
 	r.Bytes = bytes
-	for _, directory := range []string{Segments, Indexes} {
+	for _, directory := range []string{Segments, Indexes, Addresses} {
+		r.OnlyAddresses = directory == Addresses
 		if _, err := fmt.Sscanf(name, directory+"/"+nameFormat, &r.LastBlock, &r.FirstBlock, &r.First, &r.Last, &r.Level, &r.ID, &r.Log); err == nil {
 			return r, r.Name() == name
 		}
 	}
-	return r, false
+	return Ref{}, false
 }
 
 // A Term is what the index is searched for: a kind and 48 bits of a hash. Different
@@ -204,7 +211,7 @@ func Logger(address common.Address) Term { return term(3, xxhash.Sum64(address[:
 // Participant leads to the positions of a group's entries.
 func Participant(g entry.Group) Term { return term(4, uint64(g)<<16) }
 
-// Sender leads to the positions of an account's transactions, without its void attempts.
+// Sender leads to the positions of an account's transactions and valid authorizations, without its void attempts.
 func Sender(address common.Address) Term { return term(255, xxhash.Sum64(address[:])) }
 
 // Topic leads to the positions of logs with this as their i-th topic.

@@ -26,12 +26,21 @@ const (
 	leastPagePostings = 512
 
 	trailerBytes = 3 * 4
+
+	// compressors is how many pages a process compresses at once. One takes about 8 µs for a record.
+	compressors = 8
 )
 
-var encoder = sync.OnceValue(func() *zstd.Encoder {
-	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithZeroFrames(true)) // the options are valid
-	return e
-})
+// What no match covers in a record is hashes and signatures. Entropy coding saves nothing on those, and takes a quarter of the time.
+var encoder, recordEncoder = newEncoder(true), newEncoder(false)
+
+func newEncoder(codesEntropy bool) func() *zstd.Encoder {
+	return sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, // the options are valid
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(compressors), zstd.WithZeroFrames(true), zstd.WithNoEntropyCompression(!codesEntropy))
+		return e
+	})
+}
 
 // A fileWriter writes pages and then the footer. After an error it writes nothing.
 type fileWriter struct {
@@ -51,8 +60,12 @@ func (w *fileWriter) write(data []byte) {
 
 func (w *fileWriter) page(key, value uint64, plain []byte) page {
 	w.compressed = encoder().EncodeAll(plain, w.compressed[:0])
-	p := page{key, value, w.written, len(w.compressed)}
-	w.write(w.compressed)
+	return w.compressedPage(key, value, w.compressed)
+}
+
+func (w *fileWriter) compressedPage(key, value uint64, compressed []byte) page {
+	p := page{key, value, w.written, len(compressed)}
+	w.write(compressed)
 	return p
 }
 
@@ -103,6 +116,13 @@ type table struct {
 	plain []byte
 }
 
+// A fullPage is compressed in the background, and written by Finish.
+type fullPage struct {
+	of         *table
+	first      uint64
+	compressed []byte
+}
+
 // A Builder makes one segment in memory.
 type Builder struct {
 	file                  fileWriter
@@ -113,6 +133,8 @@ type Builder struct {
 	ref                   Ref
 	plainBytes            int
 	item                  []byte
+	full                  []*fullPage
+	compressing           sync.WaitGroup // adding never waits for it: the segment's size bounds what is left to do
 }
 
 // NewBuilder returns an empty builder.
@@ -136,6 +158,16 @@ func (b *Builder) Bytes() int { return b.plainBytes }
 
 // Add takes the next block, with a record for each of its positions, and the code that it brought to the log or created.
 func (b *Builder) Add(block *Block, records []*Record, code [][]byte) {
+	var encoder Encoder
+	encoded := make([]Encoded, len(records))
+	for i, r := range records {
+		encoded[i] = encoder.Encode(r)
+	}
+	b.AddEncoded(block, encoded, code)
+}
+
+// AddEncoded is Add, with nearly all the work done already. It keeps none of the records' memory.
+func (b *Builder) AddEncoded(block *Block, records []Encoded, code [][]byte) {
 	if b.ref.FirstBlock == 0 {
 		b.ref.FirstBlock, b.ref.First, b.file.footer.Parent = block.Number, block.First, block.Parent
 	}
@@ -163,49 +195,74 @@ func (b *Builder) Add(block *Block, records []*Record, code [][]byte) {
 	b.append(&b.code, block.Number, &fresh)
 
 	for _, r := range records {
-		b.append(&b.records, uint64(r.Entry.Position), r)
-		b.postRecord(r)
-	}
-}
-
-func (b *Builder) postRecord(r *Record) {
-	position := uint64(r.Entry.Position)
-	if !r.Entry.IsStep() {
-		b.post(Transaction(r.Entry.Hash), position)
-	}
-	for _, g := range r.Entry.Groups {
-		b.post(Participant(g), position)
-	}
-	if r.Verdict == entry.Void {
-		b.post(InBlock(entry.Voided(r.Entry.Rules, r.Entry.Position).Hash), r.Entry.Block)
-	} else {
-		b.post(Sender(r.Entry.Sender), position)
-	}
-	for i := range r.Logs {
-		b.post(Logger(r.Logs[i].Address), position)
-		for k, topic := range r.Logs[i].Topics {
-			b.post(Topic(k, topic), position)
+		b.appendBytes(&b.records, uint64(r.position), r.bytes)
+		if len(b.postings)+len(r.postings) > cap(b.postings) { // append would grow it by only a quarter
+			b.postings = slices.Grow(b.postings, len(b.postings))
 		}
+		b.postings = append(b.postings, r.postings...)
 	}
 }
 
 func (b *Builder) post(t Term, value uint64) { b.postings = append(b.postings, Posting{t, value}) }
 
 func (b *Builder) append(t *table, number uint64, item msgp.Marshaler) {
+	b.item, _ = item.MarshalMsg(b.item[:0]) // every item encodes
+	b.appendBytes(t, number, b.item)
+}
+
+func (b *Builder) appendBytes(t *table, number uint64, item []byte) {
 	if len(t.plain) == 0 {
 		t.first = number
 	}
-	b.item, _ = item.MarshalMsg(b.item[:0]) // every item encodes
-	t.plain = append(binary.AppendUvarint(t.plain, uint64(len(b.item))), b.item...)
-	if b.plainBytes += len(b.item); len(t.plain) >= pageBytes {
+	t.plain = append(binary.AppendUvarint(t.plain, uint64(len(item))), item...)
+	if b.plainBytes += len(item); len(t.plain) >= pageBytes {
 		b.flush(t)
 	}
 }
 
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (b *Builder) flush(t *table) {
-	if len(t.plain) > 0 {
-		*t.pages, t.plain = append(*t.pages, b.file.page(t.first, 0, t.plain)), t.plain[:0]
+	if len(t.plain) == 0 {
+		return
 	}
+	p, plain := &fullPage{of: t, first: t.first}, t.plain
+	b.full, t.plain = append(b.full, p), (*buffers.Get().(*[]byte))[:0]
+	encoder := encoder
+	if t == &b.records {
+		encoder = recordEncoder
+	}
+	b.compressing.Go(func() {
+		buffer := buffers.Get().(*[]byte)
+		*buffer = encoder().EncodeAll(plain, (*buffer)[:0])
+		p.compressed = bytes.Clone(*buffer)
+		buffers.Put(buffer)
+		buffers.Put(&plain)
+	})
+}
+
+// sortPostings is a radix sort by term.
+// It is stable, and each term's values were posted in order, so the result is in the order of Posting.Compare.
+func sortPostings(postings []Posting) []Posting {
+	const termBits, digitBits = 56, 8
+	sorted := make([]Posting, len(postings))
+	for shift := 0; shift < termBits; shift += digitBits {
+		var next [1 << digitBits]int
+		for _, p := range postings {
+			next[byte(p.Term>>shift)]++
+		}
+		start := 0
+		for digit, count := range next {
+			next[digit], start = start, start+count
+		}
+		for _, p := range postings {
+			digit := byte(p.Term >> shift)
+			sorted[next[digit]] = p
+			next[digit]++
+		}
+		postings, sorted = sorted, postings
+	}
+	return postings
 }
 
 // Finish returns the segment, which must have a block. The builder is of no more use.
@@ -213,7 +270,19 @@ func (b *Builder) Finish() (Ref, []byte) {
 	for _, t := range []*table{&b.blocks, &b.code, &b.records} {
 		b.flush(t)
 	}
-	slices.SortFunc(b.postings, Posting.Compare)
+	b.postings = sortPostings(b.postings)
+	if !slices.IsSortedFunc(b.postings, Posting.Compare) {
+		panic("a term's values were not posted in order")
+	}
+	b.compressing.Wait()
+	size := 8 * len(b.postings)
+	for _, p := range b.full {
+		size += len(p.compressed)
+	}
+	b.data.Grow(size)
+	for _, p := range b.full {
+		*p.of.pages = append(*p.of.pages, b.file.compressedPage(p.first, 0, p.compressed))
+	}
 	b.file.index(uint64(len(b.postings)), func() (p Posting, ok bool) {
 		if ok = len(b.postings) > 0; ok {
 			p, b.postings = b.postings[0], b.postings[1:]

@@ -30,9 +30,22 @@ type Difference struct {
 	WrongRun bool         // the suspect had the same inputs, and got another result
 }
 
+// A Finding says what a settlement shows about the host's result.
+type Finding uint8
+
+const (
+	Awaited Finding = iota // they have yet to be compared
+	// Unconfirmed means that the settlement is no second computation of all of the result, or that there will be no comparison.
+	Unconfirmed
+	// Confirmed means that the settlement's source has run the entry itself, on the same inputs and with the same outcome.
+	Confirmed
+	Differs
+)
+
 // A Result is what the host has found for an entry.
 type Result struct {
 	Outcome *entry.Outcome
+	Sums    *entry.Checksums // the outcome's, if the caller has them
 	// Corrected has, by claim, the host's own value of each key for which it ran on another that it was told.
 	Corrected map[int]common.Hash
 }
@@ -44,12 +57,16 @@ type pair struct {
 
 	ran       bool
 	sums      entry.Checksums
+	digest    uint64
 	inputs    []byte
 	corrected map[int]common.Hash
 }
 
 // A Comparer is not safe for concurrent use.
 type Comparer struct {
+	// Found, unless it is nil, is called by Compare for each entry that has both accounts. It may be called again for one that differs.
+	Found func(entry.Position, Finding)
+
 	group     entry.Group
 	last      entry.Position // of the entries expected
 	pairs     map[entry.Position]*pair
@@ -91,18 +108,33 @@ func (c *Comparer) Settled(note *entry.Settlement) {
 	}
 }
 
-// Ran takes the host's result for an entry, once.
-func (c *Comparer) Ran(r Result) {
+// Ran takes the host's result for an entry, once. It returns Awaited, or Unconfirmed if the entry is not expected.
+func (c *Comparer) Ran(r Result) Finding {
 	o := r.Outcome
 	p := c.pairs[o.Position]
 	if p == nil {
-		return
+		return Unconfirmed
 	}
-	p.ran, p.sums, p.inputs, p.corrected = true, o.Checksums(), o.Inputs, r.Corrected
+	if r.Sums == nil {
+		r.Sums = new(o.Checksums())
+	}
+	p.ran, p.sums, p.digest, p.inputs, p.corrected = true, *r.Sums, o.Digest, o.Inputs, r.Corrected
 	if p.note != nil {
 		c.complete = append(c.complete, p)
 	}
+	return Awaited
 }
+
+// Accepted is called in place of Ran for an entry that another replica has run and compared.
+func (c *Comparer) Accepted(position entry.Position) {
+	if p := c.pairs[position]; p != nil {
+		p.note = cmp.Or(p.note, &unwanted)
+		delete(c.pairs, position)
+	}
+}
+
+// unwanted stands in for a settlement that is no longer awaited.
+var unwanted entry.Settlement
 
 // Awaited returns the first few of the positions after one whose settlements have not come.
 func (c *Comparer) Awaited(after entry.Position, limit int) []entry.Position {
@@ -124,7 +156,11 @@ func (c *Comparer) Compare() (compared int, differences []Difference) {
 	slices.SortFunc(c.complete, func(a, b *pair) int { return cmp.Compare(a.entry.Position, b.entry.Position) })
 	var postponed []*pair
 	for _, p := range c.complete {
-		if !p.agrees() {
+		finding := p.finding()
+		if c.Found != nil {
+			c.Found(p.entry.Position, finding)
+		}
+		if finding == Differs {
 			if dependsOn(p.entry, func(source entry.Position) bool { return c.pairs[source] != nil }) {
 				postponed = append(postponed, p) // the difference may have begun there
 				continue
@@ -154,9 +190,15 @@ func (c *Comparer) Forget(before entry.Position) (abandoned int) {
 	return abandoned
 }
 
-func (p *pair) agrees() bool {
+func (p *pair) finding() Finding {
 	sameInputs := len(p.note.Inputs) == 0 || bytes.Equal(p.note.Inputs, p.inputs)
-	return sameInputs && len(p.corrected) == 0 && p.sums.Match(p.note)
+	switch {
+	case !sameInputs || len(p.corrected) > 0 || !p.sums.Match(p.note):
+		return Differs
+	case p.note.Answerer != 0 || p.note.IsBare() || p.note.Writes == 0 || p.note.Digest != p.digest:
+		return Unconfirmed
+	}
+	return Confirmed
 }
 
 // dependsOn reports whether any of the entries that e takes an input from passes the test.

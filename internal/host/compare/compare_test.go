@@ -91,7 +91,7 @@ func TestWhoIsBlamedForInputs(t *testing.T) {
 		o.Answerer = replica
 		return settle(o, gateway)
 	}
-	told := Result{run(e, 6, 5), map[int]common.Hash{ownKey: {5}}} // it ran on 6, but its own state has 5
+	told := Result{Outcome: run(e, 6, 5), Corrected: map[int]common.Hash{ownKey: {5}}} // it ran on 6, but its own state has 5
 	for name, test := range map[string]struct {
 		ours    Result
 		note    *entry.Settlement
@@ -136,5 +136,31 @@ func TestAnEntryThatIsNeverSettledIsGivenUp(t *testing.T) {
 	c.Expect(entryAt(2, 0))
 	if abandoned := c.Forget(2); abandoned != 1 || len(c.pairs) != 1 || !slices.Equal(c.Awaited(0, 10), []entry.Position{2}) {
 		t.Errorf("it gave up on %d, and has %d", abandoned, len(c.pairs))
+	}
+}
+
+func TestOnlyASecondComputationConfirmsAResult(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*entry.Settlement)
+		want   Finding
+	}{
+		"the same":          {func(*entry.Settlement) {}, Confirmed},
+		"a host's answer":   {func(s *entry.Settlement) { s.Answerer = replica }, Unconfirmed},
+		"without writes":    {func(s *entry.Settlement) { s.Writes = 0 }, Unconfirmed},
+		"only a verdict":    {func(s *entry.Settlement) { s.Receipt = 0 }, Unconfirmed},
+		"another digest":    {func(s *entry.Settlement) { s.Digest++ }, Unconfirmed},
+		"another receipt":   {func(s *entry.Settlement) { s.Receipt++ }, Differs},
+		"from other inputs": {func(s *entry.Settlement) { s.Inputs[len(s.Inputs)-1]++ }, Differs},
+	} {
+		c, e, got := New(0), entryAt(2, 1), Awaited
+		c.Found = func(_ entry.Position, finding Finding) { got = finding }
+		note := settle(run(e, 1, 1), gateway)
+		test.change(note)
+		c.Expect(e)
+		c.Settled(note)
+		c.Ran(Result{Outcome: run(e, 1, 1)})
+		if c.Compare(); got != test.want {
+			t.Errorf("%s: found %d, want %d", name, got, test.want)
+		}
 	}
 }

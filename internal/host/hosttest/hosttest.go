@@ -181,6 +181,14 @@ func (r *Rig) question(ctx context.Context, m *peers.Member) {
 		if reply, err := protocol.Read.Call(ctx, m.Peer, &protocol.ReadRequest{At: at, Keys: []entry.Key{k}}); err == nil {
 			heard = append(heard, answer{m, i, entry.Witness{Value: reply.Values[0], AsOf: at}})
 		}
+		reads := []protocol.ReadRequest{{At: r.Last(), Keys: []entry.Key{k}}, {At: at, Keys: []entry.Key{k}}}
+		if reply, err := protocol.Reads.Call(ctx, m.Peer, &protocol.ReadsRequest{Reads: reads, Urge: at%2 == 0}); err == nil {
+			for j, its := range reply.Replies {
+				for _, value := range its.Values {
+					heard = append(heard, answer{m, i, entry.Witness{Value: value, AsOf: reads[j].At}})
+				}
+			}
+		}
 		r.mu.Lock()
 		r.answers = append(r.answers, heard...)
 		r.mu.Unlock()

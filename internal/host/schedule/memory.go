@@ -11,6 +11,7 @@ const (
 	ordinaryBytes = 8 << 10
 	// MaxOutcomeBytes is how much outcomes may take, counted so, before Runnable holds tasks back.
 	MaxOutcomeBytes = 64 << 20
+	changeBytes     = 128
 )
 
 // memory counts what a graph holds beyond the ordinary. A small transaction can have megabytes
@@ -26,7 +27,7 @@ type memory struct {
 func entryBytes(e *entry.Entry) int { return e.Size() + len(e.Raw) }
 
 func outcomeBytes(o *entry.Outcome) int {
-	size := len(o.Output) + 128*len(o.Changes)
+	size := len(o.Output) + changeBytes*len(o.Changes)
 	for i := range o.Logs {
 		size += o.Logs[i].Size()
 	}
@@ -43,10 +44,18 @@ func (g *Graph) count(t *Task) {
 	t.bytes = excess(entryBytes(t.Entry) + outcomeBytes(t.Outcome))
 	switch m := &g.memory; {
 	case t.bytes == 0:
-	case t.Depth > 0 && m.outcomes > MaxOutcomeBytes/2 && g.Task(t.Entry.Position) == t && t.Waiters() == 0:
-		delete(g.slots, t.Entry.Position)
+	case t.Depth > 0 && m.outcomes > MaxOutcomeBytes/2 && g.Task(t.Position) == t && t.Waiters() == 0:
+		delete(g.slots, t.Position)
 	default:
 		m.outcomes, m.large = m.outcomes+t.bytes, append(m.large, t)
+	}
+}
+
+// uncount undoes count for one of the group's unstored tasks.
+func (g *Graph) uncount(t *Task) {
+	m := &g.memory
+	if i := slices.Index(m.large, t); i >= 0 {
+		m.outcomes, m.large = m.outcomes-t.bytes, slices.Delete(m.large, i, i+1)
 	}
 }
 
@@ -71,7 +80,7 @@ func (g *Graph) Shed() {
 	m := &g.memory
 	short := m.outcomes > MaxOutcomeBytes/2
 	m.large = slices.DeleteFunc(m.large, func(t *Task) bool {
-		p := t.Entry.Position
+		p := t.Position
 		if short && g.Task(p) == t && t.Waiters() == 0 && (t.Depth > 0 || g.Passed(p)) {
 			delete(g.slots, p)
 		}

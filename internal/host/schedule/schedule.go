@@ -11,6 +11,9 @@
 //
 // Only one host has to Start an entry and collect its inputs: the one in the lead
 // group that the gateway asks. The others hold it until the log brings those inputs to Settle.
+//
+// Only one replica of a group has to run an entry. The others Defer theirs, Tell the graph that replica's
+// results, and call ToldThrough to run the entries that are left.
 package schedule
 
 import (
@@ -20,16 +23,21 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
-// A Task is an entry on its way to an outcome. Once ready, its inputs are fixed.
+// A Task is an entry on its way to an outcome. From Ready until Finish, its inputs do not change.
 type Task struct {
 	entry.Work
-	Depth int // 0 for the group's own entries; else how far recomputation has gone
-	Data  any // the caller's
+	Position entry.Position
+	Depth    int // 0 for the group's own entries; else how far recomputation has gone
+	Data     any // the caller's
 
-	Outcome *entry.Outcome // nil until Finish
-	// Borrowed are the inputs of a ready task that are values of the group's own keys, and yet came from
+	Outcome *entry.Outcome // nil until it is final, and again if Prefix finds that an input was wrong
+	// Result is what the group stores of the outcome. The caller sets it and Sums, unless the task IsAccepted.
+	Result *protocol.Result
+	Sums   entry.Checksums
+	// Borrowed are the inputs of a finished task that are values of the group's own keys, and yet came from
 	// another node, because this host's run of their writer was not at hand. The caller checks them.
 	Borrowed []Input
 
@@ -39,7 +47,20 @@ type Task struct {
 	noted   bool // its settlement has come, and has decided Doomed
 	bytes   int  // what it takes beyond the ordinary, once it is finished
 	since   int  // the generation in which it came
+
+	// patient says that the task runs on its settlement's inputs, and is final only once this host's runs of their writers bear those out.
+	patient    bool
+	wasWatched bool           // it is a recomputation that a caller has asked for, and may ask for again
+	hurried    bool           // somebody waits for it, so only the writers count that are finished already
+	run        *entry.Outcome // on the present Inputs, if it has been run on those
+
+	heldBytes int               // what it takes beyond the ordinary from the start
+	told      *Told             // the runner's result
+	note      *entry.Settlement // one that has come while the task was deferred
+	doubted   bool              // the runner's result differs from the settlement, which is therefore ignored
 }
+
+func (t *Task) needsNoInputs() bool { return t.Entry.Exact() || t.Entry.IsStep() }
 
 // An Input is the value of one of an entry's claims.
 type Input struct {
@@ -80,28 +101,39 @@ type Graph struct {
 	watermark entry.Position
 
 	slots      map[entry.Position]*slot
-	own        []*Task               // not yet stored, in log order
-	unsettled  []*Task               // those of them that may lack inputs
-	executed   int                   // how many of them, from the first, are known to be finished
-	versions   map[entry.Key][]*Task // those of them that claim to write each of the group's keys
-	creations  int                   // how many of those claims are of code
+	own        []*Task  // not yet stored, in log order
+	unsettled  []*Task  // those of them that may lack inputs
+	givenUp    []*Task  // those that urgeOld has last urged
+	executed   int      // how many of them, from the first, are known to be finished
+	indexed    int      // how many of them, from the first, are in writes
+	writes     writeLog // which of them may write each of the group's keys
+	creations  int      // how many of their claims to write those keys are of code
 	published  map[entry.Key][]entry.Witness
 	generation int
 	recomputed int // the last generation in which anything was
 
+	deferredAfter entry.Position   // entry.Forever unless another replica is the runner
+	lineage       protocol.Lineage // of the stored and the executed tasks
+	diverged      entry.Position
+	taken         [2][]taken // the runner's results of this generation and of the previous one, each in log order
+	// Tasks up to recheckThrough may have taken an input from an outcome that has been withdrawn since.
+	recheckThrough entry.Position
+
 	memory memory
 
-	ready []*Task
-	urged []*Task
-	needs []Need
+	ready    []*Task
+	urged    []*Task
+	finished []*Task
+	final    []*Task // those whose outcomes are about to be given to their waiters
+	needs    []Need
 }
 
 // New returns the graph of a host that has stored everything up to a position.
 func New(group entry.Group, stored entry.Position) *Graph {
 	return &Graph{
-		group: group, watermark: stored,
+		group: group, watermark: stored, deferredAfter: entry.Forever,
 		slots:     map[entry.Position]*slot{},
-		versions:  map[entry.Key][]*Task{},
+		writes:    writeLog{newest: map[uint64]int{}},
 		published: map[entry.Key][]entry.Witness{},
 	}
 }
@@ -118,7 +150,7 @@ func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {
 	if s.task != nil {
 		return
 	}
-	t := &Task{Work: entry.Work{Entry: e}, Data: data, Depth: 1, slot: s, stage: urged}
+	t := &Task{Work: entry.Work{Entry: e}, Position: e.Position, Data: data, Depth: 1, slot: s, stage: urged}
 	s.task = t
 	for _, w := range s.waiters {
 		t.Depth = max(t.Depth, w.task.Depth+1)
@@ -165,6 +197,7 @@ func (g *Graph) Start(t *Task) bool {
 	e := t.Entry
 	t.stage = started
 	t.Inputs = make([]common.Hash, len(e.Claims))
+	t.missing++ // or it could become ready half way, since a writer that is urged may be final at once
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		switch {
@@ -179,6 +212,7 @@ func (g *Graph) Start(t *Task) bool {
 	if e.Previous != 0 && !t.noted {
 		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup})
 	}
+	t.missing--
 	g.release(t)
 	return true
 }
@@ -240,19 +274,44 @@ func (w waiter) take(o *entry.Outcome) bool {
 	if change == nil {
 		return false
 	}
-	w.task.Inputs[w.claim] = change.After
+	if w.task.Inputs[w.claim] != change.After {
+		w.task.Inputs[w.claim], w.task.run = change.After, nil
+	}
 	if key.Kind == entry.Code {
 		w.task.Code = append(w.task.Code, o.Code...)
 	}
 	return true
 }
 
-// Finish takes the outcome of a ready task.
+// Finish takes the outcome of a ready task. If the task's settlement proves to have had a wrong input, the task will be ready again.
 func (g *Graph) Finish(t *Task, o *entry.Outcome) {
-	t.Outcome, t.Inputs, t.Code, t.Data = o, nil, nil, nil
-	t.slot.used = g.generation
-	g.offer(t.slot, o)
-	g.count(t)
+	if t.run = o; t.patient {
+		t.stage = settled
+		g.preferOwnRuns(t)
+		t.patient = false
+	}
+	g.release(t)
+}
+
+// finalize gives a task's outcome to its waiters, and so on. A chain may be too long for recursion.
+func (g *Graph) finalize(t *Task) {
+	t.stage = ready
+	if g.final = append(g.final, t); len(g.final) > 1 {
+		return
+	}
+	for i := 0; i < len(g.final); i++ {
+		t := g.final[i]
+		g.noteBorrowed(t)
+		t.Outcome, t.Code, t.told, t.note = t.run, nil, nil, nil
+		if t.Depth > 0 { // the group's own may have to run again
+			t.Inputs, t.Data = nil, nil
+		}
+		t.slot.used, g.finished = g.generation, append(g.finished, t)
+		g.offer(t.slot, t.Outcome)
+		g.count(t)
+	}
+	clear(g.final)
+	g.final = g.final[:0]
 }
 
 // Learn takes an outcome, or a part of one, that another host has told.

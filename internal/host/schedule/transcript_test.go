@@ -23,6 +23,8 @@ import (
 //	unsettled
 //	finish at=P [void]     adds 1 to each key written, unless void
 //	learn at=P values=(CLAIM,…) [void]
+//	defer
+//	tell at=P [values=(CLAIM,…)]     the runner's result or, without values, that it differs from the settlement
 //	newest key=K
 //	store
 //	forget
@@ -130,6 +132,14 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 			o.Changes = append(o.Changes, entry.Change{Key: c.Key, After: c.Value})
 		}
 		g.Learn(o)
+	case "defer":
+		g.Defer()
+	case "tell":
+		told := &Told{Position: e.Position, Before: g.lineage}
+		for _, c := range claims(d, "values") {
+			o.Changes, told.Result.Outcome = append(o.Changes, entry.Change{Key: c.Key, After: c.Value}), o
+		}
+		g.Tell(told)
 	case "finish":
 		task := g.Task(e.Position)
 		for i, c := range task.Entry.Claims {

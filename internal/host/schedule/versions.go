@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"sort"
-
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -19,12 +17,12 @@ type Version struct {
 
 // Newest returns the key's newest finished version.
 func (g *Graph) Newest(k entry.Key) Version {
-	writers, asOf := g.versions[k], g.watermark
-	for i := len(writers) - 1; i >= 0; i-- {
-		if o := writers[i].Outcome; o != nil {
-			return Version{Value: o.Find(&k).After, AsOf: asOf}
+	asOf := g.watermark
+	for t := range g.writersOf(&k, entry.Forever) {
+		if t.Outcome != nil {
+			return Version{Value: t.Outcome.Find(&k).After, AsOf: asOf}
 		}
-		asOf = writers[i].Entry.Position - 1
+		asOf = t.Position - 1
 	}
 	return Version{AsOf: asOf, Stored: true}
 }
@@ -32,16 +30,13 @@ func (g *Graph) Newest(k entry.Key) Version {
 // At returns the key's version at a position no later than the watermark, or else the
 // position of the entry that has to finish first.
 func (g *Graph) At(k entry.Key, p entry.Position) (v Version, unfinished entry.Position) {
-	writers := g.versions[k]
-	i := sort.Search(len(writers), func(i int) bool { return writers[i].Entry.Position > p })
-	if i == 0 {
-		return Version{AsOf: p, Stored: true}, 0
+	for last := range g.writersOf(&k, p) {
+		if last.Outcome == nil {
+			return Version{}, last.Position
+		}
+		return Version{Value: last.Outcome.Find(&k).After, AsOf: p}, 0
 	}
-	last := writers[i-1]
-	if last.Outcome == nil {
-		return Version{}, last.Entry.Position
-	}
-	return Version{Value: last.Outcome.Find(&k).After, AsOf: p}, 0
+	return Version{AsOf: p, Stored: true}, 0
 }
 
 // Answer returns what a host may tell of a key: its version at p or, if newest, one no older.
@@ -77,51 +72,52 @@ func (g *Graph) Creations() int { return g.creations }
 
 // Prefix returns the finished tasks that are not yet stored and have no
 // unfinished one before them, and the position that they reach.
+// It may make a task ready again, if that has run on a wrong input.
 // The list is the graph's own, and Stored clears it. So only the caller of Stored may read it without the graph's lock.
 func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
-	for g.executed < len(g.own) && g.own[g.executed].Outcome != nil {
-		g.memory.prefix += g.own[g.executed].bytes
-		g.executed++
+	for ; g.executed < len(g.own); g.executed++ {
+		t := g.own[g.executed]
+		if t.Outcome == nil && !g.accept(t) || !t.IsAccepted() && !g.stands(t) {
+			break
+		}
+		g.memory.prefix, g.lineage = g.memory.prefix+t.bytes, g.lineage.With(t.Outcome)
 	}
 	through = g.watermark
 	if g.executed < len(g.own) {
-		through = g.own[g.executed].Entry.Position - 1
+		through = g.own[g.executed].Position - 1
 	}
 	return g.own[:g.executed:g.executed], through
 }
 
 // Stored notes that the store has the first n tasks of Prefix, and takes them out of the list that it returned.
+// They keep their outcomes, but may lose their entries and results.
 func (g *Graph) Stored(n int) {
 	for _, t := range g.own[:n] {
-		g.memory.entries -= excess(entryBytes(t.Entry))
+		g.memory.entries -= t.heldBytes
 		g.memory.prefix -= t.bytes
-		for i := range t.Entry.Claims {
-			c := &t.Entry.Claims[i]
-			if !c.Write || c.Group != g.group {
-				continue
-			}
-			if c.Kind == entry.Code {
-				g.creations--
-			}
-			if writers := g.versions[c.Key]; len(writers) == 1 {
-				delete(g.versions, c.Key)
-			} else {
-				g.versions[c.Key] = writers[1:]
-			}
+		g.creations -= g.creationsOf(t)
+	}
+	if n > 0 {
+		g.writes.dropThrough(g.own[n-1].Position)
+	}
+	for _, t := range g.own[:n] {
+		if !t.hurried { // otherwise the caller may still be asking for its inputs
+			t.Entry, t.Result = nil, nil
 		}
 	}
 	clear(g.own[:n]) // or the array would keep their outcomes
-	g.own, g.executed = g.own[n:], g.executed-n
+	g.own, g.executed, g.indexed = g.own[n:], g.executed-n, max(g.indexed-n, 0)
 }
 
 // Forget drops the outcomes that have been of no use since the call before the
 // previous one. They can be asked for or recomputed again.
 func (g *Graph) Forget() {
-	g.generation++
+	g.generation, g.finished = g.generation+1, nil
+	g.taken = [2][]taken{nil, g.taken[0]}
 	g.urgeOld()
 	unstored := g.watermark + 1
 	if len(g.own) > 0 {
-		unstored = g.own[0].Entry.Position
+		unstored = g.own[0].Position
 	}
 	for p, s := range g.slots {
 		busy := len(s.waiters) > 0 || s.task != nil && (s.task.Outcome == nil || s.task.Depth == 0 && p >= unstored)
@@ -140,5 +136,5 @@ func (g *Graph) Forget() {
 
 // Passed reports whether all the group's entries up to p have gone to the store.
 func (g *Graph) Passed(p entry.Position) bool {
-	return p <= g.watermark && (len(g.own) == 0 || g.own[0].Entry.Position > p)
+	return p <= g.watermark && (len(g.own) == 0 || g.own[0].Position > p)
 }

@@ -17,13 +17,17 @@ import (
 const (
 	// packBytes trades the cost of a record against that of reading one result.
 	packBytes = 32 << 10
+	// An Apply of manyResults builds all its packs in the scratch space.
+	manyResults = 32
 	// checkedKeys is how many keys of each Apply are compared with the disk:
 	// all of a quiet group's, and likely the hot ones of a busy group's.
 	checkedKeys = 8
 	// epochResults bounds an epoch, and so the history that each compaction rewrites.
 	epochResults = 1 << 18
+	// keptTallies covers a quiet group's results of several seconds.
+	keptTallies = 512
 	// keptWrites bounds the scratch space that outlives an Apply.
-	keptWrites = 1 << 13
+	keptWrites = 1 << 15
 )
 
 // A Contradiction is a result that found another value in a key than the store
@@ -37,6 +41,7 @@ type Contradiction struct {
 // A write is what one Apply, or all since a spill, did to one key.
 type write struct {
 	key      entry.Key
+	hash     uint64 // hashOf the key
 	before   common.Hash
 	newest   version
 	versions []version // each change's position, and the value that it found
@@ -44,10 +49,11 @@ type write struct {
 
 // scratch is the writer's working space, reused so that Apply hardly allocates.
 type scratch struct {
-	index   map[entry.Key]int
-	writes  []write
+	writeSet
 	results []protocol.Result // as they are stored
 	value   []byte
+	// plain has the pack that an Apply is filling. No reader sees that until it has been compressed or copied.
+	plain []byte
 }
 
 // Apply extends the prefix to through, atomically but not durably. The results
@@ -81,9 +87,7 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 	if err := s.verify(w.writes[:min(len(w.writes), checkedKeys)]); err != nil {
 		return err
 	}
-	for i := range w.results {
-		s.addToPack(&h, &w.results[i])
-	}
+	s.addToPacks(&h, w.results)
 	s.buffer.absorb(w.writes)
 	s.buffer.bytes += s.owners.absorb()
 	s.head.Store(&h)
@@ -114,11 +118,11 @@ func (h *head) advance(results []protocol.Result, through entry.Position) error 
 }
 
 func (w *scratch) reset() {
-	if w.index == nil || len(w.writes) > keptWrites {
-		*w = scratch{index: map[entry.Key]int{}}
+	if len(w.writes) > keptWrites {
+		*w = scratch{}
 	}
-	clear(w.index)
-	w.writes, w.results = w.writes[:0], w.results[:0]
+	w.empty()
+	w.results = w.results[:0]
 }
 
 // add does the part of an Apply that can fail, and changes nothing that a reader can see but code.
@@ -160,8 +164,8 @@ func (s *Store) fillBefore(moved []entry.Change) ([]entry.Change, error) {
 	w := &s.scratch
 	moved = slices.Clone(moved)
 	for i := range moved {
-		if j, ok := w.index[moved[i].Key]; ok {
-			moved[i].Before = w.writes[j].newest.value
+		if k := w.find(&moved[i].Key, hashOf(&moved[i].Key)); k != nil {
+			moved[i].Before = k.newest.value
 			continue
 		}
 		newest, err := s.version(&moved[i].Key, entry.Forever)
@@ -202,7 +206,40 @@ func (s *Store) extractCode(o *entry.Outcome) (*entry.Outcome, error) {
 	return &stored, nil
 }
 
-// addToPack only appends to what h refers to, so readers of an older head are not disturbed.
+// addToPacks only appends to what h refers to, so readers of an older head are not disturbed.
+func (s *Store) addToPacks(h *head, results []protocol.Result) {
+	w, inScratch := &s.scratch, len(results) >= manyResults
+	if inScratch {
+		h.open.plain = append(w.plain[:0], h.open.plain...)
+	}
+	if len(results) > keptTallies {
+		h.tallies = nil
+	}
+	h.tallies = h.tallies[max(len(h.tallies)-keptTallies, 0):]
+	for i := range results {
+		s.addToPack(h, &results[i])
+		if len(results) <= keptTallies {
+			h.tallies = append(h.tallies, tallied{results[i].Record.Position, h.tally})
+		}
+		if len(h.open.plain) < packBytes {
+			continue
+		}
+		if inScratch {
+			w.plain = h.open.plain
+		}
+		s.closePack(h)
+		h.open.plain, inScratch = w.plain[:0], true
+	}
+	if !inScratch {
+		return
+	}
+	if w.plain = h.open.plain; len(w.plain) >= packBytes/4 {
+		s.closePack(h)
+	} else {
+		h.open.plain = append([]byte(nil), w.plain...)
+	}
+}
+
 func (s *Store) addToPack(h *head, r *protocol.Result) {
 	w, p := &s.scratch, &h.open
 	before := h.tally
@@ -212,16 +249,16 @@ func (s *Store) addToPack(h *head, r *protocol.Result) {
 	if len(p.plain) == 0 {
 		p.plain = appendTally(p.plain, before)
 	}
-	w.value, _ = r.MarshalMsg(stored.Begin(w.value[:0])) // a result always encodes
-	p.plain, p.last = appendItem(p.plain, r.Record.Position, w.value), r.Record.Position
+	encoded := r.Encoded
+	if isAltered := len(r.Outcome.Code) > 0 || len(r.Moved) > 0; encoded == nil || isAltered { // by add
+		w.value = stored.AppendResult(w.value[:0], r)
+		encoded = w.value
+	}
+	p.plain, p.last = appendItem(p.plain, r.Record.Position, encoded), r.Record.Position
 	for i := range r.Outcome.Logs {
 		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(p.loggers, log.Address) {
 			p.loggers = append(p.loggers, log.Address)
 		}
-	}
-	if len(p.plain) >= packBytes {
-		s.closePack(h)
-		p.plain = make([]byte, 0, packBytes+packBytes/4)
 	}
 }
 
@@ -235,14 +272,13 @@ func (s *Store) closePack(h *head) {
 }
 
 func (w *scratch) writeOf(c *entry.Change) *write {
-	i, ok := w.index[c.Key]
-	if !ok {
-		i = len(w.writes)
-		w.index[c.Key] = i
-		w.writes = slices.Grow(w.writes, 1)[:i+1]
-		w.writes[i] = write{key: c.Key, before: c.Before, newest: version{value: c.Before}, versions: w.writes[i].versions[:0]}
+	hash := hashOf(&c.Key)
+	k := w.find(&c.Key, hash)
+	if k == nil {
+		k = w.writeSet.add(&c.Key, hash)
+		k.before, k.newest.value = c.Before, c.Before
 	}
-	return &w.writes[i]
+	return k
 }
 
 func (s *Store) verify(writes []write) error {

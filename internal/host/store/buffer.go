@@ -17,10 +17,10 @@ import (
 const (
 	// versionsPerRecord bounds the search for a hot key's old value.
 	versionsPerRecord = 256
-	// maxCachedKeys comes to about 5 MB.
-	maxCachedKeys = 1 << 15
 	// writeBytes is about what a key and its first version take, in memory and in a batch.
 	writeBytes = 224
+	// A store that nobody reads keeps a spill's keys at hand only if they are so few. Apply then checks most of them again.
+	fewWrites = 1 << 12
 )
 
 // A buffer holds the keys that were changed since the last spill, and some that were read.
@@ -30,13 +30,12 @@ const (
 // The results since the last spill are in the head.
 type buffer struct {
 	// mu is not needed to read writes with Store.writing held.
-	mu     sync.RWMutex
-	index  map[entry.Key]int
-	writes []write
+	mu sync.RWMutex
+	writeSet
 	after  entry.Position // the writes are all those after this
 	spills uint64
-	cached map[entry.Key]version // as in the database, and none of them in index
-	filter filter                // has every key of the database and of index
+	cached keyCache // as in the database. It has a key of writes only during a spill
+	filter filter   // has every key of the database and of writes
 
 	bytes int // of writes and packs; guarded by Store.writing
 }
@@ -45,42 +44,31 @@ type buffer struct {
 func (b *buffer) absorb(writes []write) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.index == nil {
-		b.index = map[entry.Key]int{}
-	}
 	for i := range writes {
 		k := &writes[i]
 		if len(k.versions) == 0 {
 			continue
 		}
-		j, ok := b.index[k.key]
-		if !ok {
-			j, b.bytes = len(b.writes), b.bytes+writeBytes
-			b.writes = slices.Grow(b.writes, 1)[:j+1]
-			b.writes[j] = write{key: k.key, versions: b.writes[j].versions[:0]}
-			b.filter.add(hashOf(&k.key))
-			b.index[k.key] = j
-			delete(b.cached, k.key)
+		held := b.writeSet.find(&k.key, k.hash)
+		if held == nil {
+			held, b.bytes = b.add(&k.key, k.hash), b.bytes+writeBytes
+			b.filter.add(k.hash)
+			b.cached.remove(&k.key, k.hash)
 		}
-		held := &b.writes[j]
 		held.newest, held.versions = k.newest, append(held.versions, k.versions...)
 		b.bytes += len(k.versions) * (common.HashLength + 2*binary.MaxVarintLen32)
 	}
 }
 
 // find is Store.version as far as memory goes. If it finds nothing, it returns a ticket for cache.
-func (b *buffer) find(key *entry.Key, at entry.Position) (v version, found bool, ticket uint64) {
+func (b *buffer) find(key *entry.Key, hash uint64, at entry.Position) (v version, found bool, ticket uint64) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if b.filter.lacks(key) {
-		return v, true, 0
+	k := b.writeSet.find(key, hash)
+	if k == nil {
+		v, found = b.cached.find(key, hash)
+		return v, found || b.filter.lacks(hash), b.spills
 	}
-	i, ok := b.index[*key]
-	if !ok {
-		v, found = b.cached[*key]
-		return v, found, b.spills
-	}
-	k := &b.writes[i]
 	if k.newest.position <= at {
 		return k.newest, true, 0
 	}
@@ -92,21 +80,23 @@ func (b *buffer) find(key *entry.Key, at entry.Position) (v version, found bool,
 }
 
 // cache remembers what was read from the database, unless it may have changed since the ticket was given.
-func (b *buffer) cache(key *entry.Key, v version, ticket uint64) {
+func (b *buffer) cache(key *entry.Key, hash uint64, v version, ticket uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, changed := b.index[*key]; !changed && ticket == b.spills {
-		b.remember(key, v)
+	if b.writeSet.find(key, hash) == nil && ticket == b.spills {
+		b.cached.add(key, hash, v)
 	}
 }
 
-func (b *buffer) remember(key *entry.Key, v version) {
-	if b.cached == nil {
-		b.cached = map[entry.Key]version{}
-	} else if len(b.cached) == maxCachedKeys {
-		clear(b.cached)
+// cacheWrites keeps the newest versions of the writes at hand, now that the database has them. The caller holds Store.writing.
+func (b *buffer) cacheWrites() {
+	for writes := range slices.Chunk(b.writes, 256) { // readers wait meanwhile
+		b.mu.Lock()
+		for i := range writes {
+			b.cached.add(&writes[i].key, writes[i].hash, writes[i].newest)
+		}
+		b.mu.Unlock()
 	}
-	b.cached[*key] = v
 }
 
 // empty forgets the writes, now that the database has reached the given position.
@@ -115,17 +105,15 @@ func (b *buffer) empty(after entry.Position) {
 	defer b.mu.Unlock()
 	for i := range b.writes {
 		k := &b.writes[i]
-		if len(b.writes) <= maxCachedKeys/8 { // more would keep readers waiting
-			b.remember(&k.key, k.newest)
-		}
 		if cap(k.versions) > 4 { // or in time every place would have a hot key's room
 			k.versions = nil
 		}
 	}
-	if clear(b.index); len(b.writes) < cap(b.writes)/8 {
-		b.index, b.writes = nil, nil
+	if len(b.writes) < cap(b.writes)/8 {
+		b.writeSet = writeSet{}
 	}
-	b.writes, b.bytes, b.after = b.writes[:0], 0, after
+	b.writeSet.empty()
+	b.bytes, b.after, b.cached.added = 0, after, 0
 	b.spills++
 }
 
@@ -133,20 +121,22 @@ func (b *buffer) empty(after entry.Position) {
 func (b *buffer) shrink() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.cached = nil; len(b.writes) == 0 {
-		b.index, b.writes = nil, nil
+	b.cached = keyCache{mostKeys: b.cached.mostKeys}
+	if len(b.writes) == 0 {
+		b.writeSet = writeSet{}
 	}
 }
 
 // version returns a version with the value that key had at a position, or else a newer one from the database, to be rewound.
 func (s *Store) version(key *entry.Key, at entry.Position) (version, error) {
-	v, found, ticket := s.buffer.find(key, at)
+	hash := hashOf(key)
+	v, found, ticket := s.buffer.find(key, hash, at)
 	if found {
 		return v, nil
 	}
 	_, err := s.lookup(newestKey(make([]byte, 0, 1+maxKeyBytes), key), v.decode)
 	if err == nil {
-		s.buffer.cache(key, v, ticket)
+		s.buffer.cache(key, hash, v, ticket)
 	}
 	return v, err
 }
@@ -175,6 +165,9 @@ func (s *Store) spill() error {
 	h.spilled, h.packs, h.open = h.position, nil, pack{}
 	s.head.Store(&h)
 	s.unsaved = false
+	if s.isRead.Swap(false) || len(b.writes) <= fewWrites {
+		b.cacheWrites()
+	}
 	b.empty(h.position)
 	s.owners.spilled()
 	return nil

@@ -17,6 +17,8 @@ const (
 	maxLayers      = 4
 	// surveyKeys is how many of the database's keys are added at a time.
 	surveyKeys = 1 << 16
+	// A state of this size has more keys than all layers hold. To survey it would hold up Apply for nothing.
+	unfilteredBytes = 1 << 30
 )
 
 // A filter tells that the database lacks a key, as it does most users' slots in most contracts.
@@ -47,7 +49,7 @@ func (f *filter) has(hash uint64) bool {
 }
 
 // lacks is never wrongly true.
-func (f *filter) lacks(key *entry.Key) bool { return f.surveyed && !f.full && !f.has(hashOf(key)) }
+func (f *filter) lacks(hash uint64) bool { return f.surveyed && !f.full && !f.has(hash) }
 
 func (f *filter) add(hash uint64) {
 	if f.full || f.has(hash) {
@@ -77,6 +79,12 @@ func (s *Store) IsSurveying() bool {
 func (s *Store) survey() error {
 	b := &s.buffer
 	if b.filter.surveyed || b.filter.full {
+		return nil
+	}
+	if size, err := s.db.EstimateDiskUsage([]byte{newestSpace}, []byte{newestSpace + 1}); err == nil && size > unfilteredBytes {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.filter = filter{full: true}
 		return nil
 	}
 	var hashes []uint64

@@ -65,3 +65,13 @@ func between(first, last common.Address) []byte {
 	last[i] &= 0xff << (bits.Len8(first[i]^last[i]) - 1)
 	return last[:i+1]
 }
+
+// Bytes returns about what the present keys take on disk. It leaves out code, the past, and what is only in memory,
+// and counts a key that has been dropped until a compaction has reached it.
+func (s *Store) Bytes() (uint64, error) {
+	if err := s.enter(); err != nil {
+		return 0, err
+	}
+	defer s.leave()
+	return s.db.EstimateDiskUsage([]byte{newestSpace}, []byte{newestSpace + 1})
+}

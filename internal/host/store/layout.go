@@ -110,6 +110,14 @@ type head struct {
 	spilled entry.Position
 	packs   []pack
 	open    pack
+
+	// tallies has those after each of the last few results. The audit asks for such a tally every second, and a pack is slow to decode.
+	tallies []tallied
+}
+
+type tallied struct {
+	position entry.Position
+	protocol.Tally
 }
 
 // A pack is the tally so far, and then a few results. It is plain while it is open.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/platform/database"
@@ -23,6 +24,9 @@ func tune(disk vfs.FS, options Options, corrupt func(error)) *pebble.Options {
 	o.MemTableSize = uint64(max(options.CacheBytes/64, 256<<10))
 	// Most reads never reach Pebble, so it can afford more tables between compactions.
 	o.L0CompactionThreshold = 16
+	// Random writes to a state of many gigabytes need more than one core's compactions. Pebble starts further ones only when it falls behind.
+	o.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 3 }
+	o.Experimental.L0CompactionConcurrency = o.L0CompactionThreshold
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
@@ -43,6 +47,13 @@ func tune(disk vfs.FS, options Options, corrupt func(error)) *pebble.Options {
 		return pebble.SpanPolicy{}, end, nil
 	}
 	return o
+}
+
+// lastLevelOf returns how a database writes the tables of its last level.
+func lastLevelOf(db *pebble.DB, o *pebble.Options) sstable.WriterOptions {
+	o = o.Clone()
+	o.EnsureDefaults()
+	return o.MakeWriterOptions(len(o.Levels)-1, db.TableFormat())
 }
 
 // classify marks a failure to open that is due to damage.

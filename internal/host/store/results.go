@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 )
@@ -69,6 +70,54 @@ func (s *Store) Results(after, last entry.Position, maxBytes int) (results []pro
 		return nil, 0, err
 	}
 	return results, through, nil
+}
+
+// Packed is Results for another store, which reads them with Unpack. It decodes nothing, and leaves out the code. last must be stored, and follow after.
+func (s *Store) Packed(after, last entry.Position, maxBytes int) (packed []byte, through entry.Position, err error) {
+	if err := s.enter(); err != nil {
+		return nil, 0, err
+	}
+	defer s.leave()
+	var plain []byte
+	through = last
+	err = s.packs(s.head.Load(), after+1, func(pack []byte) (bool, error) {
+		if len(plain) > packBytes { // so the page will probably be full
+			plain = slices.Grow(plain, maxBytes+packBytes-len(plain))
+		}
+		for items := pack[tallyBytes:]; len(items) > 0; {
+			position, body, rest, err := cutItem(items)
+			if err != nil || position > last {
+				return false, err
+			}
+			if items = rest; position <= after {
+				continue
+			}
+			if plain = appendItem(plain, position, body); len(plain) > maxBytes {
+				through = position
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+	if err := cmp.Or(s.retained(after+1), err); err != nil {
+		return nil, 0, err
+	}
+	return packing.Compress(nil, plain), through, nil
+}
+
+// Unpack returns the results that Packed has given. Their Code holds hashes.
+func Unpack(packed []byte) (results []protocol.Result, _ error) {
+	items, err := packing.Decompress(nil, packed, limits.FrameBytes)
+	for err == nil && len(items) > 0 {
+		var r protocol.Result
+		var body []byte
+		if _, body, items, err = cutItem(items); err == nil {
+			err = stored.Result(body, &r)
+		}
+		r.Encoded = body
+		results = append(results, r)
+	}
+	return results, err
 }
 
 // Logs returns a page of the events of the group's own contracts in a range of stored positions.

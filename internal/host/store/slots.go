@@ -8,6 +8,13 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+const (
+	mostPageTries = 3
+	// A search of the buffer lets writers in after so many keys, since every witness queues behind a writer that waits.
+	writesPerLock = 2048
 )
 
 // Slots returns the newest values of a contract's slots, with the caller's newer ones, oldest first, on top.
@@ -18,27 +25,26 @@ func (s *Store) Slots(request *protocol.SlotsRequest, newer []protocol.Slot) (*p
 	}
 	defer s.leave()
 	limit := min(max(request.Limit, 1), protocol.MaxSlots)
-	buffered := s.buffer.slotsOf(request.Address) // first, so that a spill meanwhile hides nothing
-
-	var stored []protocol.Slot
-	from, to := entry.Key{Address: request.Address, Slot: request.Start}, entry.Key{Address: request.Address, Kind: entry.Storage + 1}
-	err := s.iterate(newestKey(nil, &from), newestKey(nil, &to), func(it *pebble.Iterator) error {
-		for ok := it.First(); ok && len(stored) <= limit; ok = it.Next() {
-			var newest version
-			if err := newest.decode(it.Value()); err != nil {
-				return err
-			}
-			stored = append(stored, protocol.Slot{Key: parseKey(it.Key()[1:]).Slot, Value: newest.value})
+	var stored, buffered []protocol.Slot
+	isInPage := func(slot *common.Hash) bool {
+		return slot.Cmp(request.Start) >= 0 && (len(stored) <= limit || slot.Cmp(stored[limit].Key) < 0)
+	}
+	// The database says where the page ends, so it is read first. A spill after that would hide the slots that it takes from the buffer.
+	for tries, isWhole := 0, false; !isWhole; tries++ {
+		if tries == mostPageTries {
+			return nil, rpc.Errorf(rpc.NotReady, "the store changes too fast for a page of slots")
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+		spills := s.buffer.spillCount()
+		var err error
+		if stored, err = s.storedSlots(request, limit); err != nil {
+			return nil, err
+		}
+		buffered, isWhole = s.buffer.slotsOf(request.Address, isInPage, spills)
 	}
 
 	changed := map[common.Hash]common.Hash{}
 	for _, slot := range slices.Concat(buffered, newer) {
-		if slot.Key.Cmp(request.Start) >= 0 && (len(stored) <= limit || slot.Key.Cmp(stored[limit].Key) < 0) {
+		if isInPage(&slot.Key) {
 			changed[slot.Key] = slot.Value
 		}
 	}
@@ -59,13 +65,40 @@ func (s *Store) Slots(request *protocol.SlotsRequest, newer []protocol.Slot) (*p
 	return reply, nil
 }
 
-func (b *buffer) slotsOf(address common.Address) (slots []protocol.Slot) {
+// storedSlots returns one more than the limit, if the database has that.
+func (s *Store) storedSlots(request *protocol.SlotsRequest, limit int) (stored []protocol.Slot, err error) {
+	from, to := entry.Key{Address: request.Address, Slot: request.Start}, entry.Key{Address: request.Address, Kind: entry.Storage + 1}
+	err = s.iterate(newestKey(nil, &from), newestKey(nil, &to), func(it *pebble.Iterator) error {
+		for ok := it.First(); ok && len(stored) <= limit; ok = it.Next() {
+			var newest version
+			if err := newest.decode(it.Value()); err != nil {
+				return err
+			}
+			stored = append(stored, protocol.Slot{Key: parseKey(it.Key()[1:]).Slot, Value: newest.value})
+		}
+		return nil
+	})
+	return stored, err
+}
+
+func (b *buffer) spillCount() uint64 {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	for i := range b.writes {
-		if w := &b.writes[i]; w.key.Address == address && w.key.Kind == entry.Storage {
+	return b.spills
+}
+
+// slotsOf returns the wanted ones of a contract's changed slots. isWhole is false if the count of spills is no longer the given one.
+func (b *buffer) slotsOf(address common.Address, isWanted func(*common.Hash) bool, spills uint64) (slots []protocol.Slot, isWhole bool) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	for i := 0; b.spills == spills && i < len(b.writes); i++ {
+		if w := &b.writes[i]; w.key.Address == address && w.key.Kind == entry.Storage && isWanted(&w.key.Slot) {
 			slots = append(slots, protocol.Slot{Key: w.key.Slot, Value: w.newest.value})
 		}
+		if i%writesPerLock == writesPerLock-1 {
+			b.mu.RUnlock()
+			b.mu.RLock()
+		}
 	}
-	return slots
+	return slots, b.spills == spills
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -25,6 +26,9 @@ func (s *Store) Get(key entry.Key, at entry.Position) (common.Hash, error) {
 	defer s.leave()
 	if s.gets.Add(1); key.Kind != entry.Storage {
 		key.Slot = zero // as on disk
+	}
+	if !s.isRead.Load() {
+		s.isRead.Store(true)
 	}
 	newest, err := s.version(&key, at)
 	if err != nil {
@@ -154,6 +158,9 @@ func (s *Store) Tally(at entry.Position) (protocol.Tally, error) {
 	tally := h.tally
 	if at >= h.lastResult {
 		return tally, s.retained(at)
+	}
+	if i := sort.Search(len(h.tallies), func(i int) bool { return h.tallies[i].position > at }); i > 0 {
+		return h.tallies[i-1].Tally, s.retained(at)
 	}
 	err := s.packs(h, at+1, func(pack []byte) (bool, error) {
 		tally = parseTally(pack)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/compat"
@@ -45,7 +46,7 @@ type Options struct {
 	// Contradicted is called by Apply.
 	Contradicted func(Contradiction)
 	Log          *slog.Logger
-	// CacheBytes bounds the memory for cached blocks and unflushed writes.
+	// CacheBytes bounds the memory for cached blocks. Cached keys and unflushed writes take up to two thirds as much again.
 	// It is taken only as it is used.
 	CacheBytes int64
 	// Unfiltered is for a store that may be damaged. It does without the filter, for which all keys are read.
@@ -60,6 +61,7 @@ type Store struct {
 	dir            string
 	db             *pebble.DB
 	blocks         *pebble.Cache
+	lastLevel      sstable.WriterOptions
 	buffer         buffer
 	maxBufferBytes int
 	contradicted   func(Contradiction)
@@ -68,6 +70,7 @@ type Store struct {
 	durable        atomic.Uint64
 	syncingSince   atomic.Pointer[time.Time] // nil unless a sync is under way
 	gets           atomic.Uint64             // since idleness was last watched for
+	isRead         atomic.Bool               // since the last spill
 	reached        atomic.Pointer[protocol.Proof]
 	idleness       atomic.Pointer[time.Timer]
 	uncompactable  atomic.Bool
@@ -109,11 +112,13 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		tuned.DisableAutomaticCompactions, tuned.L0StopWritesThreshold = true, 1<<30
 	}
 	s.blocks, s.maxBufferBytes = tuned.Cache, int(options.CacheBytes/8)
+	s.buffer.cached.mostKeys = int(options.CacheBytes / 2 / cachedKeyBytes)
 	db, err := database.Open(dir, compat.Store, tuned)
 	if err != nil {
 		return nil, classify(err)
 	}
 	s.db, s.buffer.filter.full = db, options.Unfiltered
+	s.lastLevel = lastLevelOf(db, tuned)
 	h := &head{epochs: []entry.Position{0}}
 	err = s.loadHead(h)
 	if err == nil {
@@ -157,6 +162,9 @@ func (s *Store) Position() (p entry.Position, started bool) {
 
 // Count returns how many results were ever applied.
 func (s *Store) Count() uint64 { return s.head.Load().tally.Results }
+
+// Lineage sums up all the results that were ever applied.
+func (s *Store) Lineage() protocol.Lineage { return s.head.Load().tally.Lineage() }
 
 // Oldest returns the first position that has not been pruned.
 func (s *Store) Oldest() entry.Position { return s.head.Load().oldest }
@@ -407,7 +415,7 @@ func (s *Store) corrupt(err error) error {
 // Asked after the read, it also covers a Prune that ran meanwhile.
 func (s *Store) retained(p entry.Position) error {
 	if oldest := s.Oldest(); p < oldest {
-		return rpc.Errorf(rpc.Pruned, "position %d is pruned: the oldest kept is %d", p, oldest)
+		return protocol.PrunedState(p, oldest)
 	}
 	return nil
 }

@@ -2,20 +2,19 @@ package serial
 
 import (
 	"weft.dev/weft/internal/attempt/fetch"
-	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 // isAdmitted reports whether a whole run stays within what the job's quota has admitted. The lane predicts on other
 // state than the gateway did, and knows no quotas. So if it does not, the job is returned, for its gateway to ask again.
 // A run that has guessed proves nothing, and is only set aside. A saved transaction must run, whatever it adds.
-func (l *Lane) isAdmitted(j *job, run *predict.Run, fetches []*fetch.Fetch) bool {
+func (l *Lane) isAdmitted(j *job, p *prediction, fetches []*fetch.Fetch) bool {
 	if j.Admitted == nil || j.Replaces != 0 {
 		return true
 	}
-	needs := protocol.AdditionOf(run.FullResult().Growth())
 	switch {
-	case j.Admitted.Covers(needs):
+	case j.Admitted.Covers(p.needs):
 		return true
 	case fetches != nil:
 		j.rounds++
@@ -23,7 +22,33 @@ func (l *Lane) isAdmitted(j *job, run *predict.Run, fetches []*fetch.Fetch) bool
 	default:
 		l.giveBack(j, protocol.NotAdmitted, nil)
 		returned := j.gateway.report.Returned
-		returned[len(returned)-1].Needs = needs
+		returned[len(returned)-1].Needs = p.needs
 	}
 	return false
+}
+
+// A deployer is as much of a payer as decides whether that may deploy.
+type deployer struct {
+	team        string
+	isTentative bool
+}
+
+func (j *job) deployer() deployer { return deployer{j.Payer.Team, j.Payer.IsTentative} }
+
+// noteStamp takes the place of a job's attempt. That of a retry only repeats an old stamp.
+func (l *Lane) noteStamp(j *job, place *entry.Place) {
+	switch {
+	case j.Replaces != 0:
+	case place.NoDeploy:
+		l.barred[j.deployer()] = true
+	default:
+		delete(l.barred, j.deployer())
+	}
+}
+
+// expectStamp has a job that has had no stamp in this lane expect its payer's last.
+func (l *Lane) expectStamp(j *job) {
+	if j.voids == 0 {
+		j.mayNotDeploy = l.barred[j.deployer()]
+	}
 }

@@ -1,7 +1,9 @@
 package serial
 
 import (
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,34 +19,69 @@ const (
 	cellLife = time.Second
 	// With more than mostYoungCells, they are dropped sooner.
 	mostYoungCells = 1 << 18
+	// An offer has about so many witnesses that the lane lacks.
+	usualNews = 6
 )
 
 // A cell is all that the lane knows of one key. Together they are its private map.
 //
 // It has two values: base, which the log has given it, and value, which it will have once the whole chain has run.
-// A prediction reads value. When base proves to be other than the chain assumed, repair works value out again.
+// Its uses lead from the one to the other.
+//
+// Its fields are grouped by who uses them, so that the cores share few lines of memory.
 type cell struct {
 	key entry.Key
 	tag uint64
 
-	value common.Hash // at the end of the chain: last's prediction, or else base
-	last  *attempt    // the last attempt in the chain that writes it
-	users int32       // the attempts in the chain that claim it
-	mark  mark
+	// Workers read only the atomic fields. value is what after(lastUse) returns, and so is last.
+	value sharedHash
+	// heat counts the offers that would write it, and halves in each generation of the table. The table's lock guards both.
+	heat, heatGeneration uint32
+	// witnessAsOf is witness.AsOf, or 0 if any witness is welcome. With that, Decode leaves out those that the loop need not see.
+	witnessAsOf atomic.Uint64
+	// claimedAt is the last entry that was heard to claim a write of it. Sift sets it.
+	claimedAt atomic.Uint64
+	// isPredicted is set before value stops being base, and cleared after it is again.
+	isPredicted atomic.Bool
+
+	last              *attempt
+	firstUse, lastUse *use
+	cursor            *use   // that of the attempt which is being run again, if it has one
+	train             *train // the last that was expected to write it
+	// baseAt is the position as of which it has base, by the newest witness, update or final outcome. If that is 0, base may be a guess.
+	baseAt entry.Position
+	// voucher is the gateway whose offer had the witness, or nil if that came from a host. Every attempt that uses the witness names it to the leader.
+	voucher   *gateway
+	site      cache.Site // where base was guessed, until the witness has come
+	witnessed bool
+	// doubted means that the leader may not take that gateway's word, so that any other witness is better.
+	doubted bool
 	// reserved means that only the job that has the reservation may add a write of it to the chain.
 	reserved bool
 
-	witnessed bool
-	site      cache.Site // where base was guessed, until the witness has come
-	witness   entry.Witness
-	// voucher is the gateway whose offer had the witness, or nil if that came from a host. Every attempt that uses the witness names it to the leader.
-	voucher *gateway
-	// doubted means that the leader may not take that gateway's word, so that any other witness is better.
-	doubted bool
+	witness entry.Witness
+	base    common.Hash
+}
 
-	// base is its value as of baseAt, by the newest witness, update or final outcome. If baseAt is 0 it may be a guess.
-	baseAt entry.Position
-	base   common.Hash
+// isCode reports whether the cell is that of code which exists, and so can't change.
+func (c *cell) isCode() bool { return c.baseAt == entry.Forever }
+
+// A sharedHash is written by the loop while workers read it. A worker may get parts of two values. Its run then does not stand.
+type sharedHash [common.HashLength / 8]atomic.Uint64
+
+func (s *sharedHash) load() (h common.Hash) {
+	for i := range s {
+		binary.LittleEndian.PutUint64(h[8*i:], s[i].Load())
+	}
+	return h
+}
+
+func (s *sharedHash) store(h *common.Hash) {
+	for i := range s {
+		if word := binary.LittleEndian.Uint64(h[8*i:]); word != s[i].Load() {
+			s[i].Store(word)
+		}
+	}
 }
 
 func newCell(k *entry.Key, tag uint64, known cache.Known, guesser *predict.Runner) *cell {
@@ -55,36 +92,68 @@ func newCell(k *entry.Key, tag uint64, known cache.Known, guesser *predict.Runne
 			c.baseAt = 0
 		}
 	}
-	c.value = c.base
+	c.value.store(&c.base)
+	c.claimedAt.Store(uint64(known.Writer))
+	c.witnessAsOf.Store(uint64(c.witness.AsOf))
 	return c
 }
 
-// findCells looks up those of an offer's keys.
+// findCells looks up those of an offer's keys, and which is the hottest.
 func (t *table) findCells(o *Offer) {
-	o.generation, o.cells = t.generation.Load(), make([]*cell, len(o.Keys))
+	var most uint32
+	o.generation = t.generation.Load()
+	sender := protocol.SenderKey(o.Sender)
+	if o.short != nil && o.Tx.Nonce <= o.Next { // it needs no news of its sender
+		o.senderTag, o.senderCell = t.cache.Tag(&sender), nil
+		return
+	}
+	o.senderCell, most = t.offered(&sender, true)
+	o.senderTag = o.senderCell.tag
+	if o.hottest = o.senderCell; o.short != nil {
+		return
+	}
+	n := len(o.Keys)
+	all := make([]*cell, 3*n)
+	o.cells, o.watched, o.written, o.news = all[:n:n], all[n:n:2*n], all[2*n:2*n], make([]offeredWitness, 0, min(n, usualNews))
 	for i := range o.Keys {
-		o.cells[i] = t.cellOf(&o.Keys[i].Key, nil)
+		c, heat := t.offered(&o.Keys[i].Key, o.Keys[i].Write)
+		if o.cells[i] = c; o.Keys[i].AsOf != entry.Forever && !t.steering.isLoose(c.key.Address) {
+			if o.watched = append(o.watched, c); heat > most {
+				o.hottest, most = c, heat
+			}
+			if o.Keys[i].Write {
+				o.written = append(o.written, c)
+			}
+		}
+		if has := entry.Position(c.witnessAsOf.Load()); has == 0 || o.Keys[i].AsOf > has {
+			o.news = append(o.news, offeredWitness{c, o.Keys[i].Witness})
+		}
 	}
-	o.senderCell = t.cellOf(new(protocol.SenderKey(o.Sender)), nil)
 }
 
-// renewCells looks them up again if they may have been dropped.
-func (t *table) renewCells(o *Offer) {
-	if o.generation != t.generation.Load() {
-		t.findCells(o)
+// renewCells looks them up again if they may have been dropped, or soon may be. Just
+// after a rotation they have a generation left, and the loop would stall if it renewed the whole queue.
+func (l *Lane) renewCells(o *Offer) {
+	age := l.table.generation.Load() - o.generation
+	if age > 1 || age == 1 && l.clock.Now()-l.rotatedAt > cellLife/8 {
+		l.table.findCells(o)
 	}
 }
 
-// absorb takes the witnesses of an offer. Its cells are then good until the step ends.
+// absorb readies a job for a run, and takes the witnesses of its offer. Its cells are then good until the step ends.
 func (l *Lane) absorb(j *job) {
 	o := j.Offer
-	l.table.renewCells(o)
-	for i, c := range o.cells {
-		claim := &o.Keys[i]
-		if claim.AsOf == entry.Forever && c.witness.AsOf != entry.Forever {
-			l.fetcher.WantCode(protocol.CodeRef{Address: claim.Address, Hash: claim.Value})
+	l.renewCells(o)
+	l.expectStamp(j)
+	if j.wasPredicted {
+		return
+	}
+	for i := range o.news {
+		c, w := o.news[i].cell, &o.news[i].Witness
+		if w.AsOf == entry.Forever && c.witness.AsOf != entry.Forever {
+			l.fetcher.WantCode(protocol.CodeRef{Address: c.key.Address, Hash: w.Value})
 		}
-		l.takeWitness(c, claim.Witness, j.gateway)
+		l.takeWitness(c, *w, j.gateway)
 	}
 }
 
@@ -106,12 +175,16 @@ func (l *Lane) takeWitness(c *cell, w entry.Witness, voucher *gateway) {
 	if w.AsOf >= c.baseAt {
 		l.setBase(c, w.Value, w.AsOf)
 	}
+	c.witnessAsOf.Store(uint64(w.AsOf))
 }
 
 // vouchers returns the gateways on whose word an attempt rests: for its signature, and for its witnesses.
 func (a *attempt) vouchers() []string {
-	names := []string{a.job.gateway.name}
+	names := a.job.gateway.alone[:]
 	for i := range a.uses {
+		if a.uses[i].isOffered {
+			continue
+		}
 		if g := a.uses[i].cell.voucher; g != nil && !slices.Contains(names, g.name) {
 			names = append(names, g.name)
 		}
@@ -123,6 +196,7 @@ func (a *attempt) vouchers() []string {
 func (a *attempt) doubtWitnesses() {
 	for i := range a.uses {
 		if c := a.uses[i].cell; c.voucher != nil {
+			c.witnessAsOf.Store(0)
 			if c.doubted = true; c.baseAt == c.witness.AsOf {
 				c.baseAt = 0
 			}
@@ -138,11 +212,13 @@ func (l *Lane) learn(c *cell, value common.Hash, asOf entry.Position) {
 }
 
 func (l *Lane) setBase(c *cell, value common.Hash, asOf entry.Position) {
-	overtaken := c.last != nil && c.last.isBefore(asOf) && c.value != value
-	l.chain.wrong = l.chain.wrong || c.users > 0 && (value != c.base || overtaken)
+	isSame := value == c.base && c.last == nil
 	c.base, c.baseAt = value, asOf
-	if c.last == nil {
-		c.value = value
+	if asOf != entry.Forever {
+		l.chain.newestBase = max(l.chain.newestBase, asOf)
+	}
+	if !isSame {
+		l.chain.passOn(c, nil)
 	}
 }
 
@@ -159,13 +235,23 @@ func (l *Lane) sweepCells() {
 		}
 	}
 	for _, s := range l.senders.byTag {
-		l.table.keep(s.cell)
+		if s.cell != nil {
+			l.table.keep(s.cell)
+		}
 	}
 	for _, c := range l.reserved.cells {
 		l.table.keep(c)
 	}
 	l.table.rotate()
 	l.rotatedAt = now
+}
+
+// positions is a set that forgets each position once the log has grown by about its length. It is safe for concurrent use.
+type positions [1 << 13]atomic.Uint64
+
+func (s *positions) add(p entry.Position) { s[uint64(p)%uint64(len(s))].Store(uint64(p)) }
+func (s *positions) has(p entry.Position) bool {
+	return s[uint64(p)%uint64(len(s))].Load() == uint64(p)
 }
 
 // An Update is one of the sequencers', of a key that the lane has.
@@ -180,11 +266,20 @@ func (l *Lane) Sift(page []byte) (updates []Update) {
 	if !l.table.inUse.Load() { // as a gateway's standby usually is
 		return nil
 	}
+	var written entry.Update
 	for u := range entry.Updates(page) {
-		if u.News != entry.Written {
+		switch isOwn := l.ownEnds.has(u.Position); {
+		case isOwn && u.News == entry.Ordered: // the write before is its sender's nonce, which may have had no cell yet
+			u = written
+		case isOwn:
+			written = u
+			continue
+		case u.News != entry.Written && u.News != entry.Claimed:
 			continue
 		}
-		if c := l.table.find(u.Tag); c != nil {
+		if c := l.table.find(u.Tag); c != nil && u.News == entry.Claimed {
+			c.claimedAt.Store(uint64(u.Position))
+		} else if c != nil && u.News == entry.Written {
 			updates = append(updates, Update{c, u.Value, u.Position})
 		}
 	}

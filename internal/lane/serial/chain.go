@@ -1,6 +1,7 @@
 package serial
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -25,6 +26,15 @@ const (
 	leadShrinks = 400 * time.Millisecond
 )
 
+// An attempt that reaches the leader after its block takes a round trip's worth of others with it. So it must leave by a margin before
+// the block's end. That is a quarter more than the longest delay that attempts have lately had on their way,
+// up to mostMargin, less one part in marginFades for each sweep since.
+const mostMargin, marginFades = mostLead - leastLead, 64
+
+// With mostUnfinished attempts the finisher is far behind, and other nodes wait for its settlements. The lane
+// then takes only trickle jobs in each sweepEvery. It does not stop, since those others may be waiting for a group that is down.
+const mostUnfinished, trickle = 8192, 16
+
 // So many attempts leave their memory to later ones, unless they had very many keys.
 const keptSpares, keptUses = 4096, 128
 
@@ -33,22 +43,26 @@ type chain struct {
 	sent, unsent []*attempt          // both may still have attempts that are over
 	unanswered   step.FIFO[*attempt] // those of sent that may have no answer yet
 	unfinished   int
-	// wrong means that an attempt may have other inputs than it was predicted on.
-	wrong   bool
-	culprit culprit
-	walked  time.Duration // what the last walk has spent on running unsent attempts again
+	newestBase   entry.Position // of any cell. No use of an attempt with a later position is passed
+	numbered     uint64         // attempts so far
+	begun        int            // jobs that have left a queue since the last sweep
+	stale        byNumber       // those that may no longer stand
+	walking      fair.Debt      // see walkShare
+	culprit      culprit
+	overwritten  []entry.Key   // see noteOverwritten
+	walked       time.Duration // what the last walk has spent on running unsent attempts again
 
 	// aim never goes back, so that no attempt has to wait for one that aims at a later block. So it must
 	// never be far ahead: by the lead, and one walk at most. No job's own aim moves it.
-	aim      time.Duration
-	lead     time.Duration
-	adjusted uint64 // the last block for which the lead shrank
-	missed   uint64 // and grew
+	aim        time.Duration
+	waitsUntil time.Duration // the latest aim of an attempt that was early. Nothing behind that is sent in an earlier block
+	lead       time.Duration
+	margin     time.Duration // less than lead
+	adjusted   uint64        // the last block for which the lead shrank
+	missed     uint64        // and grew
 
-	core     *core // the loop's own
-	executor *execute.Executor
-	// Spare memory:
-	order     []int32
+	core      *core // the loop's own
+	executor  *execute.Executor
 	spareUses [][]use
 }
 
@@ -65,8 +79,15 @@ func (c *chain) all() iter.Seq[*attempt] {
 	}
 }
 
-func (c *chain) compact() {
-	c.sent = slices.DeleteFunc(c.sent, func(a *attempt) bool { return a.phase == over })
+func (c *chain) sweep() {
+	c.begun = 0
+	c.margin -= c.margin / marginFades
+	for len(c.sent) > 0 && c.sent[0].phase == over {
+		c.sent[0], c.sent = nil, c.sent[1:]
+	}
+	if len(c.sent) > 2*c.unfinished {
+		c.sent = slices.DeleteFunc(c.sent, func(a *attempt) bool { return a.phase == over })
+	}
 }
 
 // A phase says how far an attempt has come.
@@ -80,15 +101,25 @@ const (
 	over // it has ended, was turned down, or was withdrawn
 )
 
-// An attempt is a job's prediction.
+// An attempt is a job's prediction or, on the short path, its gateway's.
 type attempt struct {
-	job      *job
-	phase    phase
-	run      *predict.Run // without its accesses
-	uses     []use        // in the order of its claims
-	aim      time.Duration
-	previous *attempt // at its sender's nonce before
-	void     bool     // as far as is known
+	loop        int // its lane's index, which any goroutine may read
+	job         *job
+	number      uint64         // grows along the chain
+	position    entry.Position // once it is placed
+	phase       phase
+	isShort     bool          // it has no uses, and its run says only what it needs of its block
+	hidesWrites bool          // it is short, or all its writes have been loose
+	fitsLater   bool          // see seconds
+	isStale     bool          // it is in chain.stale
+	run         *predict.Run  // without its accesses
+	claims      entry.Claims  // while it is unsent: without their cells' witnesses
+	inputs      []common.Hash // that it last ran on, for each claim
+	uses        []use         // in the order of its claims
+	aim         time.Duration
+	previous    *attempt // at its sender's nonce before
+	follower    *attempt // the last whose previous it became
+	void        bool     // as far as is known
 
 	fetches   []*fetch.Fetch  // while it is unsent: of the witnesses that it has guessed
 	submitted *finish.Attempt // once it is sent
@@ -98,20 +129,11 @@ type attempt struct {
 	predictedAt, sentAt, placedAt time.Duration
 }
 
-// A use is an attempt's claim on a cell.
-type use struct {
-	cell    *cell
-	from    *attempt // while it is unsent: the one whose write it reads
-	in, out common.Hash
-	write   bool
-	guessed bool // the cell had no witness
-}
-
 // isLive reports whether its sender's next nonce can follow the attempt.
 func (a *attempt) isLive() bool { return !a.void && a.phase != spoiled && a.phase != over }
 
 // isBefore reports whether the attempt has a position, and that is no later than another.
-func (a *attempt) isBefore(p entry.Position) bool { return a.place != nil && a.place.Position <= p }
+func (a *attempt) isBefore(p entry.Position) bool { return a.position != 0 && a.position <= p }
 
 // aimAt returns the time for whose block new runs are made.
 func (c *chain) aimAt(now time.Duration) time.Duration {
@@ -119,120 +141,71 @@ func (c *chain) aimAt(now time.Duration) time.Duration {
 	return c.aim
 }
 
-// predict appends the attempt of a job whose witnesses have been absorbed, if it can, and returns the time that this took.
-// It runs the job, unless p has a run that was made ahead, and that still stands.
-func (l *Lane) predict(j *job, p prediction) time.Duration {
-	c := &l.chain
-	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
-	isHeld, stands := l.hold.job == j, p.Run != nil && p.stands()
-	var gas uint64 // that the loop has run
-	var cost time.Duration
-	if p.Run != nil && !isHeld {
-		l.Counts.RunsAhead++
-		cost, j.took = p.Cost(p.took), p.took
-	}
-	if isHeld {
-		if !stands {
-			l.aimHeld(j)
-		}
-		a.aim = j.aim
-	}
-	if !stands {
-		p = l.run(a)
-		gas = p.Gas
-	} else if !isHeld {
-		l.Counts.Stood++
-	}
-	if isHeld && p.IsWhole() {
-		p = j.keep(p)
-	}
-	if l.reserved.job == j {
-		l.reserve(p)
-	}
-	l.noteStructure(j, p.cells)
-	j.Keys, j.cells = nil, nil
-
-	mayGuess := (l.hold.job != j || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
-	if l.adopt(a, p, mayGuess) {
-		j.stage, j.attempt, j.kept = chained, a, prediction{}
-		j.sender.unfinished++
-		j.sender.movedAt = l.clock.Now()
-		c.unsent = append(c.unsent, a)
-		c.unfinished++
-		if !j.client.isDistrusted(l.clock.Now()) && !j.isHeldUntilSent() {
-			l.endHold(j)
-		}
-		l.wake(j.sender.at(j.Tx.Nonce + 1))
-	}
-	lap := l.world.Lap(gas)
-	took := p.Cost(lap)
-	if !stands {
-		j.took = lap
-	}
-	if isHeld && l.hold.job != j { // the clock has not moved, so the hold's end did not count its run
-		j.client.owe(l.clock.Now(), took)
-	}
-	if isHeld && stands {
-		l.queue.Charge(j.client.id, int64(took))
-		return took
-	}
-	cost += took
-	j.client.cost += (cost - j.client.cost) / 32
-	l.queue.Charge(j.client.id, int64(cost-j.cost))
-	if j.cost = cost; !isHeld {
-		l.pace(j)
-	}
-	return took
+// predict has the loop itself run a job whose witnesses have been absorbed, and returns the time that this took.
+func (l *Lane) predict(j *job) time.Duration {
+	aim := l.chain.aimAt(l.clock.Now())
+	p := l.run(j, aim, chainsEnd{})
+	l.extendChain(j, &p, aim, j.client.mayGuess())
+	p.took = l.world.Lap(p.Gas)
+	l.charge(j, &p)
+	l.notePrediction(j, &p)
+	l.pace(j)
+	return j.cost
 }
 
-// noteStructure compares the run that has just been made with that of the job's gateway. If it has gone on to another slot
-// of a contract, and only that contract's values have changed on the way, they have led it there.
-func (l *Lane) noteStructure(j *job, read []*cell) {
-	expected, same := j.cells, 0
-	for same < min(len(read), len(expected)) && read[same] == expected[same] {
-		same++
-	}
-	if same >= min(len(read), len(expected)) || read[same].key.Kind != entry.Storage {
-		return
-	}
-	contract, changed := read[same].key.Address, false
-	for i, c := range read[:same] {
-		if c.key.Kind == entry.Storage && c.value != j.Keys[i].Value {
-			if changed = true; c.key.Address != contract {
-				return
-			}
-		}
-	}
-	if code := (entry.Key{Address: contract, Kind: entry.Code}); changed && !l.config.Cache.Look(&code, l.config.Cache.Tag(&code)).Hot {
-		j.structure = &code.Address
-	}
-}
-
-// run runs an attempt's job on the map as it is now, for the block that it aims at.
-// The result is good until the next.
-func (l *Lane) run(a *attempt) prediction {
+// run runs a job on the loop, for the block of an aim.
+func (l *Lane) run(j *job, aim time.Duration, at view) prediction {
 	l.Counts.Runs++
-	c := l.chain.core
-	c.run(a.job, l.log.EnvAt(a.aim), &c.last)
-	if l.config.Mispredict != nil {
-		l.config.Mispredict(c.last.Run)
+	return l.chain.core.run(j, l.log.EnvAt(aim), at, l.chain.takeSpareUses())
+}
+
+// extendChain appends the attempt of a run that stands. If that is not possible it reports false, and has set the job aside or returned it.
+func (l *Lane) extendChain(j *job, p *prediction, aim time.Duration, mayGuess bool) bool {
+	c := &l.chain
+	a := l.newAttempt(j, aim)
+	j.wasPredicted, j.structure = true, cmp.Or(p.structure, j.structure)
+	if l.losesNonce(j) || !l.adopt(a, p, mayGuess) {
+		return false
 	}
-	return c.last
+	l.authorities.add(a)
+	c.unsent = append(c.unsent, a)
+	l.link(a)
+	return true
+}
+
+func (l *Lane) newAttempt(j *job, aim time.Duration) *attempt {
+	c := &l.chain
+	c.numbered++
+	return &attempt{loop: l.index, job: j, number: c.numbered, aim: aim, previous: j.previous()}
+}
+
+// link makes an attempt its job's, and lets the sender's next nonce follow it.
+func (l *Lane) link(a *attempt) {
+	j := a.job
+	if a.previous != nil {
+		a.previous.follower = a
+	}
+	j.stage, j.attempt, j.kept = chained, a, nil
+	j.sender.unfinished++
+	j.sender.movedAt = l.clock.Now()
+	l.chain.unfinished++
+	j.countAttempts(l.index, 1, l.clock.Now())
+	l.wake(j.sender.at(j.Tx.Nonce + 1))
 }
 
 // adopt makes a run the attempt's, and applies it to the map. If that
 // is not possible it reports false, and has set the job aside or returned it.
-func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
-	j, run, accesses := a.job, p.Run, p.Result.Accesses
+func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
+	j, run := a.job, p.Run
 	if run.Result.OverBudget {
 		l.giveBack(j, protocol.OverBudget, nil)
 		return false
 	}
-	cells := p.cells[:len(accesses)]
+	cells := p.cells[:len(p.uses)]
 	if l.makesWay(j, p) {
 		return false
 	}
-	j.freeOfBlock(run, cells)
+	j.freeOfBlock(p)
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
 		l.hold.hasRenewed = true
@@ -249,25 +222,23 @@ func (l *Lane) adopt(a *attempt, p prediction, mayGuess bool) bool {
 		l.loadPages(j, cells)
 		l.awaitOrRetry(j, fetches)
 		return false
-	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run):
+	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run), l.awaitsOwnWrites(j, run):
 		return false
-	case !l.isAdmitted(j, run, fetches):
+	case !l.isAdmitted(j, p, fetches):
 		return false
 	}
 
-	a.run, a.predictedAt = run, l.clock.Now()
+	c, now := &l.chain, l.clock.Now()
+	a.run, a.claims, a.inputs, a.predictedAt = run, p.claims, p.inputs, now
+	run.Result.Accesses, a.fitsLater = nil, p.fit == fitsLater
 	l.setFetches(a, fetches)
-	l.chain.order = run.Order(l.chain.order[:0])
-	run.Result.Accesses = nil // a later run has their memory
-	if spare := l.chain.spareUses; a.uses == nil && len(spare) > 0 {
-		a.uses, l.chain.spareUses = spare[len(spare)-1], spare[:len(spare)-1]
+	for i := 0; p.offeredAsOf < l.log.Renew && i < len(p.uses); i++ {
+		p.uses[i].isOffered = false
 	}
-	for _, i := range l.chain.order {
-		access, c := &accesses[i], cells[i]
-		a.uses = append(a.uses, use{cell: c, from: c.last, in: access.Before, out: access.After, write: predict.Writes(access), guessed: !c.witnessed})
-		c.users++
+	c.setUses(a, p.uses)
+	if l.log.Timing(run, a.aim, now) == predict.Early {
+		c.waitsUntil = max(c.waitsUntil, min(a.aim, c.aim))
 	}
-	a.apply()
 	return true
 }
 
@@ -278,15 +249,16 @@ type footprint struct{ block, time, claims, gas uint64 }
 //
 // An attempt that names its block must arrive within 0.1 s. A lane that is short of cores seldom manages that after a slow run, and
 // each miss costs it another. One that names none can't be late. If its claims follow the block after all, it is void, once.
-func (j *job) freeOfBlock(run *predict.Run, cells []*cell) {
-	result := run.Result
+func (j *job) freeOfBlock(p *prediction) {
+	run, result := p.Run, p.Result
 	if !result.ReadNumber && !result.ReadTime || !run.IsWhole() || fair.LongestRun(run.Gas) <= fair.SlowRun {
 		return
 	}
 	last, this := j.footprint, footprint{block: run.Env.Block, time: run.Env.Time, claims: uint64(run.LogClaim), gas: run.Gas}
-	for i, c := range cells {
-		if this.claims += c.tag; predict.Writes(&result.Accesses[i]) {
-			this.claims += c.tag
+	for i := range p.uses {
+		u := &p.uses[i]
+		if this.claims += u.cell.tag; u.write {
+			this.claims += u.cell.tag
 		}
 	}
 	if this.claims != last.claims || min(this.gas, last.gas) < max(this.gas, last.gas)*7/8 {
@@ -301,15 +273,6 @@ func (j *job) freeOfBlock(run *predict.Run, cells []*cell) {
 	}
 	if result.ReadTime && this.time != last.time {
 		result.ReadTime, j.wasFreed = false, true
-	}
-}
-
-// apply puts the attempt's writes at the end of the chain.
-func (a *attempt) apply() {
-	for i := range a.uses {
-		if u := &a.uses[i]; u.write && !a.isBefore(u.cell.baseAt) {
-			u.cell.value, u.cell.last = u.out, a
-		}
 	}
 }
 
@@ -342,6 +305,9 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 			after = max(after, j.mustReach[c.key])
 			if !l.hold.hasRenewed {
 				after = max(after, c.baseAt)
+			}
+			if !l.hold.hasRenewed && l.isLoose(c) {
+				after = max(after, l.log.Head.Position)
 			}
 		}
 		if c.witnessed && !c.doubted && c.witness.AsOf >= after {
@@ -445,14 +411,14 @@ func (l *Lane) sendReady() time.Duration {
 			l.withdraw(a)
 			continue
 		}
-		switch l.log.Timing(a.run, a.aim, now) {
+		switch l.timing(a.run, a.aim, now) {
 		case predict.Early:
 			c.wasEarly(a)
 			return now + l.log.UntilNextBlock()
 		case predict.Late:
 			l.Counts.Late++
 			c.wasLate(a)
-			l.chain.wrong = true
+			c.markStale(a)
 			l.repair()
 			return now // by a clock that has moved on
 		}
@@ -462,9 +428,24 @@ func (l *Lane) sendReady() time.Duration {
 	return step.Never
 }
 
+// timing is predict.Log.Timing with the margin.
+func (l *Lane) timing(run *predict.Run, aim, sentAt time.Duration) predict.Timing {
+	timing := l.log.Timing(run, aim, sentAt)
+	if timing == predict.InTime && l.log.Timing(run, aim, sentAt+l.chain.margin) == predict.Late {
+		return predict.Late
+	}
+	return timing
+}
+
+// noteDelay takes that of an attempt on its way to the leader.
+func (c *chain) noteDelay(delay time.Duration) {
+	c.margin = min(max(c.margin, delay+delay/4), mostMargin)
+	c.lead = max(c.lead, c.margin+leastLead/2)
+}
+
 func (c *chain) wasEarly(a *attempt) {
 	if block := a.run.Env.Block; block != c.adjusted {
-		c.adjusted, c.lead = block, max(c.lead-c.lead*c.lead/leadShrinks, leastLead)
+		c.adjusted, c.lead = block, max(c.lead-c.lead*c.lead/leadShrinks, leastLead, c.margin+leastLead/2)
 	}
 }
 
@@ -485,11 +466,19 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)
 	}
-	s := &finish.Attempt{Tx: j.Tx, Owner: a, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
-	s.Vouchers, s.Payer = a.vouchers(), j.Payer
-	s.Claims, s.Inputs = a.claims(j.claims, j.inputs)
-	j.claims, j.inputs = nil, nil
+	if a.fitsLater {
+		l.seconds.add(j.Offer, a.run.Env.Time)
+	}
+	var s *finish.Attempt
+	if a.isShort {
+		s = &j.short.Attempt
+	} else {
+		s = &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
+		s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
+	}
+	s.Owner, s.Vouchers, a.claims = a, a.vouchers(), nil
 	s.Time, s.Ancestry = a.run.Block()
+	s.Overwritten, l.chain.overwritten = l.chain.overwritten, nil
 	s.AnyBlock, s.NotBefore = j.wasFreed && !j.Exact, a.run.NotBefore
 	follow := func(first *attempt) {
 		if first != nil && first.phase == sent && !slices.Contains(a.after, first) {
@@ -498,27 +487,17 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 	}
 	follow(a.previous)
 	for i := range a.uses {
-		follow(a.uses[i].from)
-		a.uses[i].from = nil
+		u := &a.uses[i]
+		if !u.isOffered {
+			s.Claims[i].Witness = u.cell.witness
+		}
+		follow(u.from) // even if it is loose: a repair would pass that value on to later attempts
+		u.isLoose = u.isLooseOnceSent
 	}
 	a.phase, a.submitted, a.sentAt = sent, s, l.clock.Now()
 	l.chain.sent = append(l.chain.sent, a)
 	l.chain.unanswered.Push(a)
 	return s
-}
-
-// claims returns the attempt's, and the input that it expects for each. It uses the zeroed memory that it is given, if that is enough.
-func (a *attempt) claims(claims entry.Claims, inputs []common.Hash) (entry.Claims, []common.Hash) {
-	n := len(a.uses) + len(a.run.Extra)
-	if len(claims) < n {
-		claims, inputs = make(entry.Claims, n), make([]common.Hash, n)
-	}
-	claims, inputs = claims[:len(a.uses)], inputs[:n]
-	for i := range a.uses {
-		u, c := &a.uses[i], &claims[i]
-		c.Key, c.Write, c.Witness, inputs[i] = u.cell.key, u.write, u.cell.witness, u.in
-	}
-	return append(claims, a.run.Extra...), inputs
 }
 
 // checkOnParticipants sees whether the groups of the oldest attempt are down, if that has long had no outcome.
@@ -527,30 +506,39 @@ func (l *Lane) checkOnParticipants() {
 		return
 	}
 	if a := l.chain.sent[0]; a.phase == placed && l.clock.Now()-a.placedAt > fetch.CheckAfter {
-		for i := range a.uses {
-			if u := &a.uses[i]; u.write {
-				l.fetcher.CheckOn(u.cell.key.Address)
+		for i := range a.submitted.Claims {
+			if c := &a.submitted.Claims[i]; c.Write && c.AsOf != entry.Forever {
+				l.fetcher.CheckOn(c.Address)
 			}
 		}
 	}
 }
 
-// isCongested reports whether the log is so slow to answer that more attempts would only wait.
+// isCongested reports whether the log or the finisher is so slow that more attempts would only wait.
 func (l *Lane) isCongested() bool {
-	unanswered := &l.chain.unanswered
+	c, unanswered := &l.chain, &l.chain.unanswered
+	if c.unfinished >= mostUnfinished && c.begun >= trickle {
+		return true
+	}
 	return !l.log.Heard || unanswered.Len() > 0 && l.log.IsCongested(unanswered.Peek().sentAt)
 }
 
-// remove takes an attempt out of the chain. The caller says whether that makes the map wrong.
+// remove takes an attempt out of the chain. Those that it leaves with other inputs become stale.
 func (l *Lane) remove(a *attempt) {
-	l.release(a)
-	if cap(a.uses) <= keptUses && len(l.chain.spareUses) < keptSpares {
-		l.chain.spareUses = append(l.chain.spareUses, a.uses)
+	if a.hidesWrites {
+		a.job.sender.hiding--
 	}
-	a.uses = nil
+	a.phase = over
+	l.authorities.remove(a)
+	l.setFetches(a, nil)
+	l.chain.release(a.uses)
+	if a.void || a.hasNoPlace() {
+		l.chain.markStale(a.follower)
+	}
 	s := a.job.sender
-	a.phase, a.previous, a.after, a.submitted, a.job.attempt = over, nil, nil, nil, nil
+	a.uses, a.previous, a.follower, a.after, a.submitted, a.job.attempt = nil, nil, nil, nil, nil, nil
 	l.chain.unfinished--
+	a.job.countAttempts(l.index, -1, l.clock.Now())
 	s.unfinished--
 	if blocked := s.blocked; blocked != nil {
 		s.blocked = nil
@@ -558,24 +546,9 @@ func (l *Lane) remove(a *attempt) {
 	}
 }
 
-// release ends an attempt's claims on its cells.
-func (l *Lane) release(a *attempt) {
-	l.setFetches(a, nil)
-	for i := range a.uses {
-		c := a.uses[i].cell
-		c.users--
-		if c.last == a || c.last == nil { // its end may have changed the base
-			c.value, c.last = c.base, nil
-		}
-	}
-	clear(a.uses)
-	a.uses = a.uses[:0]
-}
-
 // withdraw takes back an attempt that has not been sent, and has its job try again.
 func (l *Lane) withdraw(a *attempt) {
 	fetches := a.fetches
 	l.remove(a)
-	l.chain.wrong = true
 	l.retry(a.job, fetches)
 }

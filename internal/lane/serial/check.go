@@ -9,10 +9,10 @@ import (
 // Check recounts what the lane keeps count of, and makes sure that every job has something to wake it.
 // It is for tests: it must follow a Flush, and takes time in proportion to all that the lane holds.
 func (l *Lane) Check() error {
-	type totals struct{ jobs, clientsJobs, queued, unfinished, inChain, guessing int }
+	type totals struct{ jobs, clientsJobs, queued, inStrands, unfinished, inChain, guessing, owed int }
 	var counted totals
 	for _, tag := range slices.Sorted(maps.Keys(l.senders.byTag)) {
-		s, unfinished := l.senders.byTag[tag], 0
+		s, unfinished, hiding, inTrains := l.senders.byTag[tag], 0, 0, 0
 		for _, j := range s.jobs.All() {
 			if problem := l.problemOf(j); problem != "" {
 				return fmt.Errorf("%v (nonce %d, stage %d) %s", j.Hash, j.Tx.Nonce, j.stage, problem)
@@ -20,27 +20,49 @@ func (l *Lane) Check() error {
 			if j.stage == queued {
 				counted.queued++
 			}
+			if j.stage == running {
+				inTrains++
+			}
 			if j.attempt != nil {
 				unfinished++
+			}
+			if a := j.attempt; a != nil && a.isShort && a.phase == placed {
+				counted.owed += int(j.cost) * len(j.short.paces)
+			}
+			if j.attempt != nil && j.attempt.hidesWrites {
+				hiding++
 			}
 			if j.attempt != nil && j.attempt.fetches != nil {
 				counted.guessing++
 			}
 		}
-		if l.table.find(tag) != s.cell {
+		if s.cell != nil && l.table.find(tag) != s.cell {
 			return fmt.Errorf("the updates would not find the sender %v", s.cell.key.Address)
 		}
 		if unfinished != s.unfinished {
 			return fmt.Errorf("a sender counts %d unfinished attempts, but has %d", s.unfinished, unfinished)
 		}
+		if hiding != s.hiding {
+			return fmt.Errorf("a sender counts %d attempts that hide writes, but has %d", s.hiding, hiding)
+		}
+		if inTrains != s.running {
+			return fmt.Errorf("a sender counts %d jobs in trains, but has %d", s.running, inTrains)
+		}
+		counted.inStrands += inTrains
 		counted.jobs, counted.unfinished = counted.jobs+s.jobs.Len(), counted.unfinished+unfinished
 	}
 	counted.clientsJobs, counted.inChain = counted.jobs, counted.unfinished
 
 	attempts := slices.Collect(l.chain.all())
-	kept := totals{jobs: l.jobs, queued: l.queue.Len(), unfinished: l.chain.unfinished, inChain: len(attempts)}
+	kept := totals{jobs: l.jobs, queued: l.queue.Len() + l.short.waiting(), inStrands: l.strands.jobs, unfinished: l.chain.unfinished, inChain: len(attempts)}
 	for _, c := range l.clients.byName {
 		kept.clientsJobs, kept.guessing = kept.clientsJobs+c.jobs, kept.guessing+c.guessing
+	}
+	for i := 0; l.short.keys != nil && i < keyPaces; i++ {
+		kept.owed += int(l.short.keys[i].owed)
+	}
+	for _, s := range l.strands.all {
+		kept.queued, counted.inStrands = kept.queued+s.backlog.Len(), counted.inStrands+s.backlog.Len()
 	}
 	if kept != counted {
 		return fmt.Errorf("the lane's totals are %+v, but its jobs come to %+v", kept, counted)
@@ -76,7 +98,12 @@ func (l *Lane) checkCells(attempts []*attempt) error {
 			if l.table.find(c.tag) != c {
 				return fmt.Errorf("%v uses %v, which has been dropped", a.job.Hash, c.key)
 			}
-			users[c]++
+			if a.uses[i].attempt != nil {
+				users[c]++
+			}
+			if a.uses[i].in != a.inputs[i] && !a.uses[i].isLoose && !a.isStale && a.phase != spoiled && !a.job.Exact {
+				return fmt.Errorf("%v has another value of %v than it ran on, and is not stale", a.job.Hash, c.key)
+			}
 		}
 	}
 	var cells []*cell
@@ -85,12 +112,35 @@ func (l *Lane) checkCells(attempts []*attempt) error {
 		cells = slices.AppendSeq(slices.AppendSeq(cells, maps.Values(s.young)), maps.Values(s.old))
 	}
 	for _, c := range cells {
-		switch {
-		case c.users != users[c]:
-			return fmt.Errorf("%v counts %d users, but has %d", c.key, c.users, users[c])
-		case c.last == nil && c.value != c.base, c.last != nil && c.last.phase == over:
-			return fmt.Errorf("%v has a value that no attempt in the chain has written", c.key)
+		if problem := c.problem(users[c]); problem != "" {
+			return fmt.Errorf("%v %s", c.key, problem)
 		}
 	}
 	return nil
+}
+
+// problem says what is wrong with a cell that should list so many uses, if anything.
+func (c *cell) problem(users int32) string {
+	value, from, number := c.base, (*attempt)(nil), uint64(0)
+	for u := c.firstUse; u != nil; u = u.next {
+		if users--; u.attempt == nil || u.attempt.phase == over || u.attempt.number <= number {
+			return "lists a use that is over or out of order"
+		}
+		if number = u.attempt.number; u.isPassed() {
+			continue
+		}
+		if u.in != value || u.from != from {
+			return "has a use whose input is not the output before it"
+		}
+		if u.takesEffect() {
+			value, from = u.out, u.attempt
+		}
+	}
+	switch {
+	case users != 0:
+		return "does not list all its uses"
+	case c.value.load() != value || c.last != from || c.cursor != nil:
+		return "has a value that is not that at the chain's end"
+	}
+	return ""
 }

@@ -1,13 +1,8 @@
 package serial
 
 import (
-	"slices"
 	"time"
 
-	"weft.dev/weft/internal/attempt/fetch"
-	"weft.dev/weft/internal/attempt/predict"
-	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
 )
@@ -17,7 +12,7 @@ import (
 // client's behalf only as far as that has lately gone well.
 const (
 	// A client has a window of attempts that may wait in the chain on a guess. It grows by one with each that is sent, and shrinks
-	// by one with each that a wrong guess has made run again. If those were other clients', it halves too.
+	// by one with each that a wrong guess has made run again, if walks are taking much time. If those were other clients', it halves too.
 	firstGuessWindow = 256
 	mostGuessWindow  = 4096
 
@@ -29,16 +24,6 @@ const (
 	toleratedLapses = 4
 	// An idle client is forgotten after clientLife.
 	clientLife = 10 * time.Second
-
-	// The lane holds for a job whose keys have moved away from it in so many rounds, or it would never catch up with them.
-	roundsToHold = 3
-	// After maxHolds, one that is not saved is returned. One that is saved waits for a reservation.
-	maxHolds = 8
-	// A hold lasts for longestHold at most, unless a few round trips or three of its job's runs take longer.
-	longestHold = 100 * time.Millisecond
-	// A client's holds take no more than one part in holdShare of the time, however idle the lane is, once they have taken holdBurst.
-	holdShare = 2
-	holdBurst = 100 * time.Millisecond
 
 	// If a light run was made within the last lightFor, a slow client is passed over for twice its run. Beyond longestPause, once its run will do.
 	lightFor     = 100 * time.Millisecond
@@ -53,16 +38,18 @@ type clients struct {
 
 // A client is a team, or else an IP address.
 type client struct {
-	name   string
-	id     uint64
-	jobs   int
-	queued int           // of those
-	cost   time.Duration // of its runs, on average
-	leftAt time.Duration
+	name    string
+	id      uint64
+	jobs    int
+	queued  int           // of those
+	cost    time.Duration // of its runs, on average
+	wasSlow bool          // its last run
+	leftAt  time.Duration
 
 	guessWindow, guessing int
 	lapses                fair.Debt
 
+	isHeld   bool          // the lane holds for one of its jobs
 	repaidAt time.Duration // when its holds so far will have been only its share of the time
 	resting  []*job        // wait for their holds
 
@@ -108,81 +95,18 @@ func (c *client) lapse(now time.Duration) {
 
 func (c *client) makeUp(now time.Duration) { c.lapses.Add(now, -lapseFor/goodPerLapse) }
 
-// A hold is the lane's serving one job alone, while that waits for the network. Its client pays for the time.
-type hold struct {
-	job          *job // nil if there is none
-	since, until time.Duration
-	length       time.Duration // from when its job can first run
-	// Until the job has its attempt, it waits for these:
-	fetches []*fetch.Fetch
-	writer  *attempt
-	// An exact attempt has its witnesses renewed once in a hold. If writes from outside the lane overtake those, it
-	// is submitted all the same: being turned down makes their keys hot, so that the next hold stops their writers too.
-	hasRenewed bool
-}
+func (c *client) mayGuess() bool { return c.guessing < c.guessWindow }
 
-func (j *job) needsHold(now time.Duration) bool {
-	return j.Exact || j.Heavy || j.rounds+j.misses >= roundsToHold || j.holds >= maxHolds || j.client.isDistrusted(now)
-}
-
-// isHeldUntilSent reports whether a job keeps missing its block. Others' long runs must then not begin while its attempt waits for that.
-func (j *job) isHeldUntilSent() bool { return j.misses >= roundsToHold }
-
-// mayGuessInHold reports whether a job is held only for being heavy, and has not guessed wrong yet.
-// If its guesses are right, they spare all others a second run.
-func (j *job) mayGuessInHold(now time.Duration) bool {
-	return j.Heavy && j.rounds == 0 && !j.Exact && !j.client.isDistrusted(now)
-}
-
-// takeHold begins a hold for a job, and is the only way to one. If the job
-// may not have one now it reports false, and has set the job aside or returned it.
-func (l *Lane) takeHold(j *job) bool {
-	now, length := l.clock.Now(), l.holdFor(j)
-	from := j.client.repaidAt - holdShare*holdBurst
-	if owner := l.reserved.job; owner != nil && owner.blockAt > now && owner.blockAt < now+length {
-		from = max(from, owner.blockAt) // or that would miss its block
+// charge corrects what a job's client was charged for a run, when that left the queue.
+func (l *Lane) charge(j *job, p *prediction) {
+	cost := p.Cost(p.took)
+	j.client.cost += (cost - j.client.cost) / 32
+	j.client.wasSlow = cost > fair.SlowRun
+	l.queue.Charge(j.client.id, int64(cost-j.cost))
+	if j.backlog != nil {
+		j.backlog.Charge(j.client.id, int64(cost-j.cost))
 	}
-	switch {
-	case l.reserved.job == j:
-	case j.holds >= maxHolds && j.Replaces == 0:
-		l.giveBack(j, protocol.KeysMove, nil)
-		return false
-	case j.holds >= maxHolds:
-		l.awaitReservation(j)
-		return false
-	case from > now:
-		l.rest(j, from)
-		return false
-	}
-	l.Counts.Holds++
-	j.holds++
-	l.hold = hold{job: j, since: now, until: now + length, length: length}
-	return true
-}
-
-// holdFor returns how long a job's next hold may last.
-func (l *Lane) holdFor(j *job) time.Duration {
-	patience := l.log.Overdue()
-	wanted := patience + 2*j.ahead
-	if j.Replaces != 0 {
-		wanted += patience<<min(j.holds, maxHolds) - patience
-	}
-	return max(min(wanted, l.longestHold()), patience+3*j.runTime())
-}
-
-func (l *Lane) longestHold() time.Duration { return max(longestHold, 2*l.log.Overdue()) }
-
-// runTime returns how long to allow for a job's run. One that has lost its core once must not be taken for very long.
-func (j *job) runTime() time.Duration { return max(j.cost, min(j.took, 8*j.cost)) }
-
-// rest sets a job aside until about that time. It keeps its credit, so that its gateway keeps the rest of its flow.
-func (l *Lane) rest(j *job, until time.Duration) {
-	c := j.client
-	j.stage, c.resting = deferred, append(c.resting, j)
-	l.queue.Charge(c.id, -int64(j.cost)) // it has not been served
-	if len(c.resting) == 1 {
-		l.clock.After(max(until-l.clock.Now(), sweepEvery), func() { l.admitAll(&c.resting) })
-	}
+	j.cost, j.took = cost, p.took
 }
 
 // pace follows a client's run. A light job needs the loop several times: for its run, to be sent and
@@ -202,150 +126,4 @@ func (l *Lane) pace(j *job) {
 			l.queue.Resume(c.id)
 		})
 	}
-}
-
-func (l *Lane) admitAll(waiting *[]*job) {
-	jobs := *waiting
-	*waiting = nil
-	for _, j := range jobs {
-		l.admit(j)
-	}
-}
-
-// awaitsChain reports whether the held job has to wait until the chain has been sent. Its long run would make those attempts miss their block.
-func (l *Lane) awaitsChain() bool {
-	j := l.hold.job
-	return j != nil && j.Heavy && j.attempt == nil && len(l.chain.unsent) > 0
-}
-
-// aimHeld chooses a block for the next run of a held job. Its keys may follow its block, and take a few runs to find.
-// So the aim stays for as long as a run can reach it. The next is further out, but within the time for which its keys stand still.
-func (l *Lane) aimHeld(j *job) {
-	now := l.clock.Now()
-	soonest := l.chain.aimAt(now)
-	l.keepAim(j)
-	if j.aim >= max(soonest, now+j.runTime()) {
-		return
-	}
-	least := max(2*j.cost, j.runTime()*5/4) + l.log.RoundTrip
-	if l.reserved.job == j {
-		j.ahead = max(min((l.reserved.until-now)/2, predict.MostAhead), least)
-	} else {
-		j.ahead = max(min(j.ahead*3/2, l.longestHold()/2), least)
-	}
-	j.aim, j.block = soonest+j.ahead, 0
-}
-
-// keepAim has a job go on aiming at the number of the block that its runs have read. A leader
-// that stalls begins no block meanwhile, so the number comes later than it was expected.
-func (l *Lane) keepAim(j *job) {
-	if l.reserved.job == j && j.aim != 0 && j.block != 0 {
-		j.aim += time.Duration(int64(j.block-l.log.EnvAt(j.aim).Block)) * entry.BlockInterval
-	}
-}
-
-// keep notes a held job's run, so that it need not be repeated after a wait. It returns the copy that lasts.
-func (j *job) keep(p prediction) prediction {
-	run := *p.Run
-	run.Result = new(*run.Result)
-	run.Result.Accesses = slices.Clone(run.Result.Accesses)
-	j.kept = prediction{Run: &run, cells: slices.Clone(p.cells[:len(run.Result.Accesses)])}
-	if run.Result.ReadNumber {
-		j.block = run.Env.Block
-	}
-	return j.kept
-}
-
-// keptRun returns the run that a job has kept, unless that is too late for the chain.
-func (l *Lane) keptRun(j *job) prediction {
-	p := j.kept
-	j.kept, j.blockAt = prediction{}, 0
-	if p.Run == nil || l.hold.job != j || l.log.Timing(p.Run, j.aim, l.clock.Now()) == predict.Late {
-		return prediction{}
-	}
-	if l.keepAim(j); l.reserved.job == j && l.log.Timing(p.Run, j.aim, max(j.aim, l.clock.Now())) != predict.InTime { // its block has another ancestry now
-		return prediction{}
-	}
-	for i, c := range p.cells { // they may have been dropped
-		p.cells[i] = l.table.cellOf(&c.key, nil)
-	}
-	return p
-}
-
-// awaitBlock reports true, and has a held job wait, if its run is for a later block than the chain aims at. All behind it would wait for that.
-func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
-	c, now := &l.chain, l.clock.Now()
-	at := l.log.BlockBegins(j.aim) - c.lead
-	if l.hold.job != j || at <= now || l.log.Timing(run, j.aim, c.aimAt(now)) != predict.Early {
-		return false
-	}
-	j.blockAt = at
-	if l.reserved.job == j {
-		l.endHold(j)
-		j.stage = deferred
-		if l.reserved.isOpen || now < l.closesAt(j) { // to renew its witnesses, and its run if need be
-			j.blockAt = min(at, l.closesAt(j))
-		}
-	}
-	return true
-}
-
-// continueHold returns the held job if that is to be predicted again, and reports whether the hold lasts.
-func (l *Lane) continueHold() (_ *job, isHeld bool) {
-	h := &l.hold
-	j := h.job
-	switch {
-	case l.awaitsChain():
-		h.until = l.clock.Now() + h.length
-		return nil, true
-	case l.clock.Now() < h.until:
-	case j.attempt != nil:
-		l.endHold(j)
-		return nil, false
-	case j.holds >= maxHolds && j.Replaces == 0:
-		l.giveBack(j, protocol.KeysMove, nil)
-		return nil, false
-	default:
-		fetches := h.fetches
-		l.endHold(j)
-		l.retry(j, fetches)
-		return nil, false
-	}
-	if j.attempt != nil || anyOpen(h.fetches) || l.clock.Now() < j.blockAt || h.writer != nil && h.writer.phase != over {
-		return nil, true
-	}
-	if !l.takeTurn(j) {
-		l.endHold(j)
-		return nil, false
-	}
-	return j, true
-}
-
-// endHold lets the lane go on, if it holds for this job.
-func (l *Lane) endHold(j *job) {
-	if l.hold.job == j {
-		length := l.clock.Now() - l.hold.since
-		l.queue.Charge(j.client.id, int64(length))
-		j.client.owe(l.hold.since, length)
-		l.hold = hold{}
-	}
-}
-
-// retry has a job that has no attempt queue again, after those of the fetches that are open.
-func (l *Lane) retry(j *job, fetches []*fetch.Fetch) {
-	l.endHold(j)
-	if anyOpen(fetches) {
-		l.stepAside(j, fetches)
-	} else {
-		l.admit(j)
-	}
-}
-
-func anyOpen(fetches []*fetch.Fetch) bool {
-	for _, f := range fetches {
-		if !f.Over {
-			return true
-		}
-	}
-	return false
 }

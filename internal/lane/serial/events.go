@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
 )
 
 // Handle takes the finisher's events.
@@ -20,6 +21,9 @@ func (l *Lane) Handle(events []finish.Event) {
 		}
 		a := e.Attempt.Owner.(*attempt)
 		a.job.ambiguous = a.job.ambiguous || e.Ambiguous
+		if e.Admission != nil && e.Kind != finish.Ended {
+			l.chain.noteDelay(l.log.Delay(a.sentAt))
+		}
 		switch e.Kind {
 		case finish.Placed:
 			l.placed(a, e.Admission)
@@ -35,12 +39,20 @@ func (l *Lane) Handle(events []finish.Event) {
 }
 
 func (l *Lane) placed(a *attempt, admission *protocol.Admission) {
-	// One that was given up for spoiled has a position after all if its requests were sent twice.
-	l.chain.wrong = l.chain.wrong || a.phase == spoiled
-	a.phase, a.place, a.after, a.placedAt = placed, &admission.Place, nil, l.clock.Now()
+	if a.phase == spoiled { // it has a position after all, if its requests were sent twice
+		l.chain.markStale(a)
+	}
+	a.phase, a.place, a.position, a.after, a.placedAt = placed, &admission.Place, admission.Place.Position, nil, l.clock.Now()
+	if a.isStale || a.position <= l.chain.newestBase || len(a.run.Result.Code) > 0 { // a witness of that code is as of no position
+		l.chain.passOnWrites(a)
+	}
+	if a.isShort {
+		l.short.notePlaced(a.job)
+	}
 	if admission.Previous == 0 {
 		a.previous = nil
 	}
+	l.noteStamp(a.job, a.place)
 	l.endReservation(a.job)
 	l.advanceSender(a.job.sender, a.job.Tx.Nonce+1)
 }
@@ -70,17 +82,18 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 		}
 	case protocol.Inexact:
 		j.Exact, j.mustReach = true, map[entry.Key]entry.Position{}
-		for i := range a.uses {
-			j.mustReach[a.uses[i].cell.key] = admission.Writers[i]
+		for i, writer := range admission.Writers {
+			j.mustReach[a.submitted.Claims[i].Key] = writer
 		}
 	case protocol.UnknownCode:
 		missing = a.codeOf(admission.Missing)
+	case protocol.OtherDelegations:
+		j.Tx, j.wasCorrected = j.Tx.With(admission.Delegations), true
 	}
 	l.remove(a)
-	l.chain.wrong = true
 
 	switch status {
-	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode: // a client can arrange these
+	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode, protocol.OtherDelegations, protocol.NonceHeld: // a client can arrange these
 		if isOwnFault {
 			l.chain.blame(j, false)
 		}
@@ -90,6 +103,8 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 		l.giveBack(j, protocol.TryAgain, nil)
 	case protocol.Duplicate, protocol.NonceUsed:
 		l.giveBack(j, protocol.NonceTaken, nil)
+	case protocol.NonceHeld:
+		l.giveBack(j, protocol.AuthorityHeld, nil)
 	case protocol.Revoked:
 		l.giveBack(j, protocol.KeyRevoked, nil)
 	case protocol.Full:
@@ -107,9 +122,9 @@ func anyHasNoPlace(attempts []*attempt) bool {
 
 // codeOf says which of the attempt's contracts have these hashes.
 func (a *attempt) codeOf(hashes []common.Hash) (code []protocol.CodeRef) {
-	for i := range a.uses {
-		if c := a.uses[i].cell; c.key.Kind == entry.Code && slices.Contains(hashes, c.witness.Value) {
-			code = append(code, protocol.CodeRef{Address: c.key.Address, Hash: c.witness.Value})
+	for i := range a.submitted.Claims {
+		if c := &a.submitted.Claims[i]; c.Kind == entry.Code && slices.Contains(hashes, c.Value) {
+			code = append(code, protocol.CodeRef{Address: c.Address, Hash: c.Value})
 		}
 	}
 	return code
@@ -118,15 +133,17 @@ func (a *attempt) codeOf(hashes []common.Hash) (code []protocol.CodeRef) {
 // ended moves an attempt's writes from the chain to the cells' bases.
 func (l *Lane) ended(a *attempt, e *finish.Event) {
 	j, o, position := a.job, e.Outcome, a.place.Position
+	if a.isShort {
+		l.short.noteEnded(j, e.Streak)
+	}
 	if e.Err != nil {
 		l.remove(a)
-		l.chain.wrong, j.ambiguous = true, true
+		j.ambiguous = true
 		l.giveBack(j, protocol.NonceTaken, nil)
 		return
 	}
 	wasVoid := a.void
 	if a.setOutputs(o) {
-		l.chain.wrong = true
 		for i, value := range entry.Unpack(o.Inputs, len(a.uses)) {
 			l.learn(a.uses[i].cell, value, position-1)
 		}
@@ -139,7 +156,26 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 			u.cell.base, u.cell.baseAt = u.out, position
 		}
 	}
-	doomed := a.previous != nil && a.previous.void
+	l.chain.newestBase = max(l.chain.newestBase, position)
+	if !a.void && o.Outputs != nil {
+		l.ownEnds.add(position)
+		l.learnAuthorities(a)
+		if c := j.sender.cell; c != nil {
+			l.learn(c, protocol.NonceValue(j.Tx.Nonce+1), position)
+		}
+	}
+	doomed := e.Doomed || a.previous != nil && a.previous.void
+	switch {
+	case a.isShort && !a.void:
+		l.learnShort(j, o)
+		l.chargeShort(j, fair.Cost(e.Took, o.GasUsed))
+	case a.isShort:
+		if l.Counts.ShortVoids++; !doomed {
+			l.shapes.noteVoid(j.shape)
+		}
+	case a.void && !doomed && !wasVoid:
+		l.chargeVoid(a, o)
+	}
 	l.remove(a)
 
 	s := j.sender
@@ -151,11 +187,12 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 	}
 	l.Counts.Voids++
 	if !doomed {
-		s.window = max(s.window/4, leastSenderWindow)
-		if !wasVoid {
+		s.window, s.failsAnywayUntil = max(s.window/4, leastSenderWindow), 0
+		if !wasVoid && !a.isShort {
 			l.chain.blame(j, false)
 		}
 	}
+	j.mayNotDeploy = a.place.NoDeploy
 	j.Replaces, j.voids, j.followsBlock = position, j.voids+1, j.followsBlock || j.wasFreed && !doomed
 	l.retry(j, nil)
 }

@@ -15,13 +15,38 @@ import (
 // An Offer is a gateway's transaction, decoded.
 type Offer struct {
 	protocol.Offered
-	Tx         *evm.Tx
-	cells      []*cell // one for each of its Keys, until it has been run
-	senderCell *cell
-	generation uint32 // the table's, when those were looked up
-	// claims is memory for its first attempt. To get that takes a tenth of the time of a swap.
-	claims entry.Claims
-	inputs []common.Hash
+	Tx        *evm.Tx
+	shape     uint64 // its ID, or 0
+	variables uint64 // see variablesOf
+	wasBehind bool   // only its block has kept it off the short path
+	wasSteady bool   // so it has had its chance of the short path
+	// These are nil unless a Division has set them.
+	family *family
+	move   *move
+	// short is nil unless it is on the short path. Until it leaves that, its keys have no cells.
+	short *shortAttempt
+
+	cells      []*cell          // one for each of its Keys
+	watched    []*cell          // those of them that are neither loose nor code that exists
+	written    []*cell          // those of watched that the gateway's run wrote
+	news       []offeredWitness // those of its witnesses that their cells lacked
+	senderTag  uint64
+	senderCell *cell  // may be nil on the short path
+	hottest    *cell  // of all those
+	generation uint32 // the table's, when they were looked up
+	memory     runMemory
+}
+
+type offeredWitness struct {
+	cell *cell
+	entry.Witness
+}
+
+// runMemory is zeroed memory for an offer's first run. To get that takes a tenth of the time of a swap.
+type runMemory struct {
+	accesses []evm.Access
+	claims   entry.Claims
+	inputs   []common.Hash
 }
 
 // spareClaims allows for the claims that need no witness.
@@ -29,15 +54,35 @@ const spareClaims = 2
 
 // Decode does the part of taking an offer that needs no step. Any goroutine may call it.
 func (l *Lane) Decode(offered *protocol.Offered) (*Offer, error) {
+	o, err := decode(offered)
+	if err == nil {
+		l.prepare(o)
+	}
+	return o, err
+}
+
+func decode(offered *protocol.Offered) (*Offer, error) {
 	tx, err := evm.Decode(offered.Raw, offered.Sender)
+	if err == nil {
+		err = evm.Remember(offered.Verified)
+	}
 	if err != nil {
 		return nil, err
 	}
-	tx.Hash = offered.Hash
-	n := len(offered.Keys) + spareClaims
-	o := &Offer{Offered: *offered, Tx: tx, claims: make(entry.Claims, n), inputs: make([]common.Hash, n)}
-	l.table.findCells(o)
+	tx.Hash, tx.Delegations = offered.Hash, offered.Delegations
+	o := &Offer{Offered: *offered, Tx: tx}
+	o.Verified = nil
 	return o, nil
+}
+
+func (l *Lane) prepare(o *Offer) {
+	o.shape = shapeOf(o, l.config.Cache)
+	o.variables = variablesOf(o)
+	o.short = l.shortAttemptOf(o)
+	if n := len(o.Keys) + spareClaims; o.short == nil && n <= keptUses { // a larger offer may wait long, and should take little meanwhile
+		o.memory = runMemory{make([]evm.Access, 0, n), make(entry.Claims, n), make([]common.Hash, n)}
+	}
+	l.table.findCells(o)
 }
 
 // A stage is what a job waits for.
@@ -46,9 +91,10 @@ type stage uint8
 const (
 	atHand   stage = iota // nothing: it is being dealt with, or the lane holds for it
 	early                 // the nonce before its own
-	queued                // the lane's core
+	queued                // its turn, in the queue or a strand's backlog
+	running               // the return of its train. Until then its worker reads it
 	fetching              // witnesses or code, outside the chain
-	deferred              // the end of a rest between holds, or of a reservation, or its own reservation or block
+	deferred              // the end of a rest between holds, or of a reservation, or of another's train, or its own reservation or block
 	chained               // the end of its attempt
 )
 
@@ -60,8 +106,9 @@ type job struct {
 	sender  *sender
 
 	stage   stage
-	place   fair.Item[*job] // in the queue, or among those that wait for a reservation
-	attempt *attempt        // if it is chained
+	place   fair.Item[*job]   // in the queue, a backlog, or among those that wait for a reservation
+	backlog *fair.Queue[*job] // that it has been in since it last left the queue, or nil
+	attempt *attempt          // if it is chained
 
 	credited  bool          // it holds some of its gateway's credit
 	ambiguous bool          // a submission of it went unanswered
@@ -75,6 +122,13 @@ type job struct {
 	misses    int // of its block
 	voids     uint8
 
+	mayNotDeploy bool // as the log has stamped on its first attempt, or probably will
+	wasCorrected bool // the sequencers have said what its Delegations are
+	hasListened  bool // see awaitsWrite
+	wasPredicted bool // and so its gateway's witnesses have been absorbed
+	hasWaited    bool // for another strand's train, since its last run
+	wasOvertaken bool // a slow run of it on a worker has not stood
+
 	footprint    footprint // of the first of its slow runs that made the same claims as the last
 	wasFreed     bool      // see freeOfBlock
 	followsBlock bool      // it has been void since
@@ -82,13 +136,14 @@ type job struct {
 	// While it goes alone, its runs have an aim of their own. It stays out of the chain until that is the chain's too.
 	aim, ahead time.Duration // and how far ahead that was when it was chosen
 	block      uint64        // the number that they have read there, or 0
-	kept       prediction    // its last run, which may yet stand
+	kept       *prediction   // its last run, which may yet stand
 	blockAt    time.Duration // when the chain will aim at the block of that run, or 0 if it does not wait for that
 
 	furthest int // the most keys that it has had witnesses of in its reservations, before its first guess
 	// followsWrites means that it has got no further in a reservation that was open.
 	followsWrites bool
 
+	awaited   *entry.Key      // see awaitsOwnWrites
 	structure *common.Address // see finish.Attempt
 	// mustReach has, for an exact attempt, the writers that the sequencers have found behind its witnesses.
 	mustReach map[entry.Key]entry.Position
@@ -115,6 +170,9 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 
 // takeTwin takes an offer whose nonce a job has already.
 func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
+	if twin.Hash == offer.Hash { // an adopter's copy may have come first, and knows nothing of earlier reservations
+		twin.Outlasted = max(twin.Outlasted, offer.Outlasted)
+	}
 	if twin.gateway == g && twin.Hash == offer.Hash { // its gateway has lost patience, and forgotten the old ticket
 		l.Counts.Repeated++
 		twin.Ticket, twin.Term, twin.credited = offer.Ticket, offer.Term, true
@@ -129,16 +187,26 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 // admit queues a job that has no attempt, if it is its turn.
 func (l *Lane) admit(j *job) {
 	j.stage, j.attempt, j.blockAt = atHand, nil, 0
-	if l.takeTurn(j) {
-		l.enqueue(j)
+	if j.move != nil && !j.move.isOver(l.clock.Now(), l.log.Overdue()) {
+		j.stage = deferred
+		l.clock.After(2*listenEvery, func() { l.admit(j) })
+		return
+	}
+	if j.move = nil; j.short != nil && l.admitShort(j) {
+		return
+	}
+	l.leaveShortPath(j)
+	if j.followsRun() || l.takeTurn(j) {
+		j.queuedAt, j.backlog = l.clock.Now(), nil
+		j.join(&l.queue)
 	}
 }
 
-func (l *Lane) enqueue(j *job) {
-	j.stage, j.queuedAt = queued, l.clock.Now()
+func (j *job) join(queue *fair.Queue[*job]) {
+	j.stage = queued
 	j.gateway.queued++
 	j.client.queued++
-	l.queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
+	queue.Push(&j.place, j.client.id, j.Flow, int64(j.arrival), int64(j.cost))
 }
 
 // dequeue takes the next job out of the queue. One that is ahead of others which are in hand may have to go back.
@@ -148,10 +216,15 @@ func (l *Lane) dequeue(isAhead bool) (j *job) {
 	} else {
 		j = l.queue.Pop()
 	}
+	l.chain.begun++
+	j.leaveQueue()
+	return j
+}
+
+func (j *job) leaveQueue() {
 	j.stage = atHand
 	j.gateway.queued--
 	j.client.queued--
-	return j
 }
 
 // stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.
@@ -164,6 +237,34 @@ func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
 	l.endHold(j)
 	j.stage, j.attempt = fetching, nil
 	l.fetcher.Await(fetches, func() { l.admit(j) })
+}
+
+// listenEvery is how often a job that waits for a write looks for it.
+const listenEvery = time.Millisecond
+
+// awaitsWrite reports true, and has a job that has left the queue wait, if the log has a write of one of its keys whose value the map lacks.
+// Its attempt might be void, and so might all that is built on that. A job waits only once.
+func (l *Lane) awaitsWrite(j *job) bool {
+	if j.hasListened {
+		return false
+	}
+	for _, c := range j.watched {
+		if writer := entry.Position(c.claimedAt.Load()); writer > c.baseAt && c.last == nil && writer > l.log.Recent && c.strand() == nil && c.key.Kind != entry.Code {
+			l.Counts.Listened++
+			j.stage, j.hasListened = deferred, true
+			l.listen(j, c, writer, l.clock.Now()+l.log.Overdue())
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Lane) listen(j *job, c *cell, writer entry.Position, until time.Duration) {
+	if c.baseAt >= writer || l.clock.Now() >= until {
+		l.requeue(j)
+	} else {
+		l.clock.After(listenEvery, func() { l.listen(j, c, writer, until) })
+	}
 }
 
 // giveBack returns a job to its gateway.
@@ -181,4 +282,24 @@ func (l *Lane) forget(j *job) {
 	j.client.leave(l.clock.Now())
 	j.stage, j.attempt = atHand, nil
 	l.leaveSender(j)
+}
+
+// retry has a job that has no attempt queue again, after those of the fetches that are open.
+func (l *Lane) retry(j *job, fetches []*fetch.Fetch) {
+	l.endHold(j)
+	l.leaveShortPath(j)
+	if anyOpen(fetches) {
+		l.stepAside(j, fetches)
+	} else {
+		l.admit(j)
+	}
+}
+
+func anyOpen(fetches []*fetch.Fetch) bool {
+	for _, f := range fetches {
+		if !f.Over {
+			return true
+		}
+	}
+	return false
 }

@@ -1,13 +1,18 @@
-// Package serial is the loop of a lane: it predicts the transactions of hot keys, one after another.
+// Package serial is the loop of a lane: it predicts the transactions of hot keys, each on top of those before.
 //
 // It takes the next offer from a fair queue, runs it on a private map, applies the writes to that map, and appends an
 // attempt to its chain. For a key that it lacks it guesses, and goes on while the witness is fetched. Attempts are handed
 // to a finish.Finisher in the order of the chain, each once its witnesses have come and its block has begun.
 //
-// There is one way to recover. Whenever the map turns out to be wrong, because of a guess, a write from outside the lane or an attempt
-// that was turned down, the lane walks the chain from its start, and runs again whatever has other inputs. See repair.go.
+// Calls whose keys don't follow the values need no prediction, and take a short path (short.go). A node whose loop is
+// full divides the rest between several (division.go).
 //
-// No job stops the others for long. One that must go alone gets short holds (client.go), and if it is saved and those
+// Under load, workers make the runs, and the loop only checks and appends them. See strand.go and worker.go.
+//
+// There is one way to recover. Whenever the map turns out to be wrong, because of a guess, a write from outside the lane or an attempt
+// that was turned down, the change is passed on to the attempts that read it (use.go), and those run again (repair.go).
+//
+// No job stops the others for long. One that must go alone gets short holds (hold.go), and if it is saved and those
 // are not enough, a reservation, which stops only the writers of its keys (reserve.go). It then finds those in a round trip each (scout.go).
 //
 // Nothing here can make an answer wrong: the lane only chooses claims. It stores nothing, and two may run at once.
@@ -19,6 +24,9 @@
 package serial
 
 import (
+	"cmp"
+	"reflect"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/attempt/cache"
@@ -55,30 +63,42 @@ type World interface {
 type Config struct {
 	ChainID uint64
 	Cache   *cache.Cache
-	// Cores may be nil. See batch.go.
-	Cores Cores
+	// Workers may be nil. The loop then makes every run.
+	Workers Workers
 	// Interprets is predict.Runner's.
 	Interprets bool
-	// Mispredict, if set, may spoil each run. That can cost time, but never a right answer.
+	// Mispredict, if set, may spoil what each run writes. That can cost time, but never a right answer.
 	Mispredict func(*predict.Run)
+	// Penalty, unless it is 0, replaces usualPenalty. With a small one, a test's few transactions take the short path, and leave it.
+	Penalty int
 }
 
 // Counts are totals since the lane began.
 type Counts struct {
 	Offers, Finished, Returned, Repeated uint64 // Repeated ones are of jobs that it had already
 
-	Runs             uint64 // on the loop
-	RunsAhead, Stood uint64 // in batches, and those of them that were of use
-	Guesses          uint64 // attempts that entered the chain before their witnesses had come
-	Walks            uint64
-	Reruns           uint64 // of the runs, those made in walks
-	StepsAside       uint64 // waits outside the chain, for witnesses or code
-	Holds            uint64 // times that the lane served one transaction alone
-	Reservations     uint64 // times that it kept the keys of one transaction still
-	Scouts           uint64 // runs that waited for each witness
-	TurnedDown       uint64
-	Late             uint64 // predictions that missed their block
-	Voids            uint64
+	Runs              uint64 // on the loop
+	RunsAhead, Stood  uint64 // on workers, and those of them that were of use
+	Short, ShortVoids uint64 // attempts that took the short path, and those of them that were void
+	Guesses           uint64 // attempts that entered the chain before their witnesses had come
+	Walks             uint64
+	Reruns            uint64 // of the runs, those made in walks
+	StepsAside        uint64 // waits outside the chain, for witnesses or code
+	Listened          uint64 // waits for the value of a write from outside the map
+	Holds             uint64 // times that the lane served one transaction alone
+	Reservations      uint64 // times that it kept the keys of one transaction still
+	Scouts            uint64 // runs that waited for each witness
+	TurnedDown        uint64
+	Late              uint64 // predictions that missed their block
+	Voids             uint64
+}
+
+// Add adds another lane's.
+func (c *Counts) Add(other Counts) {
+	to, from := reflect.ValueOf(c).Elem(), reflect.ValueOf(other)
+	for i := range to.NumField() {
+		to.Field(i).SetUint(to.Field(i).Uint() + from.Field(i).Uint())
+	}
 }
 
 // A Lane is not safe for concurrent use, but for Decode and Sift.
@@ -98,22 +118,43 @@ type Lane struct {
 	hold     hold
 	reserved reservations
 	gateways []*gateway
+	barred   map[deployer]bool // from deploying, as the log last said. It bars only teams that exist, which bounds this
 
-	table table
-	chain chain
-	batch batch
+	short    shortPath
+	shapes   shapes
+	steering *steering
+	seconds  *seconds
+	// shortBlock and shortTime are those of latestBlock in the last step, for Decode.
+	shortBlock, shortTime atomic.Uint64
 
-	sweptAt, rotatedAt time.Duration
+	table   table
+	chain   chain
+	ownEnds positions // of attempts whose writes are in their cells already, so that their updates are no news
+	strands strands
+
+	authorities authorities
+
+	index         int          // in its Division
+	division      *Division    // if this lane makes its plans
+	strain        atomic.Int32 // the sweeps since the last plan that have found a long queue, less the others
+	strainedPlans int          // in a row. The division's lock guards it
+
+	sweptAt, rotatedAt, plannedAt time.Duration
 }
 
 // New returns a lane with nothing to do.
 func New(config Config, clock *step.Clock, world World) *Lane {
-	l := &Lane{config: config, clock: clock, world: world, log: predict.NewLog(clock)}
+	l := &Lane{config: config, clock: clock, world: world, log: predict.NewLog(clock), barred: map[deployer]bool{}, authorities: authorities{}}
 	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
 	l.fetcher.OnWitness = l.witnessArrived
 	l.senders.byTag, l.clients.byName = map[uint64]*sender{}, map[string]*client{}
-	l.table.cache = config.Cache
+	l.steering, l.seconds = new(steering), new(seconds)
+	l.table.cache, l.table.steering = config.Cache, l.steering
+	l.shapes.byID, l.shapes.penalty = map[uint64]*shape{}, cmp.Or(config.Penalty, usualPenalty)
+	l.steering.penalty = int64(l.shapes.penalty)
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
+	l.startStrands()
+	l.short.cores = time.Duration(max(len(l.strands.all), 1))
 	return l
 }
 
@@ -125,11 +166,15 @@ func (l *Lane) Flush() time.Duration {
 		l.sweptAt = now
 		l.sweepSenders()
 		l.clients.sweep(now)
+		l.sweepShapes()
+		l.sweepDivision()
 		l.sweepCells()
-		l.chain.compact()
+		l.chain.sweep()
 		l.checkOnParticipants()
 		l.sweepReservation()
 	}
+	l.flushFinal()
+	l.publishBlock()
 	l.world.Lap(0)
 	unsent, wasHeld := len(l.chain.unsent), l.hold.job != nil
 	due := l.sendReady()
@@ -138,73 +183,49 @@ func (l *Lane) Flush() time.Duration {
 	if wasHeld && len(l.chain.unsent) < unsent || due <= now || l.work() {
 		due = now // to send its attempts, by a clock that has moved on
 	}
+	due = min(due, l.sendShort())
 	if l.jobs > 0 {
 		due = min(due, now+sweepEvery)
 	}
-	if l.hold.job != nil {
-		due = min(due, l.hold.until)
-		if at := l.hold.job.blockAt; at > now {
-			due = min(due, at)
-		}
-	}
-	if j := l.reserved.job; j != nil && j.blockAt > now {
-		due = min(due, j.blockAt)
-	}
-	return min(due, l.fetcher.Flush(), l.flushReports())
+	return min(due, l.aloneDue(), l.fetcher.Flush(), l.flushReports())
 }
 
-// work predicts jobs for one slice of time, and reports whether there were any.
+// work commits the workers' runs and predicts jobs, for one slice of time, and gives the workers more. It reports whether another step is due at once.
 func (l *Lane) work() bool {
 	var spent time.Duration
 	for spent < sliceFor {
-		if took := l.workOnBatch(); took > 0 {
-			spent += took
-			continue
-		}
-		j := l.nextJob()
-		if j == nil {
+		took := l.workOnce(spent)
+		if took == 0 {
 			break
 		}
-		l.absorb(j)
-		if l.takesScout(j) {
-			spent += max(l.sendScout(j), time.Microsecond)
-			continue
-		}
-		spent += max(l.predict(j, l.keptRun(j)), time.Microsecond)
+		spent += took
 	}
-	return spent > 0
+	return l.dispatch(spent) || spent > 0
 }
 
-// nextJob returns the one to predict now, or nil.
-func (l *Lane) nextJob() *job {
+// workOnce does the next thing that the loop can't leave to a worker, and returns the time that this took, or 0 if there is none.
+func (l *Lane) workOnce(spent time.Duration) time.Duration {
+	if l.strands.returned.Len() > 0 {
+		return max(l.commitTrain(l.strands.returned.Pop()), time.Microsecond)
+	}
 	l.repair()
-	if l.hold.job != nil {
-		if j, isHeld := l.continueHold(); isHeld {
-			return j
-		}
+	if took := l.workAlone(); took > 0 || l.isHolding() || l.isCongested() || !l.queue.Ready() || l.needsWorkers(spent) {
+		return took
 	}
-	for !l.isCongested() {
-		j := l.reserved.due(l.clock.Now())
-		if j == nil && !l.queue.Ready() {
-			break
-		} else if j == nil {
-			j = l.dequeue(false)
-		}
-		needsHold := j.needsHold(l.clock.Now())
-		if !l.takeTurn(j) || needsHold && !l.takeHold(j) {
-			continue
-		}
-		l.returnCredit(j)
-		if l.awaitsChain() {
-			return nil
-		}
-		return j
+	j := l.dequeue(false)
+	if l.awaitsHold(j) || l.joinsShortPath(j) || !l.takeTurn(j) || l.awaitsWrite(j) {
+		return time.Nanosecond
 	}
-	return nil
+	l.returnCredit(j)
+	l.absorb(j)
+	return max(l.predict(j), time.Microsecond)
 }
 
 // IsEmpty reports whether the lane holds neither a job nor a key.
 func (l *Lane) IsEmpty() bool { return l.jobs == 0 && !l.table.inUse.Load() }
+
+// HasKeys reports whether Sift may find anything. Any goroutine may call it.
+func (l *Lane) HasKeys() bool { return l.table.inUse.Load() }
 
 // A Status says what the lane holds now.
 type Status struct {
@@ -214,11 +235,21 @@ type Status struct {
 	Keys                         int           // that it has used since its table last rotated
 }
 
+// Add adds what another of the node's loops holds.
+func (s *Status) Add(other Status) {
+	s.Queued, s.SetAside, s.Unfinished = s.Queued+other.Queued, s.SetAside+other.SetAside, s.Unfinished+other.Unfinished
+	s.QueuedFor, s.Keys = max(s.QueuedFor, other.QueuedFor), s.Keys+other.Keys
+	if other.Lane.Term > s.Lane.Term {
+		s.Lane = other.Lane
+	}
+}
+
 // Status describes the lane.
 func (l *Lane) Status() Status {
-	s := Status{Lane: l.log.Lane, Queued: l.queue.Len(), Unfinished: l.chain.unfinished}
+	s := Status{Lane: l.log.Lane, Unfinished: l.chain.unfinished}
 	s.Keys, _ = l.table.count()
 	for _, c := range l.clients.byName {
+		s.Queued += c.queued
 		s.QueuedFor += time.Duration(c.queued) * c.cost
 	}
 	s.SetAside = l.jobs - s.Queued - s.Unfinished

@@ -1,6 +1,7 @@
 package serial
 
 import (
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
@@ -12,10 +13,12 @@ const creditWithin = 2 * time.Millisecond
 
 // A gateway is one that has made offers. The lane pulls its work by telling each when an offer has left the queue, and how long it was there.
 type gateway struct {
-	name   string
-	queued int                     // of its jobs
-	report *protocol.ReportRequest // nil if there is no news
-	due    time.Duration
+	name     string
+	alone    [1]string               // that name, as an attempt's vouchers
+	finished int                     // in its last report
+	queued   int                     // of its jobs
+	report   *protocol.ReportRequest // nil if there is no news
+	due      time.Duration
 }
 
 func (l *Lane) gateway(name string) *gateway {
@@ -24,7 +27,7 @@ func (l *Lane) gateway(name string) *gateway {
 			return g
 		}
 	}
-	g := &gateway{name: name}
+	g := &gateway{name: name, alone: [1]string{name}}
 	l.gateways = append(l.gateways, g)
 	return g
 }
@@ -47,8 +50,18 @@ func (l *Lane) returnCredit(j *job) {
 // would only give them more. And it is no less than its gateway's work in its flow: the queue is by age, so an old job does not wait for that.
 func (l *Lane) waitOf(j *job) time.Duration {
 	c := j.client
-	ofClient := time.Duration(c.queued) * c.cost
-	ofGateway := time.Duration(min(l.queue.LenOf(c.id, j.Flow), j.gateway.queued)) * c.cost
+	if j.backlog == &l.short.queue && !l.short.isBacklogged { // its whole queue leaves in this step
+		return max(l.clock.Now()-j.queuedAt, time.Microsecond)
+	}
+	cost, inFlow := c.cost, l.queue.LenOf(c.id, j.Flow)
+	if j.short != nil {
+		cost, inFlow = j.cost, 0
+	}
+	ofClient := time.Duration(c.queued) * cost
+	if j.backlog != nil {
+		inFlow += j.backlog.LenOf(c.id, j.Flow)
+	}
+	ofGateway := time.Duration(min(inFlow, j.gateway.queued)) * cost
 	return max(min(l.clock.Now()-j.queuedAt, ofClient), ofGateway, time.Microsecond)
 }
 
@@ -58,6 +71,7 @@ func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
 func (l *Lane) reportTo(g *gateway, within time.Duration) *protocol.ReportRequest {
 	if g.report == nil {
 		g.report, g.due = new(protocol.ReportRequest), step.Never
+		g.report.Finished = slices.Grow(g.report.Finished, g.finished)
 	}
 	g.due = min(g.due, l.clock.Now()+within)
 	return g.report
@@ -72,7 +86,7 @@ func (l *Lane) flushReports() time.Duration {
 			next = min(next, g.due)
 		default:
 			l.world.Report(g.name, g.report)
-			g.report = nil
+			g.report, g.finished = nil, len(g.report.Finished)
 		}
 	}
 	return next

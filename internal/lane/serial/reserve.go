@@ -85,7 +85,7 @@ func (l *Lane) closesAt(j *job) time.Duration { return j.aim - l.shortestReserva
 
 func (l *Lane) awaitReservation(j *job) {
 	l.returnCredit(j)
-	j.stage, j.kept = deferred, prediction{}
+	j.stage, j.kept = deferred, nil
 	l.reserved.waiting.Push(&j.place, j.client.id, 0, int64(j.arrival), 0)
 }
 
@@ -122,7 +122,7 @@ func (r *reservations) due(now time.Duration) *job {
 }
 
 // reserve makes the cells of the job's latest run the reserved ones.
-func (l *Lane) reserve(p prediction) {
+func (l *Lane) reserve(p *prediction) {
 	r := &l.reserved
 	found := slices.IndexFunc(p.cells, func(c *cell) bool { return !c.witnessed })
 	r.furthest = max(r.furthest, found)
@@ -141,7 +141,7 @@ func (l *Lane) reserve(p prediction) {
 }
 
 // staysOpen judges a run that has found so many keys before its first guess, or has made none if that is -1.
-func (l *Lane) staysOpen(p prediction, found int) bool {
+func (l *Lane) staysOpen(p *prediction, found int) bool {
 	r := &l.reserved
 	j := r.job
 	if found < 0 && p.IsWhole() {
@@ -197,13 +197,13 @@ func (l *Lane) endReservation(j *job) {
 }
 
 // writesReserved reports whether a job's run writes a key that is reserved for another.
-func (l *Lane) writesReserved(j *job, p prediction) bool {
+func (l *Lane) writesReserved(j *job, p *prediction) bool {
 	owner := l.reserved.job
 	if owner == nil || owner == j || j.sender == owner.sender && j.Tx.Nonce < owner.Tx.Nonce { // which it has to wait for
 		return false
 	}
-	for i := range p.Result.Accesses {
-		if p.cells[i].reserved && predict.Writes(&p.Result.Accesses[i]) {
+	for i := range p.uses {
+		if u := &p.uses[i]; u.write && u.cell.reserved {
 			return true
 		}
 	}
@@ -215,14 +215,29 @@ func (l *Lane) writesReserved(j *job, p prediction) bool {
 	return false
 }
 
+// claimsReserved reports whether a job's gateway has found it to write a key that this lane or another keeps still.
+func (l *Lane) claimsReserved(j *job) bool {
+	known := l.config.Cache
+	if l.reserved.job == nil && !known.HasReserved() {
+		return false
+	}
+	return slices.ContainsFunc(j.short.Claims, func(claim entry.Claim) bool {
+		if !claim.Write {
+			return false
+		}
+		c := l.table.find(known.Tag(&claim.Key))
+		return c != nil && c.reserved || known.IsReserved(&claim.Key)
+	})
+}
+
 // reservedElsewhere returns a key that a run writes, and that another lane keeps still, or nil.
-func (l *Lane) reservedElsewhere(p prediction) *entry.Key {
+func (l *Lane) reservedElsewhere(p *prediction) *entry.Key {
 	if r := &l.reserved; r.job != nil || l.clock.Now() < r.echoEnd {
 		return nil
 	}
-	for i := range p.Result.Accesses {
-		if access := &p.Result.Accesses[i]; predict.Writes(access) && l.config.Cache.WasReserved(&access.Key, heededFor) {
-			return new(access.Key)
+	for i := range p.uses {
+		if u := &p.uses[i]; u.write && l.config.Cache.WasReserved(&u.cell.key, heededFor) {
+			return &u.cell.key
 		}
 	}
 	for i := range p.Extra {
@@ -245,7 +260,7 @@ func (l *Lane) awaitOtherLane(j *job, k *entry.Key) {
 }
 
 // makesWay reports true, and has a job wait, if its run writes a key that is reserved for another.
-func (l *Lane) makesWay(j *job, p prediction) bool {
+func (l *Lane) makesWay(j *job, p *prediction) bool {
 	r, elsewhere := &l.reserved, l.reservedElsewhere(p)
 	switch {
 	case elsewhere != nil:
@@ -262,6 +277,6 @@ func (l *Lane) makesWay(j *job, p prediction) bool {
 		j.holds-- // it has had no chance
 	}
 	l.endHold(j)
-	j.stage, j.attempt, j.kept = deferred, nil, prediction{}
+	j.stage, j.attempt, j.kept = deferred, nil, nil
 	return true
 }

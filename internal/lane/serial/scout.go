@@ -71,15 +71,15 @@ func (s *scout) Read(k *entry.Key, runner *predict.Runner) common.Hash {
 		r.cells = append(r.cells, c) // so that it is kept
 		s.wait(l.fetcher.Want(k, l.log.Usable))
 	}
-	if c.witnessed && k.Kind == entry.Code && c.value != (common.Hash{}) && s.mayWait(c) {
-		if f := l.fetcher.WantCode(protocol.CodeRef{Address: k.Address, Hash: c.value}); f != nil {
+	if c.witnessed && k.Kind == entry.Code && entry.IsCodeHash(c.value.load()) && s.mayWait(c) {
+		if f := l.fetcher.WantCode(protocol.CodeRef{Address: k.Address, Hash: c.value.load()}); f != nil {
 			s.wait(f)
 		}
 	}
 	if !c.witnessed {
 		runner.Abort()
 	}
-	return c.value
+	return c.value.load()
 }
 
 func (s *scout) mayWait(c *cell) bool {

@@ -21,19 +21,31 @@ const (
 
 type senders struct {
 	byTag   map[uint64]*sender // those with jobs, by the tag of their protocol.SenderKey
-	waiting []*sender          // those that may have early jobs
+	waiting []waitingSender    // those that may have early jobs
+}
+
+// A waitingSender has a time before which it can't have stalled, so that a sweep need not read its memory.
+type waitingSender struct {
+	*sender
+	until time.Duration
 }
 
 // A sender is one account's jobs. Nonce order overrides the order of arrival.
 type sender struct {
-	cell *cell             // of its protocol.SenderKey, which is how the updates find it
+	tag  uint64            // of its protocol.SenderKey
+	cell *cell             // of that key, which is how the updates find it. It is nil while none of its offers has had that
 	jobs nonces.List[*job] // one for each nonce
 	next uint64            // the first nonce without an attempt in the log, as far as is known
 
-	mark       mark
+	running    int // jobs in trains
 	window     int
 	unfinished int  // attempts
-	blocked    *job // waits for room in the window
+	hiding     int  // those of them that hide writes
+	blocked    *job // waits for one of them to end
+	// needsOwnWrites means that its jobs are all predicted, hide no writes, and wait for the attempts that do.
+	needsOwnWrites   bool
+	failsAnywayUntil uint64 // the first nonce that may wait for them again. A void resets it
+	neededOwnAt      uint64 // the last nonce that waited for them
 
 	movedAt   time.Duration // when it last had a job predicted, or the log took one of its nonces
 	sweptAt   time.Duration
@@ -41,12 +53,15 @@ type sender struct {
 }
 
 func (l *Lane) senderOf(o *Offer) *sender {
-	l.table.renewCells(o)
-	c := o.senderCell
-	s := l.senders.byTag[c.tag]
+	l.renewCells(o)
+	s := l.senders.byTag[o.senderTag]
 	if s == nil {
-		s = &sender{cell: c, next: protocol.NonceOf(c.base), window: mostSenderWindow}
-		l.senders.byTag[c.tag] = s
+		s = &sender{tag: o.senderTag, window: mostSenderWindow}
+		l.senders.byTag[s.tag] = s
+	}
+	if s.cell == nil && o.senderCell != nil {
+		s.cell = o.senderCell
+		o.Next = max(o.Next, protocol.NonceOf(s.cell.base))
 	}
 	return s
 }
@@ -73,7 +88,7 @@ func (l *Lane) leaveSender(j *job) {
 		s.blocked = nil
 	}
 	if s.jobs.Len() == 0 {
-		delete(l.senders.byTag, s.cell.tag)
+		delete(l.senders.byTag, s.tag)
 	}
 	l.wake(s.at(j.Tx.Nonce + 1))
 }
@@ -86,12 +101,22 @@ func (j *job) previous() *attempt {
 	return nil
 }
 
+// followsRun reports whether a worker may run the job behind its sender's nonce before, which has yet to join the chain.
+func (j *job) followsRun() bool {
+	s := j.sender
+	if s.running == 0 || j.Exact || s.unfinished+s.running >= s.window {
+		return false
+	}
+	before := s.at(j.Tx.Nonce - 1)
+	return before != nil && before.stage == running
+}
+
 // takeTurn sets a job aside or returns it, and reports false, unless it may be predicted now.
 func (l *Lane) takeTurn(j *job) bool {
 	s, nonce := j.sender, j.Tx.Nonce
 	before := s.at(nonce - 1)
 	switch {
-	case j.Term < l.log.Lane.Term: // another lane probably has it, and a second attempt would spoil this chain
+	case j.Term < l.log.Lane.Term, l.hasMoved(j): // in a later term another lane probably has it, and a second attempt would spoil this chain
 		l.giveBack(j, protocol.TryAgain, nil)
 		return false
 	case nonce < s.next && j.Replaces == 0 && !j.Insists:
@@ -100,14 +125,14 @@ func (l *Lane) takeTurn(j *job) bool {
 	case before == nil && nonce <= s.next:
 		return true
 	case before == nil || before.attempt == nil || !before.attempt.isLive() || j.Exact:
-	case s.unfinished >= s.window:
+	case s.unfinished >= s.window, s.needsOwnWrites && s.hiding > 0:
 		s.blocked = j
 	default:
 		return true
 	}
 	j.stage = early
 	if !s.isWaiting {
-		s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, s)
+		s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, waitingSender{s, s.movedAt + l.log.Overdue()})
 	}
 	return false
 }
@@ -135,10 +160,18 @@ func (l *Lane) advanceSender(s *sender, next uint64) {
 func (l *Lane) sweepSenders() {
 	waiting := l.senders.waiting
 	l.senders.waiting = nil
-	for _, s := range waiting {
+	for _, w := range waiting {
+		if l.clock.Now() <= w.until {
+			l.senders.waiting = append(l.senders.waiting, w)
+			continue
+		}
+		s := w.sender
+		if s.jobs.Len() == 0 {
+			continue
+		}
 		stalled, isStuck := l.clock.Now()-s.movedAt, false
 		if due := max(l.log.Overdue(), s.sweptAt-s.movedAt+earlyFor/4); stalled <= due {
-			l.senders.waiting = append(l.senders.waiting, s)
+			l.senders.waiting = append(l.senders.waiting, waitingSender{s, s.movedAt + due})
 			continue
 		}
 		s.isWaiting, s.sweptAt = false, l.clock.Now()
@@ -158,7 +191,7 @@ func (l *Lane) sweepSenders() {
 			}
 		}
 		if !s.isWaiting && slices.ContainsFunc(s.jobs.All(), func(j *job) bool { return j.stage == early }) {
-			s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, s)
+			s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, waitingSender{sender: s})
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:ignore File Account TLS HistorySettings
+//msgp:maps binkeys
 //msgp:replace entry.Group with:uint16
 
 // A Role is what a node does. It is also in the node's certificate.
@@ -27,6 +28,8 @@ const (
 	Lane      Role = "lane" // each gateway also has one, which stands by
 	History   Role = "history"
 	Operator  Role = "operator" // a person's tools, not a node
+	Agent     Role = "agent"    // "weft up", which runs a machine's nodes
+	Guest     Role = "guest"    // a machine that has a token, and has yet to join
 )
 
 // NodeRoles are the roles that a node can have.
@@ -45,6 +48,17 @@ type Node struct {
 	// It is off because the disk then grows for ever: by 687 bytes a transaction on steady and 6,429 on uniswap-v3, summed over the groups.
 	// Turn it on for an added host of each group if indexers or forks read state older than the retention. See journal/archive-hosts.md.
 	Archive bool `json:"archive,omitempty"`
+}
+
+// A Machine is somewhere to run nodes.
+type Machine struct {
+	// Name is "m" and a number that no other machine of the network has had. The machine has a key of its own,
+	// which can sign the certificates of nodes whose names end in a dot and this name, and no others.
+	Name    string `json:"name"`
+	Address string `json:"address"` // the host name or IP address by which the others reach it
+	Zone    string `json:"zone,omitempty"`
+	// Weights are its shares of each role's nodes. It is given no role that is not here.
+	Weights map[Role]float64 `json:"weights"`
 }
 
 // A File is the cluster file.
@@ -81,11 +95,21 @@ type File struct {
 	// learns of a higher one from the log uses that list instead.
 	Version uint64 `json:"version,omitempty"`
 	// VersionSeal shows whether Version is damaged. It is only in the file: see checkSeal.
-	VersionSeal string                     `json:"versionSeal,omitempty"`
-	Nodes       []Node                     `json:"nodes"`
-	Genesis     map[common.Address]Account `json:"genesis"`
+	VersionSeal string `json:"versionSeal,omitempty"`
+	Nodes       []Node `json:"nodes"`
+	// RemovedGroups have no hosts, and host nothing. Version counts them with the nodes.
+	RemovedGroups []entry.Group `json:"removedGroups,omitempty"`
+	// Machines are those that run whatever the log assigns to them. Once the log has a list of its own, this is only a copy.
+	// Nodes may also be on other machines, where the operator starts and replaces them.
+	Machines []Machine                  `json:"machines,omitempty"`
+	Genesis  map[common.Address]Account `json:"genesis"`
+	// Import is the hash of a genesis that is too large for this file, whose Genesis is then empty. See package genesis.
+	Import string `json:"import,omitempty"`
+	// GenesisBlock is the number of the block that the genesis is the state after. The log's first block is the next.
+	// Until that has begun, the log's head is at block 0, which everywhere stands for "no block yet". The blocks in between do not exist.
+	GenesisBlock uint64 `json:"genesisBlock,omitempty"`
 
-	folder string // that History.Store is relative to
+	folder string // that History.Store and the import are relative to
 }
 
 // A TLS names PEM files on each gateway's machine.
@@ -104,6 +128,11 @@ type Account struct {
 
 // Retention is RetentionSeconds as a duration.
 func (f *File) Retention() time.Duration { return time.Duration(f.RetentionSeconds) * time.Second }
+
+// Retains reports whether a block is within the retention, when the log has reached another.
+func (f *File) Retains(block, head uint64) bool {
+	return head <= block+uint64(f.RetentionSeconds)*entry.BlocksPerSecond
+}
 
 // DrainNotice is DrainSeconds, or its default, as a duration.
 func (f *File) DrainNotice() time.Duration {

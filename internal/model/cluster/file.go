@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
@@ -35,7 +36,7 @@ func Load(path string) (*File, error) {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
 	}
 	f.VersionSeal = ""
-	if f.History.Store != "" {
+	if f.History.Store != "" || f.Import != "" {
 		f.folder = filepath.Dir(path)
 	}
 	return f, nil
@@ -63,6 +64,18 @@ func (f *File) Node(name string) (Node, error) {
 	return Node{}, fmt.Errorf("the cluster file has no node named %q", name)
 }
 
+// NextGroup returns the lowest number that no group has had.
+func (f *File) NextGroup() entry.Group {
+	next := entry.Group(f.Groups)
+	for _, n := range f.WithRole(Host) {
+		next = max(next, n.Group+1)
+	}
+	for _, g := range f.RemovedGroups {
+		next = max(next, g+1)
+	}
+	return next
+}
+
 // Validate returns the first reason why a network could not run from the file.
 func (f *File) Validate() error {
 	switch {
@@ -88,11 +101,18 @@ func (f *File) Validate() error {
 		return errors.New("diskWarningPercent must be from 0 to 100")
 	case len(f.WithRole(Sequencer)) == 0:
 		return errors.New("there is no sequencer")
+	case f.GenesisBlock > maxGenesisBlock:
+		return fmt.Errorf("the first block's number must be at most %d", uint64(maxGenesisBlock+1))
+	case f.Import != "" && len(f.Genesis) > 0:
+		return errors.New("the genesis is an import, so no account can be added to it here")
 	case len(f.Genesis[entry.Emitter].Code) > 0:
 		return fmt.Errorf("the genesis has code at %s, which is reserved for the emitter of blocks' opening logs", entry.Emitter)
 	}
 	if err := CheckStore(f.History.Store); err != nil {
 		return fmt.Errorf("history's store: %w", err)
+	}
+	if err := ValidateMachines(f.Machines); err != nil {
+		return err
 	}
 	names, listeners := map[string]bool{}, map[string]string{}
 	hosted, groups := map[entry.Group]bool{}, f.Groups
@@ -115,7 +135,7 @@ func (f *File) Validate() error {
 		}
 	}
 	for g := range groups {
-		if !hosted[entry.Group(g)] {
+		if !hosted[entry.Group(g)] && !slices.Contains(f.RemovedGroups, entry.Group(g)) {
 			return fmt.Errorf("group %d has no host", g)
 		}
 	}
@@ -125,8 +145,8 @@ func (f *File) Validate() error {
 // maxSimulatedRTT stays well below the time after which nodes suspect each other.
 const maxSimulatedRTT = 20 * time.Millisecond
 
-// A name is also a folder's name and the DNS name in a certificate.
-var validName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+// A name is also a folder's name and the DNS name in a certificate. It may end in the name of the machine that signs that.
+var validName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?(\.m[0-9]+)?$`)
 
 // Validate checks what can be checked without the other nodes.
 func (n Node) Validate() error {
@@ -139,6 +159,8 @@ func (n Node) Validate() error {
 		return fmt.Errorf("node %s: role %q is not sequencer, relay, host, gateway, lane or history", n.Name, n.Role)
 	case (n.Role == Gateway) != (n.RPC != ""):
 		return fmt.Errorf("node %s: gateways, and only they, have an rpc address", n.Name)
+	case n.Role == Sequencer && strings.Contains(n.Name, "."):
+		return fmt.Errorf("node %s: no machine may sign for a sequencer, so its name can't end in a machine's", n.Name)
 	case n.Archive && n.Role != Host:
 		return fmt.Errorf("node %s: only a host can be an archive", n.Name)
 	}

@@ -13,13 +13,29 @@ import (
 	"weft.dev/weft/internal/model/placement"
 )
 
-// GenesisHash covers the settings that never change, and on which every outcome depends.
-func (f *File) GenesisHash() string {
-	settings, _ := json.Marshal([]any{f.ChainID, f.Groups, f.Genesis}) // they came from JSON
-	return fmt.Sprintf("%x", sha256.Sum256(settings))
+// maxGenesisBlock leaves the names of history's segments room for centuries of blocks.
+const maxGenesisBlock = 1e11 - 1
+
+// FixedSettings encodes the settings that never change, and on which every outcome depends. Folders and backups are labelled with its hashes.
+func (f *File) FixedSettings() []byte {
+	settings := []any{f.ChainID, f.Groups, f.Genesis}
+	if f.Import != "" {
+		settings[2] = f.Import
+	}
+	if f.GenesisBlock != 0 {
+		settings = append(settings, f.GenesisBlock)
+	}
+	encoded, _ := json.Marshal(settings) // they came from JSON
+	return encoded
 }
 
-// GenesisOutcome is group g's share of the genesis, as the outcome of position 0.
+// GenesisHash covers the FixedSettings.
+func (f *File) GenesisHash() string { return fmt.Sprintf("%x", sha256.Sum256(f.FixedSettings())) }
+
+// Folder returns the folder that a file with an import was loaded from.
+func (f *File) Folder() string { return f.folder }
+
+// GenesisOutcome is group g's share of the accounts that the file lists, as the outcome of position 0.
 func (f *File) GenesisOutcome(g entry.Group) *entry.Outcome {
 	out := &entry.Outcome{Verdict: entry.Committed}
 	set := func(k entry.Key, v common.Hash) {
@@ -48,7 +64,7 @@ func (f *File) GenesisOutcome(g entry.Group) *entry.Outcome {
 	return out
 }
 
-// GenesisNonces returns the next nonce of every sender that does not start at 0.
+// GenesisNonces returns the next nonce of every listed sender that does not start at 0.
 func (f *File) GenesisNonces() map[common.Address]uint64 {
 	nonces := map[common.Address]uint64{}
 	for address, account := range f.Genesis {

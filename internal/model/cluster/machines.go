@@ -69,3 +69,21 @@ func Crowds(nodes []Node) (crowds []Crowd) {
 	}
 	return slices.DeleteFunc(crowds, func(c Crowd) bool { return len(c) == 1 })
 }
+
+// CrowdedZones returns, in order, the groups that have two hosts in one zone, and none in a zone that has hosts of other groups.
+func CrowdedZones(nodes []Node) (groups []entry.Group) {
+	zones, zonesOf := map[string]bool{}, map[entry.Group][]string{}
+	for _, n := range nodes {
+		if n.Role == Host && !n.Archive && n.Zone != "" {
+			zones[n.Zone], zonesOf[n.Group] = true, append(zonesOf[n.Group], n.Zone)
+		}
+	}
+	for g, all := range zonesOf {
+		slices.Sort(all)
+		if different := len(slices.Compact(all)); different < min(len(all), len(zones)) {
+			groups = append(groups, g)
+		}
+	}
+	slices.Sort(groups)
+	return groups
+}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"weft.dev/weft/internal/model/entry"
 )
@@ -40,18 +41,26 @@ func (s Shape) Nodes() []Node {
 	return nodes
 }
 
-// Shape counts the file's nodes. Replicas is that of group 0, without its archive hosts.
+// Shape counts the file's nodes. Replicas is that of FirstGroup, without its archive hosts.
 func (f *File) Shape() Shape {
 	s := Shape{
 		Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)),
 		Lanes: len(f.WithRole(Lane)), Groups: f.Groups, History: len(f.WithRole(History)),
 	}
 	for _, n := range f.WithRole(Host) {
-		if n.Group == 0 && !n.Archive {
+		if n.Group == f.FirstGroup() && !n.Archive {
 			s.Replicas++
 		}
 	}
 	return s
+}
+
+// FirstGroup returns the lowest group that has not been removed.
+func (f *File) FirstGroup() (g entry.Group) {
+	for slices.Contains(f.RemovedGroups, g) {
+		g++
+	}
+	return g
 }
 
 // Validate rejects counts that make no network.

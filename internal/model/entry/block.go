@@ -3,6 +3,7 @@ package entry
 import (
 	"bytes"
 	"encoding/binary"
+	"math/big"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -83,6 +84,21 @@ func HeaderAfter(parent common.Hash, number, time uint64, mix common.Hash) *type
 	return (&stamp{number, time, mix, true}).header(parent)
 }
 
+// GenesisAncestry returns that of the empty block before a log's first.
+func GenesisAncestry(number uint64) Ancestry {
+	if number == 0 {
+		return ""
+	}
+	return (&lineage{base: genesisHeader(number).Hash(), number: number}).encode()
+}
+
+// genesisHeader differs from block 0's only in its number.
+func genesisHeader(number uint64) *types.Header {
+	h := new(stamp).header(common.Hash{})
+	h.Number = new(big.Int).SetUint64(number)
+	return h
+}
+
 // Next returns the ancestry of the following block, which has the given time and mix, and is of rules 2.
 func (a Ancestry) Next(time uint64, mix common.Hash) Ancestry {
 	l := a.decode()
@@ -109,11 +125,11 @@ func (l *lineage) dropOldest() {
 	}
 }
 
-// Parent returns the ancestry of the block before, which block 0 does not have. It reaches one block less far back.
+// Parent returns the ancestry of the block before, which the genesis does not have. It reaches one block less far back.
 func (a Ancestry) Parent() Ancestry {
 	l := a.decode()
 	if len(l.times) <= 1 {
-		return ""
+		return GenesisAncestry(l.number)
 	}
 	if n := len(l.chains); n > 0 && l.chains[n-1].blocks == 1 {
 		l.chains = l.chains[:n-1]
@@ -149,7 +165,7 @@ func (a Ancestry) Time() uint64 {
 func (a Ancestry) Header() *types.Header {
 	l := a.decode()
 	if len(l.times) == 0 {
-		return new(stamp).header(common.Hash{})
+		return genesisHeader(l.number)
 	}
 	stamps, parent := l.stamps(make([]stamp, 0, AncestryDepth)), l.base
 	for i := range len(stamps) - 1 {
@@ -191,7 +207,7 @@ type Ancestor struct {
 	HasEmitter   bool
 }
 
-// Blocks returns up to AncestryDepth consecutive blocks, which end with the block itself. Block 0 is never among them.
+// Blocks returns up to AncestryDepth consecutive blocks, which end with the block itself. The genesis is never among them.
 func (a Ancestry) Blocks() []Ancestor {
 	l := a.decode()
 	blocks, hash := make([]Ancestor, len(l.times)), l.base

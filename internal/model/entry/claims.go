@@ -2,31 +2,28 @@ package entry
 
 import (
 	"encoding/binary"
-	"errors"
-	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/packing"
 )
 
-// Claims are most of the log's bytes, so they have an encoding of their own:
-// an address is written once for a run of claims, and words lose their leading zeros.
+// Claims are most of the log's bytes, so they have an encoding of their own: an address is written once for a run of claims,
+// and words lose their leading zeros. What the sequencers stamp on the claims follows them all, so stamping changes none of their bytes.
 const (
 	kindMask    = 0x07
 	writeFlag   = 0x08
 	addressFlag = 0x10
 	foreverFlag = 0x20
 
-	minClaimBytes = 3
+	minClaimBytes = 2
 	maxClaimBytes = 1 + 20 + 2*3 + 2*33 + 2*10
 )
 
 // MaxClaims bounds an attempt's claims.
 const MaxClaims = limits.Claims
-
-var errBadClaims = errors.New("entry: malformed claims")
 
 // Find returns the claim on k, or nil.
 func (cs Claims) Find(k Key) *Claim {
@@ -43,39 +40,7 @@ func (cs Claims) Msgsize() int { return msgp.BytesPrefixSize + 3 + len(cs)*maxCl
 
 // MarshalMsg implements msgp.Marshaler.
 func (cs Claims) MarshalMsg(b []byte) ([]byte, error) {
-	const bin32 = 0xc6
-	b = append(b, bin32, 0, 0, 0, 0)
-	start := len(b)
-	b = binary.AppendUvarint(b, uint64(len(cs)))
-	for i := range cs {
-		c := &cs[i]
-		flags := byte(c.Kind)
-		if c.Write {
-			flags |= writeFlag
-		}
-		if c.AsOf == Forever {
-			flags |= foreverFlag
-		}
-		if i > 0 && c.Address == cs[i-1].Address && c.Group == cs[i-1].Group {
-			b = append(b, flags)
-		} else {
-			b = append(append(b, flags|addressFlag), c.Address[:]...)
-			b = binary.AppendUvarint(b, uint64(c.Group))
-		}
-		if c.Kind == Storage {
-			b = appendWord(b, &c.Slot)
-		}
-		b = appendWord(b, &c.Value)
-		if c.AsOf != Forever {
-			b = binary.AppendUvarint(b, uint64(c.AsOf))
-		}
-		b = binary.AppendUvarint(b, uint64(c.Writer))
-		if c.Writer != 0 {
-			b = binary.AppendUvarint(b, uint64(c.Lead))
-		}
-	}
-	binary.BigEndian.PutUint32(b[start-4:], uint32(len(b)-start))
-	return b, nil
+	return packing.AppendBinary(b, func(b []byte) []byte { return cs.appendStamps(cs.appendUnstamped(b), 0) }), nil
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
@@ -84,91 +49,116 @@ func (cs *Claims) UnmarshalMsg(b []byte) ([]byte, error) {
 	if err != nil {
 		return b, err
 	}
-	r := reader{b: body}
-	n := r.uvarint()
-	if n > MaxClaims || n > uint64(len(body)/minClaimBytes) {
-		return b, errBadClaims
-	}
-	*cs = nil
-	if n > 0 {
-		*cs = make(Claims, n)
-	}
-	var address common.Address
-	var group Group
-	for i := range *cs {
-		c, flags := &(*cs)[i], r.byte()
-		if flags&addressFlag != 0 {
-			copy(address[:], r.take(len(address)))
-			group = Group(r.uvarint())
+	r := packing.Read(body)
+	*cs = readUnstamped(&r, nil)
+	cs.readStamps(&r, 0)
+	return rest, r.Close()
+}
+
+// Positions that are near each other share their high bits, so one is written as its exclusive or with the other.
+
+func (cs Claims) appendUnstamped(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(cs)))
+	var asOf Position
+	for i := range cs {
+		c := &cs[i]
+		flags := byte(c.Kind) | packing.Flag(c.Write, writeFlag) | packing.Flag(c.AsOf == Forever, foreverFlag)
+		if i > 0 && c.Address == cs[i-1].Address {
+			b = append(b, flags)
+		} else {
+			b = append(append(b, flags|addressFlag), c.Address[:]...)
 		}
-		c.Address, c.Group, c.Kind, c.Write = address, group, Kind(flags&kindMask), flags&writeFlag != 0
 		if c.Kind == Storage {
-			r.word(&c.Slot)
+			b = packing.AppendWord(b, &c.Slot)
 		}
-		r.word(&c.Value)
-		c.AsOf = Forever
-		if flags&foreverFlag == 0 {
-			c.AsOf = Position(r.uvarint())
-		}
-		if c.Writer = Position(r.uvarint()); c.Writer != 0 {
-			c.Lead = Group(r.uvarint())
-		}
-		r.failed = r.failed || c.Kind > Logs
-	}
-	if r.failed || len(r.b) > 0 {
-		return b, errBadClaims
-	}
-	return rest, nil
-}
-
-func appendWord(b []byte, w *common.Hash) []byte {
-	for i := 0; i < len(w); i += 8 {
-		if limb := binary.BigEndian.Uint64(w[i:]); limb != 0 {
-			digits := w[i+bits.LeadingZeros64(limb)/8:]
-			return append(append(b, byte(len(digits))), digits...)
+		b = packing.AppendWord(b, &c.Value)
+		if c.AsOf != Forever {
+			b, asOf = binary.AppendUvarint(b, uint64(c.AsOf^asOf)), c.AsOf
 		}
 	}
-	return append(b, 0)
+	return b
 }
 
-// A reader yields zeros once it has failed, so that callers check only at the end.
-type reader struct {
-	b      []byte
-	failed bool
-}
-
-func (r *reader) take(n int) []byte {
-	if n > len(r.b) {
-		r.b, r.failed = nil, true
+// readUnstamped uses the memory of the given claims, if that has room.
+func readUnstamped(r *packing.Reader, cs Claims) Claims {
+	n := r.Count(minClaimBytes)
+	if n > MaxClaims {
+		r.Fail()
 		return nil
 	}
-	taken := r.b[:n]
-	r.b = r.b[n:]
-	return taken
+	cs = packing.Resize(cs, n)
+	var address common.Address
+	var asOf Position
+	for i := range cs {
+		c, flags := &cs[i], r.Byte()
+		if flags&addressFlag != 0 {
+			copy(address[:], r.Take(len(address)))
+		}
+		c.Address, c.Kind, c.Write = address, Kind(flags&kindMask), flags&writeFlag != 0
+		c.Slot, c.AsOf, c.Group, c.Writer, c.Lead = common.Hash{}, Forever, 0, 0, 0
+		if c.Kind == Storage {
+			r.Word(&c.Slot)
+		} else if c.Kind > Logs {
+			r.Fail()
+		}
+		r.Word(&c.Value)
+		if flags&foreverFlag == 0 {
+			asOf ^= Position(r.Number())
+			c.AsOf = asOf
+		}
+	}
+	return cs
 }
 
-func (r *reader) byte() byte {
-	if b := r.take(1); b != nil {
-		return b[0]
-	}
-	return 0
+//msgp:ignore Stamp
+
+// A Stamp is the part of a Claim that the sequencers give it.
+type Stamp struct {
+	Writer      Position
+	Group, Lead Group
 }
 
-func (r *reader) word(w *common.Hash) {
-	n := int(r.byte())
-	if n > len(w) {
-		r.b, r.failed = nil, true
-		return
+func (c *Claim) stamp() Stamp { return Stamp{c.Writer, c.Group, c.Lead} }
+
+// Stamps returns that of each claim.
+func (cs Claims) Stamps() []Stamp {
+	stamps := make([]Stamp, len(cs))
+	for i := range cs {
+		stamps[i] = cs[i].stamp()
 	}
-	copy(w[len(w)-n:], r.take(n))
+	return stamps
 }
 
-func (r *reader) uvarint() uint64 {
-	v, n := binary.Uvarint(r.b)
-	if n <= 0 {
-		r.b, r.failed = nil, true
-		return 0
+// append writes a number for a claim of the entry at a position. Its lowest bit says that a writer and a lead
+// follow. The other bits are one more than the group, or 0 if that is the group of the claim before.
+func (s Stamp) append(b []byte, groupBefore Group, at Position) []byte {
+	var n uint64
+	if s.Group != groupBefore {
+		n = (uint64(s.Group) + 1) << 1
 	}
-	r.b = r.b[n:]
-	return v
+	if s.Writer == 0 {
+		return binary.AppendUvarint(b, n)
+	}
+	return packing.AppendNumbers(b, n|1, uint64(s.Writer^at), uint64(s.Lead))
+}
+
+func (cs Claims) appendStamps(b []byte, at Position) []byte {
+	var group Group
+	for i := range cs {
+		b, group = cs[i].stamp().append(b, group, at), cs[i].Group
+	}
+	return b
+}
+
+func (cs Claims) readStamps(r *packing.Reader, at Position) {
+	var group Group
+	for i := range cs {
+		c, n := &cs[i], r.Number()
+		if n>>1 != 0 {
+			group = Group(n>>1 - 1)
+		}
+		if c.Group = group; n&1 != 0 {
+			c.Writer, c.Lead = Position(r.Number())^at, Group(r.Number())
+		}
+	}
 }

@@ -37,7 +37,7 @@ const (
 	// Nonce is a contract's nonce. For a sender it is only "has sent", 0 or 1:
 	// the sequencer counts the rest, so that sending stays out of the home group.
 	Nonce
-	// Code is the hash of the account's code, or zero. Once set it never changes.
+	// Code is the hash of the account's code, a pointer to its delegate, or zero. A hash never changes. See IsCodeHash.
 	Code
 	// Logs holds no value. Claiming it makes the account's group a participant,
 	// so that each group has all the events of its own contracts.
@@ -72,7 +72,7 @@ type Claim struct {
 	Lead   Group    // with a Writer: its participant that is likeliest to finish first
 }
 
-// MayCreate reports whether the claim allows a contract to be created at its address, unless that has sent. One without code gets only a nonce.
+// MayCreate reports whether the claim allows a contract to be created at its address, unless that has sent or is delegating. One without code gets only a nonce.
 func (c *Claim) MayCreate() bool { return c.Write && (c.Kind == Code || c.Kind == Nonce) }
 
 // Claims lists each key at most once.
@@ -90,6 +90,8 @@ type Attempt struct {
 	GasClaim uint64
 	// LogClaim is how many logs its prediction emitted. See Entry.LogRoom.
 	LogClaim uint32
+	// Delegations is true of the entry's position, unless the entry is void.
+	Delegations Delegations
 }
 
 // A Place says where the sequencer put an attempt.
@@ -127,8 +129,9 @@ type Entry struct {
 // LogRoom bounds the number of the entry's logs, and so many indices of its block are set aside for them. Rules 1 have no such bound.
 // An entry that is predicted to deploy, and may not, gets none: if the prediction is right, it fails.
 func (e *Entry) LogRoom() uint32 {
+	authorities := e.Delegations.NextNonces()
 	for i := 0; e.NoDeploy && i < len(e.Claims); i++ {
-		if c := &e.Claims[i]; c.Kind == Code && c.Write {
+		if c := &e.Claims[i]; c.Kind == Code && c.Write && authorities[c.Address] == 0 {
 			return 0
 		}
 	}
@@ -137,7 +140,7 @@ func (e *Entry) LogRoom() uint32 {
 
 // Size estimates the entry's bytes in memory, which is more than on the wire. Pages and queues are cut by it, so it must count every list.
 func (e *Entry) Size() int {
-	size := 256 + len(e.Raw) + 128*len(e.Claims) + 4*len(e.Groups)
+	size := 256 + len(e.Raw) + len(e.Delegations) + 128*len(e.Claims) + 4*len(e.Groups)
 	for i := range e.Moves {
 		size += 128 + 128*len(e.Moves[i].Keys) + 4*len(e.Moves[i].Owners) // a host makes a Change of each
 	}
@@ -177,6 +180,11 @@ type Settlement struct {
 	Writes   uint64
 	Source   NodeID // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
 	Answerer NodeID // the host that told Source the outcome; 0 if Source ran the entry itself
+	// Digest is the outcome's, if Source ran the entry itself, and else 0. It covers all that a host stores of the outcome,
+	// so a host whose own run has the same digest may give its result to its replicas.
+	Digest uint64
+	// Groups are the participants of the entry, as the sequencer stamps them. Rules 1 have none, and only relays need them.
+	Groups []Group
 }
 
 // A Batch is one step of the log. All its entries belong to one block.
@@ -236,12 +244,12 @@ type Outcome struct {
 	// if it is void, for each key that it claimed. A host's disk keeps only
 	// those of its own group.
 	Changes []Change
-	// Code holds the code behind every Code key in Changes.
+	// Code holds the code behind every hash of code in Changes.
 	Code [][]byte
 	// Inputs and Outputs are for the settlement: see PackInputs and PackOutputs. Neither Digest nor a host's disk has them.
 	Inputs, Outputs []byte
 	// Digest covers the whole outcome as it was first computed, so that
-	// participants can compare even the parts that they do not keep.
+	// participants can compare even the parts that they do not keep. Only under rules 1 does it cover the groups.
 	Digest uint64
 	// Answerer is the host that told the outcome to another node. It is set only in that answer.
 	Answerer NodeID
@@ -261,11 +269,15 @@ func (o *Outcome) Find(k *Key) *Change {
 func (o *Outcome) Keep(g Group) *Outcome {
 	kept := *o
 	kept.Changes, kept.Code, kept.Inputs, kept.Outputs = nil, nil, nil, nil
-	for _, c := range o.Changes {
-		if c.Group != g {
-			continue
+	// A group's changes are usually side by side, and then need no copy.
+	for i := range o.Changes {
+		switch n := len(kept.Changes); {
+		case o.Changes[i].Group != g:
+		case n == 0 || &kept.Changes[n-1] == &o.Changes[i-1]:
+			kept.Changes = o.Changes[i-n : i+1 : i+1]
+		default:
+			kept.Changes = append(kept.Changes, o.Changes[i])
 		}
-		kept.Changes = append(kept.Changes, c)
 	}
 	// Hashing code is slow, and usually all of it is the group's.
 	foreign := func(c Change) bool { return c.Key.Kind == Code && c.Group != g }
@@ -274,7 +286,7 @@ func (o *Outcome) Keep(g Group) *Outcome {
 		return &kept
 	}
 	for _, c := range kept.Changes {
-		if c.Key.Kind != Code {
+		if c.Key.Kind != Code || !IsCodeHash(c.After) {
 			continue
 		}
 		if i := slices.IndexFunc(o.Code, func(code []byte) bool { return crypto.Keccak256Hash(code) == c.After }); i >= 0 {

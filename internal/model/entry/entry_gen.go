@@ -118,8 +118,8 @@ func (z Ancestry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
@@ -131,6 +131,7 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.GasClaim)
 	o = msgp.AppendUint32(o, z.LogClaim)
+	o = msgp.AppendString(o, string(z.Delegations))
 	return
 }
 
@@ -142,8 +143,8 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
@@ -181,13 +182,22 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LogClaim")
 		return
 	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delegations")
+			return
+		}
+		z.Delegations = Delegations(zb0002)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Raw) + z.Claims.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Raw) + z.Claims.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(string(z.Delegations))
 	return
 }
 
@@ -429,6 +439,68 @@ func (z *Batch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BlockInfo) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendString(o, string(z.Ancestry))
+	o = msgp.AppendUint8(o, uint8(z.Rules))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BlockInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestry")
+			return
+		}
+		z.Ancestry = Ancestry(zb0002)
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules")
+			return
+		}
+		z.Rules = compat.Version(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BlockInfo) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -491,6 +563,109 @@ func (z *Change) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CompressedBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, []byte(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CompressedBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 []byte
+		zb0001, bts, err = msgp.ReadBytesBytes(bts, []byte((*z)))
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CompressedBatch(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CompressedBatch) Msgsize() (s int) {
+	s = msgp.BytesPrefixSize + len([]byte(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CompressedBatches) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendBytes(o, []byte(z[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CompressedBatches) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(CompressedBatches, zb0002)
+	}
+	for zb0001 := range *z {
+		{
+			var zb0003 []byte
+			zb0003, bts, err = msgp.ReadBytesBytes(bts, []byte((*z)[zb0001]))
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+			(*z)[zb0001] = CompressedBatch(zb0003)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CompressedBatches) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0004 := range z {
+		s += msgp.BytesPrefixSize + len([]byte(z[zb0004]))
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CompressedPart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, []byte(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CompressedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 []byte
+		zb0001, bts, err = msgp.ReadBytesBytes(bts, []byte((*z)))
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CompressedPart(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CompressedPart) Msgsize() (s int) {
+	s = msgp.BytesPrefixSize + len([]byte(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ContractBytes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -529,6 +704,34 @@ func (z *ContractBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ContractBytes) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Delegations) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delegations) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Delegations(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Delegations) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 
@@ -1503,10 +1706,14 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.First)[:])
 	o = msgp.AppendBytes(o, (z.Last)[:])
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, uint16(z.Share.Index))
+	o = msgp.AppendUint16(o, z.Share.Of)
 	return
 }
 
@@ -1518,8 +1725,8 @@ func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.First)[:])
@@ -1532,21 +1739,45 @@ func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Last")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Share")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	{
+		var zb0003 uint16
+		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Share", "Index")
+			return
+		}
+		z.Share.Index = Group(zb0003)
+	}
+	z.Share.Of, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Share", "Of")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Range) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 1 + msgp.Uint16Size + msgp.Uint16Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
@@ -1558,6 +1789,11 @@ func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Writes)
 	o = msgp.AppendUint32(o, uint32(z.Source))
 	o = msgp.AppendUint32(o, uint32(z.Answerer))
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0002 := range z.Groups {
+		o = msgp.AppendUint16(o, uint16(z.Groups[za0002]))
+	}
 	return
 }
 
@@ -1569,8 +1805,8 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	{
@@ -1644,13 +1880,86 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Answerer = NodeID(zb0005)
 	}
+	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
+		return
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Groups")
+		return
+	}
+	if cap(z.Groups) >= int(zb0006) {
+		z.Groups = (z.Groups)[:zb0006]
+	} else {
+		z.Groups = make([]Group, zb0006)
+	}
+	for za0002 := range z.Groups {
+		{
+			var zb0007 uint16
+			zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0002)
+				return
+			}
+			z.Groups[za0002] = Group(zb0007)
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Share) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, uint16(z.Index))
+	o = msgp.AppendUint16(o, z.Of)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		z.Index = Group(zb0002)
+	}
+	z.Of, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Of")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Share) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint16Size
 	return
 }
 

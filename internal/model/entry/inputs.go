@@ -6,19 +6,26 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/packing"
 )
 
 // Unpack yields the claims and values of packed inputs or outputs, for an entry with that many claims.
 func Unpack(packed []byte, claims int) iter.Seq2[int, common.Hash] {
 	return func(yield func(int, common.Hash) bool) {
-		for r := (reader{b: packed}); len(r.b) > 0; {
+		for r := packing.Read(packed); r.Left() > 0; {
 			var value common.Hash
-			i := r.uvarint()
-			if r.word(&value); r.failed || i >= uint64(claims) || !yield(int(i), value) {
+			i := r.Number()
+			if r.Word(&value); r.Failed() || i >= uint64(claims) || !yield(int(i), value) {
 				return
 			}
 		}
 	}
+}
+
+// AppendValue adds a claim's value to packed inputs or outputs.
+func AppendValue(packed []byte, claim int, value *common.Hash) []byte {
+	return packing.AppendWord(binary.AppendUvarint(packed, uint64(claim)), value)
 }
 
 // Exact reports whether the entry needs nothing but its own witnesses.
@@ -34,29 +41,29 @@ func (e *Entry) PackInputs(inputs []common.Hash) (packed []byte) {
 		switch {
 		case c.Writer == 0:
 			continue
-		case c.Kind == Code && inputs[i] != (common.Hash{}):
+		case c.Kind == Code && IsCodeHash(inputs[i]):
 			return nil
 		case packed == nil:
 			packed = make([]byte, 0, 128)
 		}
-		packed = appendWord(binary.AppendUvarint(packed, uint64(i)), &inputs[i])
+		packed = AppendValue(packed, i, &inputs[i])
 	}
 	return packed
 }
 
 // UnpackInputs returns a value for each claim, unless packed lacks some.
 func (e *Entry) UnpackInputs(packed []byte) (inputs []common.Hash, ok bool) {
-	inputs, r := make([]common.Hash, len(e.Claims)), reader{b: packed}
+	inputs, r := make([]common.Hash, len(e.Claims)), packing.Read(packed)
 	for i := range e.Claims {
 		if c := &e.Claims[i]; c.Writer == 0 {
 			inputs[i] = c.Value
-		} else if r.uvarint() != uint64(i) {
+		} else if r.Number() != uint64(i) {
 			return nil, false
 		} else {
-			r.word(&inputs[i])
+			r.Word(&inputs[i])
 		}
 	}
-	return inputs, !r.failed && len(r.b) == 0
+	return inputs, r.Close() == nil
 }
 
 // PackOutputs returns, out of a value for each claim, those of the keys that the entry may write, but for code.
@@ -66,7 +73,7 @@ func (e *Entry) PackOutputs(values []common.Hash) (packed []byte) {
 			if packed == nil {
 				packed = make([]byte, 0, 128)
 			}
-			packed = appendWord(binary.AppendUvarint(packed, uint64(i)), &values[i])
+			packed = AppendValue(packed, i, &values[i])
 		}
 	}
 	return packed

@@ -1,29 +1,71 @@
 package entry
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/compat"
 )
 
-//msgp:tuple Range Move Placement
+//msgp:tuple Range Share Move Placement
 
-// A Range is the addresses from First to Last, both included.
+// A Range is the addresses from First to Last, both included. If it names a share, it has only the addresses of that share.
 type Range struct {
 	First, Last common.Address
+	Share       Share
 }
 
-// Contains reports whether the address is in the range.
-func (r Range) Contains(a common.Address) bool { return r.First.Cmp(a) <= 0 && a.Cmp(r.Last) <= 0 }
+// A Share is the addresses that their hashes gave to one group when the network began. The zero value is all addresses.
+type Share struct {
+	Index Group
+	Of    uint16 // the groups that the network began with
+}
 
-// Overlaps reports whether an address is in both ranges.
-func (r Range) Overlaps(other Range) bool { return r.Contains(other.First) || other.Contains(r.First) }
+// ShareOf returns an address's share.
+func ShareOf(address common.Address, groups int) Share {
+	return Share{Group(xxhash.Sum64(address[:]) % uint64(groups)), uint16(groups)}
+}
+
+// IsSet is false for the zero value.
+func (s Share) IsSet() bool { return s.Of != 0 }
+
+// Contains reports whether the address is in the range.
+func (r Range) Contains(a common.Address) bool {
+	return r.First.Cmp(a) <= 0 && !r.EndsBefore(a) && (!r.Share.IsSet() || r.Share == ShareOf(a, int(r.Share.Of)))
+}
+
+// EndsBefore reports whether a scan in the order of addresses has left the range.
+func (r Range) EndsBefore(a common.Address) bool { return r.Last.Cmp(a) < 0 }
+
+// Within returns the part of the range that lies between another's ends, if there is any.
+func (r Range) Within(other Range) (_ Range, found bool) {
+	if r.First.Cmp(other.First) < 0 {
+		r.First = other.First
+	}
+	if other.EndsBefore(r.Last) {
+		r.Last = other.Last
+	}
+	return r, !r.EndsBefore(r.First)
+}
+
+// Overlaps reports whether an address may be in both ranges.
+func (r Range) Overlaps(other Range) bool {
+	both, found := r.Within(other)
+	if found && both.First == both.Last {
+		return r.Contains(both.First) && other.Contains(both.First)
+	}
+	return found && (r.Share == other.Share || !r.Share.IsSet() || !other.Share.IsSet())
+}
 
 func (r Range) String() string {
-	if r.First == r.Last {
+	switch {
+	case r.First == r.Last:
 		return r.First.Hex()
+	case r.Share.IsSet():
+		return fmt.Sprintf("share %d of %#x..%#x", r.Share.Index, r.First, r.Last)
 	}
 	return r.First.Hex() + ".." + r.Last.Hex()
 }

@@ -20,10 +20,14 @@ func NodeIDOf(name string) NodeID { return max(NodeID(xxhash.Sum64String(name)),
 // The settlement also commits to as much of the writes as the outcome has.
 func (o *Outcome) Settlement(sender common.Address, nonce uint64) Settlement {
 	sums := o.Checksums()
-	return Settlement{
+	note := Settlement{
 		Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed,
 		Receipt: sums.receipt, Writes: sums.outputsAndCode, Inputs: o.Inputs, Outputs: o.Outputs, Answerer: o.Answerer,
 	}
+	if o.Answerer == 0 {
+		note.Digest = o.Digest
+	}
+	return note
 }
 
 // Checksums are what it takes to compare an outcome with a settlement. Nothing in them depends on which

@@ -6,6 +6,8 @@ import (
 
 	"github.com/dchest/siphash"
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/packing"
 )
 
 // An Update is news of a key. Nodes only guess from updates, so a hash can stand for the key.
@@ -16,19 +18,19 @@ type Update struct {
 	Value    common.Hash // if the news is Written
 }
 
-// News is the kind of an Update.
+// News is the kind of an Update. A new entry is told as its sender's nonce, which is Written, then as Ordered, and then by its claims.
 type News uint8
 
 const (
-	Claimed    News = iota // the entry at the position claims to write the key
-	ClaimedHot             // likewise, and the key is written very often
-	Written                // the entry is settled, and has left a value
-	Misleading             // a write of the key has spoiled a prediction
-	Reserved               // the lane keeps the key still for one transaction, so its writers are to go there
+	Claimed News = iota // the entry at the position claims to write the key
+	Written             // the entry is settled, and has left a value
+	Ordered             // the key stands for a transaction, and the entry is an attempt at that transaction
+	// The other kinds have no position.
+	Misleading // a write of the key has spoiled a prediction
+	Reserved   // the lane keeps the key still for one transaction, so its writers are to go there
+	InBlock    // the tag is no key's, but the number of the block that the next entries are in
 
-	newsBits = 2
-	// The last two kinds have no position, so they share their bits, and differ in its place.
-	packedReserved = 1<<newsBits | uint64(Misleading)
+	newsBits = 3
 )
 
 // Tag hashes a key with SipHash-2-4, and is never zero. Caches keep one key for each tag, and
@@ -51,12 +53,9 @@ func Mix(h, word uint64) uint64 {
 // Append adds the update to those that are packed already.
 func (u *Update) Append(packed []byte) []byte {
 	packed = binary.LittleEndian.AppendUint64(packed, u.Tag)
-	if u.News == Reserved {
-		return binary.AppendUvarint(packed, packedReserved)
-	}
 	packed = binary.AppendUvarint(packed, uint64(u.Position)<<newsBits|uint64(u.News))
 	if u.News == Written {
-		packed = appendWord(packed, &u.Value)
+		packed = packing.AppendWord(packed, &u.Value)
 	}
 	return packed
 }
@@ -64,15 +63,13 @@ func (u *Update) Append(packed []byte) []byte {
 // Updates yields what Append has packed.
 func Updates(packed []byte) iter.Seq[Update] {
 	return func(yield func(Update) bool) {
-		for r := (reader{b: packed}); len(r.b) > 8; {
-			tag, n := binary.LittleEndian.Uint64(r.take(8)), r.uvarint()
+		for r := packing.Read(packed); r.Left() > 8; {
+			tag, n := r.Fixed(), r.Number()
 			u := Update{Tag: tag, Position: Position(n >> newsBits), News: News(n % (1 << newsBits))}
 			if u.News == Written {
-				r.word(&u.Value)
-			} else if n == packedReserved {
-				u.Position, u.News = 0, Reserved
+				r.Word(&u.Value)
 			}
-			if r.failed || !yield(u) {
+			if r.Failed() || !yield(u) {
 				return
 			}
 		}

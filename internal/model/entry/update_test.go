@@ -13,9 +13,9 @@ import (
 
 var someUpdates = []Update{
 	{Tag: 1 << 63, Position: 1},
-	{Tag: 1 << 63, Position: 2, News: ClaimedHot},
+	{Tag: 2, News: InBlock},
 	{Tag: 1 << 63, News: Misleading},
-	{Tag: 1<<64 - 1, Position: 1<<62 - 1, News: Written, Value: common.MaxHash},
+	{Tag: 1<<64 - 1, Position: 1<<61 - 1, News: Written, Value: common.MaxHash},
 	{Tag: 1<<63 | 5, Position: 300, News: Written},
 	{Tag: 1<<63 | 6, Position: 301, News: Written, Value: common.Hash{31: 7}},
 }
@@ -40,7 +40,7 @@ func TestUpdatesEndAtGarbage(t *testing.T) {
 	good, tag := someUpdates[0].Append(nil), make([]byte, 8)
 	for name, garbage := range map[string][]byte{
 		"a position beyond 64 bits": slices.Concat(tag, bytes.Repeat([]byte{0xff}, 11)),
-		"a value of 33 bytes":       slices.Concat(tag, []byte{6, 33}, make([]byte, 33)),
+		"a value of 33 bytes":       slices.Concat(tag, []byte{9, 33}, make([]byte, 33)),
 	} {
 		if got := slices.Collect(Updates(slices.Concat(good, garbage, good))); !slices.Equal(got, someUpdates[:1]) {
 			t.Errorf("%s: got %v", name, got)

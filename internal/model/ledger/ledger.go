@@ -24,7 +24,10 @@ type Ledger struct {
 	Groups int // that share addresses by hash
 
 	// Nonces has each sender's first nonce that has not run, and protocol.ContractNonce for a contract.
+	// It lacks the imported accounts that the log has not changed.
 	Nonces map[common.Address]uint64
+	// Delegated has the accounts that have ever had a valid authorization.
+	Delegated map[common.Address]bool
 	// Unfinished has the last attempts of transactions that are saved, but have only been void so far.
 	// A sender's have consecutive nonces, from its entry in Nonces on.
 	Unfinished map[common.Address][]*entry.Entry
@@ -48,6 +51,7 @@ func New(file *cluster.File) *Ledger {
 	return &Ledger{
 		Groups:       file.Groups,
 		Nonces:       file.GenesisNonces(),
+		Delegated:    map[common.Address]bool{},
 		Unfinished:   map[common.Address][]*entry.Entry{},
 		Code:         map[common.Hash][]byte{},
 		LastEntries:  map[entry.Group]entry.Position{},
@@ -111,11 +115,17 @@ func (l *Ledger) Add(e *entry.Entry, verdict entry.Verdict) {
 }
 
 func (l *Ledger) addAttempt(e *entry.Entry, verdict entry.Verdict) {
-	unfinished := l.Unfinished[e.Sender]
+	unfinished, authorities := l.Unfinished[e.Sender], e.Delegations.NextNonces()
 	earlier := slices.IndexFunc(unfinished, func(other *entry.Entry) bool { return other.Nonce == e.Nonce })
 	switch {
 	case verdict != entry.Void:
 		l.Nonces[e.Sender] = e.Nonce + 1
+		if e.Delegations.SenderHasDelegated() { // perhaps before an import
+			l.Delegated[e.Sender] = true
+		}
+		for authority, next := range authorities {
+			l.Nonces[authority], l.Delegated[authority] = next, true
+		}
 		unfinished = slices.DeleteFunc(unfinished, func(other *entry.Entry) bool { return other.Nonce <= e.Nonce })
 	case earlier >= 0:
 		unfinished[earlier] = e
@@ -130,7 +140,7 @@ func (l *Ledger) addAttempt(e *entry.Entry, verdict entry.Verdict) {
 
 	// As in the sequencers' rules, an address at which an attempt may create a contract can never send.
 	for _, c := range e.Claims {
-		if c.MayCreate() && l.Nonces[c.Address] == 0 && l.Unfinished[c.Address] == nil {
+		if c.MayCreate() && authorities[c.Address] == 0 && l.Nonces[c.Address] == 0 && l.Unfinished[c.Address] == nil {
 			l.Nonces[c.Address] = protocol.ContractNonce
 		}
 	}

@@ -54,6 +54,10 @@ const (
 	// SubmitBytes bounds a request to the sequencer. It has room for the largest single item, and
 	// little more: the leader's heartbeats wait behind each record on its way to a follower.
 	SubmitBytes = 5 << 20
+	// SubmitClaims bounds the claims in one request, which take far more memory than bytes. A request that is cut by PieceBytes has fewer.
+	SubmitClaims = 2 * Claims
+	// RecordBytes bounds a record of the Raft log before it is compressed.
+	RecordBytes = 2 * SubmitBytes
 
 	// PageBytes is where a page of entries, batches, results or events ends. Its last item may pass that.
 	PageBytes = 2 << 20

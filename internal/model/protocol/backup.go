@@ -48,6 +48,7 @@ type TablePage struct {
 
 // An AccountNonce is an account's first nonce that is not settled, or ContractNonce.
 type AccountNonce struct {
-	Address common.Address
-	Nonce   uint64
+	Address      common.Address
+	Nonce        uint64
+	HasDelegated bool // see entry.Delegations
 }

@@ -4,7 +4,16 @@ import (
 	"cmp"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
 )
+
+// BlockBeforeLog describes a block up to the genesis's. That block and block 0 are both empty, and end at position 0. Those in between were another chain's.
+func BlockBeforeLog(number, genesis uint64) (*BlockReply, error) {
+	if number != 0 && number != genesis {
+		return nil, rpc.Errorf(rpc.Pruned, "pruned history unavailable: block %d is of the chain that this network took over from, after block %d", number, genesis)
+	}
+	return &BlockReply{Number: number, Ancestry: entry.GenesisAncestry(number), First: 1}, nil
+}
 
 // Extend answers the Through of a request. r must describe the request's first block, and describe gives any later block.
 // The reply ends early at a block that the node can't describe: the caller asks for that block next, and then learns why.

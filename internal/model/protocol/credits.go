@@ -9,12 +9,14 @@ import (
 
 //msgp:tuple CreditReport TeamBytes CreditedRequest CreditedReply
 
-// Only the leader answers these.
+// Any sequencer answers these, so that the leader needs no connection to a host of each group.
 var (
-	// Credited says how far the accounts have a group's credits.
+	// Credited says how far the accounts have a group's credits. The answer may be too low.
 	Credited = rpc.Define[CreditedRequest, CreditedReply](8, "Credited", host)
 	// ReportCredits answers once the report is in the log. It may be lost, repeated or overtaken, and any replica may send it.
 	ReportCredits = rpc.Define[CreditReport, None](9, "ReportCredits", host)
+	// ForwardCredits is how a follower passes a report on. Only the leader answers it.
+	ForwardCredits = rpc.Define[CreditReport, None](177, "ForwardCredits", sequencer)
 )
 
 // StandbyCreditsEvery is how often a group's other replicas look whether its first has reported. They report only

@@ -27,6 +27,12 @@ func fill(v reflect.Value, r *rand.Rand) {
 		if key, ok := v.Addr().Interface().(*entry.Key); ok {
 			key.Kind = entry.Storage // other kinds have no slot
 		}
+		if result, ok := v.Addr().Interface().(*Result); ok { // it only repeats the other fields
+			result.Encoded = nil
+		}
+		if reply, ok := v.Addr().Interface().(*FollowReply); ok { // its Part is made of the entries and settlements, and hosts need no Groups
+			reply.Part, reply.Settled[0].Groups, reply.Settled[1].Groups = nil, nil, nil
+		}
 	case reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
 		fallthrough

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -23,6 +24,7 @@ func TestGoldenMessages(t *testing.T) {
 	for _, body := range rpc.Bodies {
 		describe(reflect.TypeOf(body()), structs)
 	}
+	describe(reflect.TypeFor[entry.Batch](), structs) // which is sent compressed
 	got := slices.Sorted(maps.Values(structs))
 	path := fmt.Sprintf("golden/wire-%d.txt", compat.Wire.Newest)
 	if *rewrite {

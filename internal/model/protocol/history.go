@@ -27,7 +27,15 @@ var (
 	// ReadThrough has the node read some blocks' segments from its store, and compare them with their checksums.
 	// Whoever is about to delete another copy of those blocks asks for that first.
 	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, host, operator)
+	// CompareBatch looks up the hash of a batch that the relays have pruned.
+	CompareBatch = rpc.Define[Proof, CompareBatchReply](140, "CompareBatch", sequencer, relay)
 )
+
+// A CompareBatchReply has neither flag if history can't tell.
+type CompareBatchReply struct {
+	SameSide  bool // history has the batch's hash
+	OtherSide bool // history has all hashes of the batch's block, and the batch's is not among them
+}
 
 // A SealedReply says how much of the log a history node's store has.
 // It is a claim about the present, which nobody may rely on for more than a few seconds.
@@ -93,6 +101,8 @@ type RunReply struct {
 type ReplayRequest struct {
 	Group entry.Group
 	After entry.Position
+	// Reached is the proof of the host's store. History gives nothing to a store that is of another side of the log.
+	Reached Proof
 }
 
 // A SegmentsRequest asks for those that end after a block.

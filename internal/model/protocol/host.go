@@ -20,6 +20,8 @@ var (
 	Witness = rpc.Define[WitnessRequest, WitnessReply](60, "Witness", gateway, lane, operator)
 	// Read returns keys exactly as of a position.
 	Read = rpc.Define[ReadRequest, ReadReply](61, "Read", gateway, lane, operator)
+	// Reads is several Reads in one message. A read that would fail, or hold up the others, gets no values.
+	Reads = rpc.Define[ReadsRequest, ReadsReply](79, "Reads", gateway, operator)
 	// Await returns an entry's outcome.
 	Await = rpc.Define[AwaitRequest, entry.Outcome](62, "Await", host, gateway, lane, operator)
 	// Logs returns events of the group's own contracts.
@@ -35,8 +37,6 @@ var (
 	Slots = rpc.Define[SlotsRequest, SlotsReply](67, "Slots", gateway, lane, operator)
 	// Progress says at once how far a host has got with running its entries, also while it is behind the log.
 	Progress = rpc.Define[None, ProgressReply](74, "Progress", gateway, operator)
-	// Stall says at once whether a host has stopped for want of its disk or a relay.
-	Stall = rpc.Define[None, StallReply](75, "Stall", host, gateway, lane, operator)
 	// Stock describes a host's store at once, also while the host is not ready.
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 )
@@ -63,11 +63,9 @@ type WitnessReply struct {
 // that lack an input. It has entry.Forever if the host has all of the log, and no such entry waits for a core.
 type ProgressReply struct {
 	Light, Heavy entry.Position
-}
-
-// A StallReply says for how long a host has been waiting for one piece of code or one stored outcome. It has 0 while the host runs any entry.
-type StallReply struct {
-	WaitedMs int64
+	Taken        entry.Position // up to here it has the log. 0 says nothing
+	// The positions move in jumps, which may be seconds apart on a swamped host. These say how long ago a run of each kind ended, or are 0 if none has.
+	LightAgoMs, HeavyAgoMs int64
 }
 
 // A ReadRequest names keys of one group and a saved position.
@@ -79,6 +77,19 @@ type ReadRequest struct {
 // A ReadReply has a value for each key, in order.
 type ReadReply struct {
 	Values []common.Hash
+}
+
+// A ReadsRequest has reads of one group, each at its own position.
+type ReadsRequest struct {
+	Reads []ReadRequest
+	// Urge has the host find its writers' inputs by itself, as for a Read. Otherwise it waits for their settlements, which costs far less.
+	Urge bool
+}
+
+// A ReadsReply has a reply for each read, in order.
+type ReadsReply struct {
+	Replies []ReadReply
+	Late    []uint32 // the indices of those that have no values only because the host has stopped waiting
 }
 
 // A Part is what a caller wants of an outcome, besides its verdict, gas, state bytes and digest.
@@ -199,6 +210,8 @@ type Result struct {
 	Owners []uint16 `msg:",omitempty"`
 	// Payer becomes the owner of the keys that Outcome fills. See entry.Entry.Owner.
 	Payer uint16 `msg:",omitempty"`
+	// Encoded, unless it is nil, is all of the above as a store keeps it. So a result is encoded once for all replicas.
+	Encoded []byte `msg:"-"`
 }
 
 // ResultOf returns what group g stores of an entry's whole outcome.
@@ -211,8 +224,10 @@ func ResultOf(e *entry.Entry, o *entry.Outcome, g entry.Group) Result {
 // first waits until it has run everything up to there, and stops there.
 type OutcomesRequest struct {
 	After, Last entry.Position
-	// Limit, if not 0, stops a request without Last there. It does not wait.
-	Limit entry.Position
+	// OnlyChecked has the host answer as if its store ended at StockReply.Checked.
+	OnlyChecked bool
+	// Packed asks for the reply's Packed in place of its Results.
+	Packed bool
 }
 
 // An OutcomesReply holds all the group's results after the request's After, up to Through.
@@ -221,6 +236,8 @@ type OutcomesReply struct {
 	Through entry.Position
 	Stored  entry.Position // the end of the host's executed prefix
 	Reached Proof          // covers the results, if their source knows of one
+	// Packed has the results as a store keeps them, without their code. Package host/store has its layout.
+	Packed []byte
 }
 
 // A ScanRequest asks for the keys from Start on, ordered by address, kind and slot.
@@ -281,7 +298,10 @@ type StockReply struct {
 	DiskBytes      uint64
 	Disputed       bool // its replicas disagree, and none has a majority
 	Stranded       bool // the log no longer reaches back to Stored
+	Following      bool // the log, so that Stored will soon grow
 	Damaged        bool // so it gives no snapshot
+	// Checked is the position up to which two computations agree on every stored result.
+	Checked entry.Position
 
 	At    entry.Position // as asked, but within Oldest and Stored
 	Tally Tally

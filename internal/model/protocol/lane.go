@@ -1,13 +1,14 @@
 package protocol
 
 import (
+	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple OfferRequest Offered ReportRequest Taken Finished Returned CodeRef Addition
+//msgp:tuple OfferRequest Offered RunSummary ReportRequest Taken Finished Returned CodeRef Addition
 
 var (
 	// Offer gives a lane transactions to predict. It is answered at once. After an error they may yet run.
@@ -20,8 +21,6 @@ var (
 type OfferRequest struct {
 	Gateway string
 	Offers  []Offered
-	// Block and Time are those of the open block, for a run that only checks signatures.
-	Block, Time uint64
 }
 
 // Offered is a transaction whose signature has been checked, and whose keys have been found and fetched.
@@ -31,6 +30,10 @@ type Offered struct {
 	Sender common.Address
 	Raw    []byte
 	Keys   entry.Claims // in the order in which the gateway's run used them
+	Run    RunSummary
+
+	Delegations entry.Delegations // as that run assumed
+	Verified    []byte            // the signatures and proofs that the run has checked: see evm.Remember
 
 	Client    string // who sent it, for fair shares
 	Flow      uint64 // which of that client's queues it is in
@@ -42,13 +45,28 @@ type Offered struct {
 	Insists   bool           // its nonce seemed to be taken, but the leader has said that it is free
 	Exact     bool           // the sequencer takes only an exact attempt
 	Heavy     bool           // its run needs more than the usual budget of gas
-	Verifies  bool           // its run checks signatures or proofs, and it is not being offered again
 	Outlasted uint8          // see Returned
 
 	// Admitted, unless it is nil, is the most that its quota lets its first attempt add.
 	Admitted *Addition
 	Payer    Payer // for its submissions
 }
+
+// A RunSummary is the rest of a gateway's run. With that the lane can submit the gateway's own claims, in place of a prediction.
+// It is zero if the lane must not do that.
+type RunSummary struct {
+	Succeeded bool
+	Gas       uint64
+	Logs      uint32
+	Extra     entry.Claims // that need no witness
+	// Block and Time are those that the run has read, or 0.
+	Block, Time uint64
+	// Inputs has the Fingerprint of the value that it took for each key, which may be newer than the key's witness.
+	Inputs []byte
+}
+
+// Fingerprint returns a byte that usually differs between two values.
+func Fingerprint(value *common.Hash) byte { return byte(xxhash.Sum64(value[:])) }
 
 // An Addition is as much of a run as decides whether a quota admits it. Gas does not: it is owed afterwards.
 type Addition struct {
@@ -95,17 +113,18 @@ type Finished struct {
 type Reason uint8
 
 const (
-	TryAgain     Reason = iota // nothing is wrong with the transaction
-	NonceTaken                 // it, or a rival, seems to have an attempt already
-	NonceOffered               // it, or a rival, is at the lane already
-	NonceEarly                 // the nonce before it has not come
-	GroupAbsent                // it needs a group that is suspected to be down
-	OverBudget                 // it is heavy, and was not offered as such
-	CodeMissing                // the log lacks some of its code
-	KeysMove                   // it has held up the lane for too long
-	LogFull                    // the log takes no new transactions
-	NotAdmitted                // its run adds more than was Admitted
-	KeyRevoked                 // the log has turned it down as Revoked
+	TryAgain      Reason = iota // nothing is wrong with the transaction
+	NonceTaken                  // it, or a rival, seems to have an attempt already
+	NonceOffered                // it, or a rival, is at the lane already
+	NonceEarly                  // the nonce before it has not come
+	GroupAbsent                 // it needs a group that is suspected to be down
+	OverBudget                  // it is heavy, and was not offered as such
+	CodeMissing                 // the log lacks some of its code
+	KeysMove                    // it has held up the lane for too long
+	LogFull                     // the log takes no new transactions
+	NotAdmitted                 // its run adds more than was Admitted
+	KeyRevoked                  // the log has turned it down as Revoked
+	AuthorityHeld               // likewise, as NonceHeld
 )
 
 // Returned says that the lane will make no further attempt at an offer.

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -68,6 +70,11 @@ const (
 // IsCancelled reports whether all that is left of the move is to drop what its new group has copied.
 func (move *MoveState) IsCancelled() bool {
 	return move.Phase == Cancelling || move.Phase == Superseded
+}
+
+// Involves reports whether the move needs a group.
+func (move *MoveState) Involves(g entry.Group) bool {
+	return move.To == g || slices.Contains(move.Groups, g)
 }
 
 // Supersede notes, in the moves under way, that one of a range begins.

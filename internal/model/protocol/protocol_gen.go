@@ -147,13 +147,16 @@ func (z *Account) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountNonce) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Address"
-	o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+	o = append(o, 0x83, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
 	o = msgp.AppendBytes(o, (z.Address)[:])
 	// string "Nonce"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
 	o = msgp.AppendUint64(o, z.Nonce)
+	// string "HasDelegated"
+	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x67, 0x61, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.HasDelegated)
 	return
 }
 
@@ -187,6 +190,12 @@ func (z *AccountNonce) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Nonce")
 				return
 			}
+		case "HasDelegated":
+			z.HasDelegated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasDelegated")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -201,7 +210,7 @@ func (z *AccountNonce) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountNonce) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size
+	s = 1 + 8 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size + 13 + msgp.BoolSize
 	return
 }
 
@@ -664,107 +673,175 @@ func (z Addition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendUint8(o, uint8(z.Status))
-	o, err = z.Place.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
+	// map header, size 7
+	// string "Roster"
+	o = append(o, 0x87, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Roster)
+	// string "Fleet"
+	o = append(o, 0xa5, 0x46, 0x6c, 0x65, 0x65, 0x74)
+	o = msgp.AppendUint64(o, z.Fleet)
+	// string "Current"
+	o = append(o, 0xa7, 0x43, 0x75, 0x72, 0x72, 0x65, 0x6e, 0x74)
+	o = msgp.AppendBool(o, z.Current)
+	// string "Removed"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Removed)
+	// string "Restart"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Restart)
+	// string "Grants"
+	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+	for za0001 := range z.Grants {
+		// map header, size 3
+		// string "Node"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Grants[za0001].Node)
+		// string "Replaces"
+		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+		o = msgp.AppendString(o, z.Grants[za0001].Replaces)
+		// string "Sealed"
+		o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.Grants[za0001].Sealed)
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-	for za0001 := range z.Writers {
-		o = msgp.AppendUint64(o, uint64(z.Writers[za0001]))
-	}
-	o = msgp.AppendUint64(o, uint64(z.Previous))
-	o = msgp.AppendUint64(o, z.Next)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
-	for za0002 := range z.Missing {
-		o = msgp.AppendBytes(o, (z.Missing[za0002])[:])
+	// string "Stop"
+	o = append(o, 0xa4, 0x53, 0x74, 0x6f, 0x70)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stop)))
+	for za0002 := range z.Stop {
+		o = msgp.AppendString(o, z.Stop[za0002])
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Status")
+			err = msgp.WrapError(err)
 			return
 		}
-		z.Status = Status(zb0002)
-	}
-	bts, err = z.Place.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Writers")
-		return
-	}
-	if cap(z.Writers) >= int(zb0003) {
-		z.Writers = (z.Writers)[:zb0003]
-	} else {
-		z.Writers = make([]entry.Position, zb0003)
-	}
-	for za0001 := range z.Writers {
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		switch msgp.UnsafeString(field) {
+		case "Roster":
+			z.Roster, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Writers", za0001)
+				err = msgp.WrapError(err, "Roster")
 				return
 			}
-			z.Writers[za0001] = entry.Position(zb0004)
-		}
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Previous")
-			return
-		}
-		z.Previous = entry.Position(zb0005)
-	}
-	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next")
-		return
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Missing")
-		return
-	}
-	if cap(z.Missing) >= int(zb0006) {
-		z.Missing = (z.Missing)[:zb0006]
-	} else {
-		z.Missing = make([]common.Hash, zb0006)
-	}
-	for za0002 := range z.Missing {
-		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0002])[:])
-		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0002)
-			return
+		case "Fleet":
+			z.Fleet, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fleet")
+				return
+			}
+		case "Current":
+			z.Current, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Current")
+				return
+			}
+		case "Removed":
+			z.Removed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed")
+				return
+			}
+		case "Restart":
+			z.Restart, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restart")
+				return
+			}
+		case "Grants":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants")
+				return
+			}
+			if cap(z.Grants) >= int(zb0002) {
+				z.Grants = (z.Grants)[:zb0002]
+			} else {
+				z.Grants = make([]Grant, zb0002)
+			}
+			for za0001 := range z.Grants {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Grants[za0001].Node, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001, "Node")
+							return
+						}
+					case "Replaces":
+						z.Grants[za0001].Replaces, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001, "Replaces")
+							return
+						}
+					case "Sealed":
+						z.Grants[za0001].Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Grants[za0001].Sealed)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001, "Sealed")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Stop":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stop")
+				return
+			}
+			if cap(z.Stop) >= int(zb0004) {
+				z.Stop = (z.Stop)[:zb0004]
+			} else {
+				z.Stop = make([]string, zb0004)
+			}
+			for za0002 := range z.Stop {
+				z.Stop[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stop", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -772,8 +849,67 @@ func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Admission) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Place.Msgsize() + msgp.ArrayHeaderSize + (len(z.Writers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize)))
+func (z *Assignment) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Grants {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Grants[za0001].Node) + 9 + msgp.StringPrefixSize + len(z.Grants[za0001].Replaces) + 7 + msgp.BytesPrefixSize + len(z.Grants[za0001].Sealed)
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Stop {
+		s += msgp.StringPrefixSize + len(z.Stop[za0002])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Attendance) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Restart"
+	o = append(o, 0x81, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Restart)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Attendance) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Restart":
+			z.Restart, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restart")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Attendance) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size
 	return
 }
 
@@ -934,6 +1070,153 @@ func (z *Backlog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Backlog) Msgsize() (s int) {
 	s = 1 + 6 + msgp.IntSize + 7 + z.Oldest.Msgsize() + 9 + z.MostVoid.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *BacklogNews) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Gateway)
+	o = msgp.AppendBool(o, z.Moving)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
+	for za0001 := range z.Arrivals {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Arrivals[za0001].ID)
+		o = msgp.AppendUint32(o, z.Arrivals[za0001].AgeMicros)
+		o = msgp.AppendBool(o, z.Arrivals[za0001].Held)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Resends)))
+	for za0002 := range z.Resends {
+		o, err = z.Resends[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Resends", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Originals)))
+	for za0003 := range z.Originals {
+		o, err = z.Originals[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Originals", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BacklogNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gateway")
+		return
+	}
+	z.Moving, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Moving")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Arrivals")
+		return
+	}
+	if cap(z.Arrivals) >= int(zb0002) {
+		z.Arrivals = (z.Arrivals)[:zb0002]
+	} else {
+		z.Arrivals = make([]LateArrival, zb0002)
+	}
+	for za0001 := range z.Arrivals {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrivals", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Arrivals[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrivals", za0001, "ID")
+			return
+		}
+		z.Arrivals[za0001].AgeMicros, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrivals", za0001, "AgeMicros")
+			return
+		}
+		z.Arrivals[za0001].Held, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrivals", za0001, "Held")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Resends")
+		return
+	}
+	if cap(z.Resends) >= int(zb0004) {
+		z.Resends = (z.Resends)[:zb0004]
+	} else {
+		z.Resends = make([]Resend, zb0004)
+	}
+	for za0002 := range z.Resends {
+		bts, err = z.Resends[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resends", za0002)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Originals")
+		return
+	}
+	if cap(z.Originals) >= int(zb0005) {
+		z.Originals = (z.Originals)[:zb0005]
+	} else {
+		z.Originals = make([]Original, zb0005)
+	}
+	for za0003 := range z.Originals {
+		bts, err = z.Originals[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Originals", za0003)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BacklogNews) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Arrivals) * (19 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Resends {
+		s += z.Resends[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Originals {
+		s += z.Originals[za0003].Msgsize()
+	}
 	return
 }
 
@@ -1851,6 +2134,233 @@ func (z *CodeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CompareBatchReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "SameSide"
+	o = append(o, 0x82, 0xa8, 0x53, 0x61, 0x6d, 0x65, 0x53, 0x69, 0x64, 0x65)
+	o = msgp.AppendBool(o, z.SameSide)
+	// string "OtherSide"
+	o = append(o, 0xa9, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x53, 0x69, 0x64, 0x65)
+	o = msgp.AppendBool(o, z.OtherSide)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CompareBatchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "SameSide":
+			z.SameSide, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SameSide")
+				return
+			}
+		case "OtherSide":
+			z.OtherSide, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OtherSide")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CompareBatchReply) Msgsize() (s int) {
+	s = 1 + 9 + msgp.BoolSize + 10 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ConfirmedReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stretches)))
+	for za0001 := range z.Stretches {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendBytes(o, z.Stretches[za0001].Data)
+	}
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	o, err = z.Reached.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Rules))
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	o = msgp.AppendBool(o, z.Lagging)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ConfirmedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stretches")
+		return
+	}
+	if cap(z.Stretches) >= int(zb0002) {
+		z.Stretches = (z.Stretches)[:zb0002]
+	} else {
+		z.Stretches = make([]Stretch, zb0002)
+	}
+	for za0001 := range z.Stretches {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stretches", za0001)
+			return
+		}
+		if zb0003 != 1 {
+			err = msgp.ArrayError{Wanted: 1, Got: zb0003}
+			return
+		}
+		z.Stretches[za0001].Data, bts, err = msgp.ReadBytesBytes(bts, z.Stretches[za0001].Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Stretches", za0001, "Data")
+			return
+		}
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = entry.Position(zb0004)
+	}
+	bts, err = z.Reached.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
+	{
+		var zb0005 uint8
+		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules")
+			return
+		}
+		z.Rules = compat.Version(zb0005)
+	}
+	bts, err = z.Progress.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	z.Lagging, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lagging")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ConfirmedReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Stretches {
+		s += 1 + msgp.BytesPrefixSize + len(z.Stretches[za0001].Data)
+	}
+	s += msgp.Uint64Size + z.Reached.Msgsize() + msgp.Uint8Size + z.Progress.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ConfirmedRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.After))
+	o = msgp.AppendUint16(o, z.WaitMs)
+	o = msgp.AppendBool(o, z.Prompt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ConfirmedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		z.After = entry.Position(zb0002)
+	}
+	z.WaitMs, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WaitMs")
+		return
+	}
+	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prompt")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ConfirmedRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ContractSize) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -2117,48 +2627,6 @@ func (z *CreditedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CreditedRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Cursor) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Feed)
-	o = msgp.AppendUint64(o, z.Updates)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Feed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Feed")
-		return
-	}
-	z.Updates, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Updates")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Cursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2667,9 +3135,9 @@ func (z *EntriesReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntriesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Positions"
-	o = append(o, 0x82, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = append(o, 0x83, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
 	for za0001 := range z.Positions {
 		o = msgp.AppendUint64(o, uint64(z.Positions[za0001]))
@@ -2677,6 +3145,9 @@ func (z *EntriesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Sources"
 	o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
 	o = msgp.AppendBool(o, z.Sources)
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.Limit)
 	return
 }
 
@@ -2727,6 +3198,12 @@ func (z *EntriesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Sources")
 				return
 			}
+		case "Limit":
+			z.Limit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2741,7 +3218,7 @@ func (z *EntriesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntriesRequest) Msgsize() (s int) {
-	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + 8 + msgp.BoolSize
+	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + 8 + msgp.BoolSize + 6 + msgp.IntSize
 	return
 }
 
@@ -3428,6 +3905,290 @@ func (z *FilterQuery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FindActivityReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Transactions"
+	o = append(o, 0x84, 0xac, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Transactions)))
+	for za0001 := range z.Transactions {
+		o, err = z.Transactions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Transactions", za0001)
+			return
+		}
+	}
+	// string "Receipts"
+	o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
+	for za0002 := range z.Receipts {
+		if z.Receipts[za0002] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Receipts[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Receipts", za0002)
+				return
+			}
+		}
+	}
+	// string "Through"
+	o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	// string "WorkMicros"
+	o = append(o, 0xaa, 0x57, 0x6f, 0x72, 0x6b, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendInt64(o, z.WorkMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FindActivityReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Transactions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transactions")
+				return
+			}
+			if cap(z.Transactions) >= int(zb0002) {
+				z.Transactions = (z.Transactions)[:zb0002]
+			} else {
+				z.Transactions = make([]Summary, zb0002)
+			}
+			for za0001 := range z.Transactions {
+				bts, err = z.Transactions[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Transactions", za0001)
+					return
+				}
+			}
+		case "Receipts":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Receipts")
+				return
+			}
+			if cap(z.Receipts) >= int(zb0003) {
+				z.Receipts = (z.Receipts)[:zb0003]
+			} else {
+				z.Receipts = make([]*entry.Outcome, zb0003)
+			}
+			for za0002 := range z.Receipts {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Receipts[za0002] = nil
+				} else {
+					if z.Receipts[za0002] == nil {
+						z.Receipts[za0002] = new(entry.Outcome)
+					}
+					bts, err = z.Receipts[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Receipts", za0002)
+						return
+					}
+				}
+			}
+		case "Through":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Through")
+					return
+				}
+				z.Through = entry.Position(zb0004)
+			}
+		case "WorkMicros":
+			z.WorkMicros, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WorkMicros")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FindActivityReply) Msgsize() (s int) {
+	s = 1 + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.Transactions {
+		s += z.Transactions[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Receipts {
+		if z.Receipts[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Receipts[za0002].Msgsize()
+		}
+	}
+	s += 8 + msgp.Uint64Size + 11 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FindActivityRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Addresses"
+	o = append(o, 0x87, 0xa9, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Addresses)))
+	for za0001 := range z.Addresses {
+		o = msgp.AppendBytes(o, (z.Addresses[za0001])[:])
+	}
+	// string "Relation"
+	o = append(o, 0xa8, 0x52, 0x65, 0x6c, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint8(o, uint8(z.Relation))
+	// string "First"
+	o = append(o, 0xa5, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.First))
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Last))
+	// string "NewestFirst"
+	o = append(o, 0xab, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.NewestFirst)
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.Limit)
+	// string "LastBlock"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.LastBlock)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FindActivityRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Addresses":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addresses")
+				return
+			}
+			if cap(z.Addresses) >= int(zb0002) {
+				z.Addresses = (z.Addresses)[:zb0002]
+			} else {
+				z.Addresses = make([]common.Address, zb0002)
+			}
+			for za0001 := range z.Addresses {
+				bts, err = msgp.ReadExactBytes(bts, (z.Addresses[za0001])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Addresses", za0001)
+					return
+				}
+			}
+		case "Relation":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Relation")
+					return
+				}
+				z.Relation = Relation(zb0003)
+			}
+		case "First":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "First")
+					return
+				}
+				z.First = entry.Position(zb0004)
+			}
+		case "Last":
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Last")
+					return
+				}
+				z.Last = entry.Position(zb0005)
+			}
+		case "NewestFirst":
+			z.NewestFirst, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewestFirst")
+				return
+			}
+		case "Limit":
+			z.Limit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+		case "LastBlock":
+			z.LastBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastBlock")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FindActivityRequest) Msgsize() (s int) {
+	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Addresses) * (20 * (msgp.ByteSize))) + 9 + msgp.Uint8Size + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.IntSize + 10 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *FindRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -3607,9 +4368,8 @@ func (z *Finished) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Fitness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBool(o, z.Hangs)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendInt(o, z.Gateways)
 	return
@@ -3623,13 +4383,8 @@ func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Hangs, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hangs")
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Full, bts, err = msgp.ReadBoolBytes(bts)
@@ -3648,53 +4403,767 @@ func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Fitness) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
+	s = 1 + msgp.BoolSize + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Fleet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
-	for za0001 := range z.Entries {
-		if z.Entries[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Entries[za0001].MarshalMsg(o)
+	// map header, size 9
+	// string "Version"
+	o = append(o, 0x89, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "Machines"
+	o = append(o, 0xa8, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Machines)))
+	for za0001 := range z.Machines {
+		o, err = z.Machines[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Machines", za0001)
+			return
+		}
+	}
+	// string "Numbered"
+	o = append(o, 0xa8, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Numbered)
+	// string "Paused"
+	o = append(o, 0xa6, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Paused)
+	// string "DeadAfterMs"
+	o = append(o, 0xab, 0x44, 0x65, 0x61, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.DeadAfterMs)
+	// string "Repairs"
+	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Repairs)))
+	for za0002 := range z.Repairs {
+		o, err = z.Repairs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repairs", za0002)
+			return
+		}
+	}
+	// string "Transfers"
+	o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
+	for za0003 := range z.Transfers {
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Transfers[za0003].Node)
+		// string "To"
+		o = append(o, 0xa2, 0x54, 0x6f)
+		o = msgp.AppendString(o, z.Transfers[za0003].To)
+	}
+	// string "Restart"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Restart)
+	// string "Regrouping"
+	o = append(o, 0xaa, 0x52, 0x65, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x69, 0x6e, 0x67)
+	if z.Regrouping == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Regrouping.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Regrouping")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fleet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001)
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Machines":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machines")
+				return
+			}
+			if cap(z.Machines) >= int(zb0002) {
+				z.Machines = (z.Machines)[:zb0002]
+			} else {
+				z.Machines = make([]MachineState, zb0002)
+			}
+			for za0001 := range z.Machines {
+				bts, err = z.Machines[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Machines", za0001)
+					return
+				}
+			}
+		case "Numbered":
+			z.Numbered, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Numbered")
+				return
+			}
+		case "Paused":
+			z.Paused, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Paused")
+				return
+			}
+		case "DeadAfterMs":
+			z.DeadAfterMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeadAfterMs")
+				return
+			}
+		case "Repairs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repairs")
+				return
+			}
+			if cap(z.Repairs) >= int(zb0003) {
+				z.Repairs = (z.Repairs)[:zb0003]
+			} else {
+				z.Repairs = make([]Repair, zb0003)
+			}
+			for za0002 := range z.Repairs {
+				bts, err = z.Repairs[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Repairs", za0002)
+					return
+				}
+			}
+		case "Transfers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfers")
+				return
+			}
+			if cap(z.Transfers) >= int(zb0004) {
+				z.Transfers = (z.Transfers)[:zb0004]
+			} else {
+				z.Transfers = make([]Transfer, zb0004)
+			}
+			for za0003 := range z.Transfers {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Transfers", za0003)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Transfers", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Transfers[za0003].Node, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0003, "Node")
+							return
+						}
+					case "To":
+						z.Transfers[za0003].To, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0003, "To")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0003)
+							return
+						}
+					}
+				}
+			}
+		case "Restart":
+			z.Restart, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restart")
+				return
+			}
+		case "Regrouping":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Regrouping = nil
+			} else {
+				if z.Regrouping == nil {
+					z.Regrouping = new(Regrouping)
+				}
+				bts, err = z.Regrouping.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Regrouping")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
 				return
 			}
 		}
 	}
-	o = msgp.AppendUint64(o, uint64(z.Watermark))
-	o = msgp.AppendUint64(o, uint64(z.Last))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0002 := range z.Placements {
-		o, err = z.Placements[za0002].MarshalMsg(o)
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Fleet) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Machines {
+		s += z.Machines[za0001].Msgsize()
+	}
+	s += 9 + msgp.IntSize + 7 + msgp.BoolSize + 12 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Repairs {
+		s += z.Repairs[za0002].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Transfers {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Transfers[za0003].Node) + 3 + msgp.StringPrefixSize + len(z.Transfers[za0003].To)
+	}
+	s += 8 + msgp.Uint64Size + 11
+	if z.Regrouping == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Regrouping.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FleetReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Roster"
+	o = append(o, 0x84, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
+	o, err = z.Roster.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Roster")
+		return
+	}
+	// string "Silence"
+	o = append(o, 0xa7, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x63, 0x65)
+	o, err = z.Silence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Silence")
+		return
+	}
+	// string "Restarts"
+	o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Restarts)))
+	for za0001, za0002 := range z.Restarts {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendUint64(o, za0002)
+	}
+	// string "Healing"
+	o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x6c, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Healing)))
+	for za0003 := range z.Healing {
+		o = msgp.AppendString(o, z.Healing[za0003])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FleetReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0002)
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Roster":
+			bts, err = z.Roster.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roster")
+				return
+			}
+		case "Silence":
+			bts, err = z.Silence.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silence")
+				return
+			}
+		case "Restarts":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restarts")
+				return
+			}
+			if z.Restarts == nil {
+				z.Restarts = make(map[string]uint64, zb0002)
+			} else if len(z.Restarts) > 0 {
+				clear(z.Restarts)
+			}
+			for zb0002 > 0 {
+				var za0002 uint64
+				zb0002--
+				var za0001 string
+				za0001, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restarts")
+					return
+				}
+				za0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restarts", za0001)
+					return
+				}
+				z.Restarts[za0001] = za0002
+			}
+		case "Healing":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Healing")
+				return
+			}
+			if cap(z.Healing) >= int(zb0003) {
+				z.Healing = (z.Healing)[:zb0003]
+			} else {
+				z.Healing = make([]string, zb0003)
+			}
+			for za0003 := range z.Healing {
+				z.Healing[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Healing", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FleetReply) Msgsize() (s int) {
+	s = 1 + 7 + z.Roster.Msgsize() + 8 + z.Silence.Msgsize() + 9 + msgp.MapHeaderSize
+	if z.Restarts != nil {
+		for za0001, za0002 := range z.Restarts {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
+		}
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Healing {
+		s += msgp.StringPrefixSize + len(z.Healing[za0003])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FleetRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 8
+	// string "Verb"
+	o = append(o, 0x88, 0xa4, 0x56, 0x65, 0x72, 0x62)
+	o = msgp.AppendString(o, string(z.Verb))
+	// string "Machine"
+	o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+	o, err = z.Machine.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Machine")
+		return
+	}
+	// string "Invitation"
+	o = append(o, 0xaa, 0x49, 0x6e, 0x76, 0x69, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	if z.Invitation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 3
+		// string "Guest"
+		o = append(o, 0x83, 0xa5, 0x47, 0x75, 0x65, 0x73, 0x74)
+		o = msgp.AppendString(o, z.Invitation.Guest)
+		// string "Sealed"
+		o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.Invitation.Sealed)
+		// string "Claim"
+		o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+		o = msgp.AppendString(o, z.Invitation.Claim)
+	}
+	// string "Grant"
+	o = append(o, 0xa5, 0x47, 0x72, 0x61, 0x6e, 0x74)
+	// map header, size 3
+	// string "Node"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Grant.Node)
+	// string "Replaces"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+	o = msgp.AppendString(o, z.Grant.Replaces)
+	// string "Sealed"
+	o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBytes(o, z.Grant.Sealed)
+	// string "Restart"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Restart)
+	// string "DeadAfterMs"
+	o = append(o, 0xab, 0x44, 0x65, 0x61, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.DeadAfterMs)
+	// string "Transfers"
+	o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
+	for za0001 := range z.Transfers {
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Transfers[za0001].Node)
+		// string "To"
+		o = append(o, 0xa2, 0x54, 0x6f)
+		o = msgp.AppendString(o, z.Transfers[za0001].To)
+	}
+	// string "Regrouping"
+	o = append(o, 0xaa, 0x52, 0x65, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x69, 0x6e, 0x67)
+	if z.Regrouping == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Regrouping.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Regrouping")
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled)))
-	for za0003 := range z.Settled {
-		o, err = z.Settled[za0003].MarshalMsg(o)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FleetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Settled", za0003)
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Verb":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Verb")
+					return
+				}
+				z.Verb = FleetVerb(zb0002)
+			}
+		case "Machine":
+			bts, err = z.Machine.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
+		case "Invitation":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Invitation = nil
+			} else {
+				if z.Invitation == nil {
+					z.Invitation = new(Invitation)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Invitation")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Invitation")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Guest":
+						z.Invitation.Guest, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation", "Guest")
+							return
+						}
+					case "Sealed":
+						z.Invitation.Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Invitation.Sealed)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation", "Sealed")
+							return
+						}
+					case "Claim":
+						z.Invitation.Claim, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation", "Claim")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation")
+							return
+						}
+					}
+				}
+			}
+		case "Grant":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grant")
+				return
+			}
+			for zb0004 > 0 {
+				zb0004--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grant")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Node":
+					z.Grant.Node, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grant", "Node")
+						return
+					}
+				case "Replaces":
+					z.Grant.Replaces, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grant", "Replaces")
+						return
+					}
+				case "Sealed":
+					z.Grant.Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Grant.Sealed)
+					if err != nil {
+						err = msgp.WrapError(err, "Grant", "Sealed")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grant")
+						return
+					}
+				}
+			}
+		case "Restart":
+			z.Restart, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restart")
+				return
+			}
+		case "DeadAfterMs":
+			z.DeadAfterMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeadAfterMs")
+				return
+			}
+		case "Transfers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfers")
+				return
+			}
+			if cap(z.Transfers) >= int(zb0005) {
+				z.Transfers = (z.Transfers)[:zb0005]
+			} else {
+				z.Transfers = make([]Transfer, zb0005)
+			}
+			for za0001 := range z.Transfers {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Transfers", za0001)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Transfers", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Transfers[za0001].Node, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0001, "Node")
+							return
+						}
+					case "To":
+						z.Transfers[za0001].To, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0001, "To")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Regrouping":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Regrouping = nil
+			} else {
+				if z.Regrouping == nil {
+					z.Regrouping = new(Regrouping)
+				}
+				bts, err = z.Regrouping.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Regrouping")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FleetRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(string(z.Verb)) + 8 + z.Machine.Msgsize() + 11
+	if z.Invitation == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.StringPrefixSize + len(z.Invitation.Guest) + 7 + msgp.BytesPrefixSize + len(z.Invitation.Sealed) + 6 + msgp.StringPrefixSize + len(z.Invitation.Claim)
+	}
+	s += 6 + 1 + 5 + msgp.StringPrefixSize + len(z.Grant.Node) + 9 + msgp.StringPrefixSize + len(z.Grant.Replaces) + 7 + msgp.BytesPrefixSize + len(z.Grant.Sealed) + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Transfers {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Transfers[za0001].Node) + 3 + msgp.StringPrefixSize + len(z.Transfers[za0001].To)
+	}
+	s += 11
+	if z.Regrouping == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Regrouping.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FleetVerb) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FleetVerb) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = FleetVerb(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FleetVerb) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FollowFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Part.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Part")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Watermark))
+	o = msgp.AppendUint64(o, uint64(z.Last))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
+	for za0001 := range z.Placements {
+		o, err = z.Placements[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements", za0001)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
-	for za0004 := range z.Known {
-		if z.Known[za0004] == nil {
+	for za0002 := range z.Known {
+		if z.Known[za0002] == nil {
 			o = msgp.AppendNil(o)
 		} else {
-			o, err = z.Known[za0004].MarshalMsg(o)
+			o, err = z.Known[za0002].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Known", za0004)
+				err = msgp.WrapError(err, "Known", za0002)
 				return
 			}
 		}
@@ -3705,11 +5174,12 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Reached")
 		return
 	}
+	o = msgp.AppendString(o, z.Leader)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *FollowFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -3720,130 +5190,93 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Part.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Entries")
+		err = msgp.WrapError(err, "Part")
 		return
 	}
-	if cap(z.Entries) >= int(zb0002) {
-		z.Entries = (z.Entries)[:zb0002]
-	} else {
-		z.Entries = make([]*entry.Entry, zb0002)
-	}
-	for za0001 := range z.Entries {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Entries[za0001] = nil
-		} else {
-			if z.Entries[za0001] == nil {
-				z.Entries[za0001] = new(entry.Entry)
-			}
-			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001)
-				return
-			}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watermark")
+			return
 		}
+		z.Watermark = entry.Position(zb0002)
 	}
 	{
 		var zb0003 uint64
 		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Watermark")
-			return
-		}
-		z.Watermark = entry.Position(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Last")
 			return
 		}
-		z.Last = entry.Position(zb0004)
+		z.Last = entry.Position(zb0003)
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Placements")
 		return
 	}
-	if cap(z.Placements) >= int(zb0005) {
-		z.Placements = (z.Placements)[:zb0005]
+	if cap(z.Placements) >= int(zb0004) {
+		z.Placements = (z.Placements)[:zb0004]
 	} else {
-		z.Placements = make([]entry.Placement, zb0005)
+		z.Placements = make([]entry.Placement, zb0004)
 	}
-	for za0002 := range z.Placements {
-		bts, err = z.Placements[za0002].UnmarshalMsg(bts)
+	for za0001 := range z.Placements {
+		bts, err = z.Placements[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0002)
+			err = msgp.WrapError(err, "Placements", za0001)
 			return
 		}
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settled")
-		return
-	}
-	if cap(z.Settled) >= int(zb0006) {
-		z.Settled = (z.Settled)[:zb0006]
-	} else {
-		z.Settled = make([]entry.Settlement, zb0006)
-	}
-	for za0003 := range z.Settled {
-		bts, err = z.Settled[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Settled", za0003)
-			return
-		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Known")
 		return
 	}
-	if cap(z.Known) >= int(zb0007) {
-		z.Known = (z.Known)[:zb0007]
+	if cap(z.Known) >= int(zb0005) {
+		z.Known = (z.Known)[:zb0005]
 	} else {
-		z.Known = make([]*entry.Outcome, zb0007)
+		z.Known = make([]*entry.Outcome, zb0005)
 	}
-	for za0004 := range z.Known {
+	for za0002 := range z.Known {
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
 				return
 			}
-			z.Known[za0004] = nil
+			z.Known[za0002] = nil
 		} else {
-			if z.Known[za0004] == nil {
-				z.Known[za0004] = new(entry.Outcome)
+			if z.Known[za0002] == nil {
+				z.Known[za0002] = new(entry.Outcome)
 			}
-			bts, err = z.Known[za0004].UnmarshalMsg(bts)
+			bts, err = z.Known[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Known", za0004)
+				err = msgp.WrapError(err, "Known", za0002)
 				return
 			}
 		}
 	}
 	{
-		var zb0008 uint64
-		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sealed")
 			return
 		}
-		z.Sealed = entry.Position(zb0008)
+		z.Sealed = entry.Position(zb0006)
 	}
 	bts, err = z.Reached.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Reached")
+		return
+	}
+	z.Leader, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leader")
 		return
 	}
 	o = bts
@@ -3851,40 +5284,28 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *FollowReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Entries {
-		if z.Entries[za0001] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Entries[za0001].Msgsize()
-		}
-	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Placements {
-		s += z.Placements[za0002].Msgsize()
+func (z *FollowFields) Msgsize() (s int) {
+	s = 1 + z.Part.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Placements {
+		s += z.Placements[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Settled {
-		s += z.Settled[za0003].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Known {
-		if z.Known[za0004] == nil {
+	for za0002 := range z.Known {
+		if z.Known[za0002] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.Known[za0004].Msgsize()
+			s += z.Known[za0002].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size + z.Reached.Msgsize()
+	s += msgp.Uint64Size + z.Reached.Msgsize() + msgp.StringPrefixSize + len(z.Leader)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
@@ -3899,6 +5320,17 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Uncompared {
 		o = msgp.AppendUint64(o, uint64(z.Uncompared[za0002]))
 	}
+	o = msgp.AppendBool(o, z.WantKnown)
+	o = msgp.AppendUint64(o, uint64(z.Through))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Skip)))
+	for za0003 := range z.Skip {
+		o = msgp.AppendUint64(o, uint64(z.Skip[za0003]))
+	}
+	o, err = z.Vouched.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Vouched")
+		return
+	}
 	return
 }
 
@@ -3910,8 +5342,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	{
@@ -4004,13 +5436,54 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Uncompared[za0002] = entry.Position(zb0009)
 		}
 	}
+	z.WantKnown, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WantKnown")
+		return
+	}
+	{
+		var zb0010 uint64
+		zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		z.Through = entry.Position(zb0010)
+	}
+	var zb0011 uint32
+	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Skip")
+		return
+	}
+	if cap(z.Skip) >= int(zb0011) {
+		z.Skip = (z.Skip)[:zb0011]
+	} else {
+		z.Skip = make([]entry.Position, zb0011)
+	}
+	for za0003 := range z.Skip {
+		{
+			var zb0012 uint64
+			zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skip", za0003)
+				return
+			}
+			z.Skip[za0003] = entry.Position(zb0012)
+		}
+	}
+	bts, err = z.Vouched.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Vouched")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Skip) * (msgp.Uint64Size)) + z.Vouched.Msgsize()
 	return
 }
 
@@ -4159,6 +5632,76 @@ func (z *GiveUpRequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Node"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Node)
+	// string "Replaces"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+	o = msgp.AppendString(o, z.Replaces)
+	// string "Sealed"
+	o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBytes(o, z.Sealed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			z.Node, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Replaces":
+			z.Replaces, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaces")
+				return
+			}
+		case "Sealed":
+			z.Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Sealed)
+			if err != nil {
+				err = msgp.WrapError(err, "Sealed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Grant) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Node) + 9 + msgp.StringPrefixSize + len(z.Replaces) + 7 + msgp.BytesPrefixSize + len(z.Sealed)
 	return
 }
 
@@ -4404,9 +5947,9 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 30
+	// map header, size 33
 	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x1e, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xde, 0x0, 0x21, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendString(o, z.NotReady)
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
@@ -4417,6 +5960,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UptimeMs"
 	o = append(o, 0xa8, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x4d, 0x73)
 	o = msgp.AppendInt64(o, z.UptimeMs)
+	// string "WaitedMs"
+	o = append(o, 0xa8, 0x57, 0x61, 0x69, 0x74, 0x65, 0x64, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.WaitedMs)
 	// string "MemoryBytes"
 	o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendUint64(o, z.MemoryBytes)
@@ -4476,6 +6022,12 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Healing"
+	o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x6c, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Healing)))
+	for za0002 := range z.Healing {
+		o = msgp.AppendString(o, z.Healing[za0002])
+	}
 	// string "Full"
 	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendString(o, z.Full)
@@ -4485,25 +6037,32 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "OldestBlock"
 	o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 	o = msgp.AppendUint64(o, z.OldestBlock)
+	// string "StateBytes"
+	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	if z.StateBytes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.StateBytes)
+	}
 	// string "Largest"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-	for za0002 := range z.Largest {
+	for za0003 := range z.Largest {
 		// map header, size 2
 		// string "Address"
 		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBytes(o, (z.Largest[za0002].Address)[:])
+		o = msgp.AppendBytes(o, (z.Largest[za0003].Address)[:])
 		// string "Bytes"
 		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendUint64(o, z.Largest[za0002].Bytes)
+		o = msgp.AppendUint64(o, z.Largest[za0003].Bytes)
 	}
 	// string "Objections"
 	o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-	for za0004 := range z.Objections {
-		o, err = z.Objections[za0004].MarshalMsg(o)
+	for za0005 := range z.Objections {
+		o, err = z.Objections[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Objections", za0004)
+			err = msgp.WrapError(err, "Objections", za0005)
 			return
 		}
 	}
@@ -4527,14 +6086,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Waits"
 	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-	for za0005 := range z.Waits {
+	for za0006 := range z.Waits {
 		// map header, size 2
 		// string "UpToMs"
 		o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-		o = msgp.AppendFloat64(o, z.Waits[za0005].UpToMs)
+		o = msgp.AppendFloat64(o, z.Waits[za0006].UpToMs)
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendUint64(o, z.Waits[za0005].Count)
+		o = msgp.AppendUint64(o, z.Waits[za0006].Count)
 	}
 	// string "InFlight"
 	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -4542,9 +6101,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "States"
 	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-	for za0006, za0007 := range z.States {
-		o = msgp.AppendString(o, za0006)
-		o = msgp.AppendInt(o, za0007)
+	for za0007, za0008 := range z.States {
+		o = msgp.AppendString(o, za0007)
+		o = msgp.AppendInt(o, za0008)
 	}
 	// string "Backlog"
 	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
@@ -4552,21 +6111,21 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Waiting"
 	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0008 := range z.Waiting {
+	for za0009 := range z.Waiting {
 		// map header, size 2
 		// string "Group"
 		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Waiting[za0008].Group))
+		o = msgp.AppendUint16(o, uint16(z.Waiting[za0009].Group))
 		// string "Count"
 		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendInt(o, z.Waiting[za0008].Count)
+		o = msgp.AppendInt(o, z.Waiting[za0009].Count)
 	}
 	// string "HeldUp"
 	o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
 	o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-	for za0009, za0010 := range z.HeldUp {
-		o = msgp.AppendString(o, za0009)
-		o = msgp.AppendInt(o, za0010)
+	for za0010, za0011 := range z.HeldUp {
+		o = msgp.AppendString(o, za0010)
+		o = msgp.AppendInt(o, za0011)
 	}
 	return
 }
@@ -4611,6 +6170,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.UptimeMs, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UptimeMs")
+				return
+			}
+		case "WaitedMs":
+			z.WaitedMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaitedMs")
 				return
 			}
 		case "MemoryBytes":
@@ -4713,6 +6278,25 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Healing":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Healing")
+				return
+			}
+			if cap(z.Healing) >= int(zb0004) {
+				z.Healing = (z.Healing)[:zb0004]
+			} else {
+				z.Healing = make([]string, zb0004)
+			}
+			for za0002 := range z.Healing {
+				z.Healing[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Healing", za0002)
+					return
+				}
+			}
 		case "Full":
 			z.Full, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -4731,70 +6315,87 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OldestBlock")
 				return
 			}
+		case "StateBytes":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.StateBytes = nil
+			} else {
+				if z.StateBytes == nil {
+					z.StateBytes = new(uint64)
+				}
+				*z.StateBytes, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StateBytes")
+					return
+				}
+			}
 		case "Largest":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Largest")
 				return
 			}
-			if cap(z.Largest) >= int(zb0004) {
-				z.Largest = (z.Largest)[:zb0004]
+			if cap(z.Largest) >= int(zb0005) {
+				z.Largest = (z.Largest)[:zb0005]
 			} else {
-				z.Largest = make([]ContractSize, zb0004)
+				z.Largest = make([]ContractSize, zb0005)
 			}
-			for za0002 := range z.Largest {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0003 := range z.Largest {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Largest", za0002)
+					err = msgp.WrapError(err, "Largest", za0003)
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Largest", za0002)
+						err = msgp.WrapError(err, "Largest", za0003)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Address":
-						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0002].Address)[:])
+						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0003].Address)[:])
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0002, "Address")
+							err = msgp.WrapError(err, "Largest", za0003, "Address")
 							return
 						}
 					case "Bytes":
-						z.Largest[za0002].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Largest[za0003].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0002, "Bytes")
+							err = msgp.WrapError(err, "Largest", za0003, "Bytes")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0002)
+							err = msgp.WrapError(err, "Largest", za0003)
 							return
 						}
 					}
 				}
 			}
 		case "Objections":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Objections")
 				return
 			}
-			if cap(z.Objections) >= int(zb0006) {
-				z.Objections = (z.Objections)[:zb0006]
+			if cap(z.Objections) >= int(zb0007) {
+				z.Objections = (z.Objections)[:zb0007]
 			} else {
-				z.Objections = make([]Objection, zb0006)
+				z.Objections = make([]Objection, zb0007)
 			}
-			for za0004 := range z.Objections {
-				bts, err = z.Objections[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Objections {
+				bts, err = z.Objections[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Objections", za0004)
+					err = msgp.WrapError(err, "Objections", za0005)
 					return
 				}
 			}
@@ -4828,48 +6429,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0007) {
-				z.Waits = (z.Waits)[:zb0007]
+			if cap(z.Waits) >= int(zb0008) {
+				z.Waits = (z.Waits)[:zb0008]
 			} else {
-				z.Waits = make([]Bucket, zb0007)
+				z.Waits = make([]Bucket, zb0008)
 			}
-			for za0005 := range z.Waits {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.Waits {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0005)
+					err = msgp.WrapError(err, "Waits", za0006)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0005)
+						err = msgp.WrapError(err, "Waits", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0005].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0006].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0005, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0006, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0005].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0006].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0005, "Count")
+							err = msgp.WrapError(err, "Waits", za0006, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0005)
+							err = msgp.WrapError(err, "Waits", za0006)
 							return
 						}
 					}
@@ -4882,32 +6483,32 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0009)
+				z.States = make(map[string]int, zb0010)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0009 > 0 {
-				var za0007 int
-				zb0009--
-				var za0006 string
-				za0006, bts, err = msgp.ReadStringBytes(bts)
+			for zb0010 > 0 {
+				var za0008 int
+				zb0010--
+				var za0007 string
+				za0007, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "States")
 					return
 				}
-				za0007, bts, err = msgp.ReadIntBytes(bts)
+				za0008, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "States", za0006)
+					err = msgp.WrapError(err, "States", za0007)
 					return
 				}
-				z.States[za0006] = za0007
+				z.States[za0007] = za0008
 			}
 		case "Backlog":
 			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
@@ -4916,84 +6517,84 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0010) {
-				z.Waiting = (z.Waiting)[:zb0010]
+			if cap(z.Waiting) >= int(zb0011) {
+				z.Waiting = (z.Waiting)[:zb0011]
 			} else {
-				z.Waiting = make([]GroupCount, zb0010)
+				z.Waiting = make([]GroupCount, zb0011)
 			}
-			for za0008 := range z.Waiting {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0009 := range z.Waiting {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0008)
+					err = msgp.WrapError(err, "Waiting", za0009)
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0008)
+						err = msgp.WrapError(err, "Waiting", za0009)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0012 uint16
-							zb0012, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0013 uint16
+							zb0013, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0008, "Group")
+								err = msgp.WrapError(err, "Waiting", za0009, "Group")
 								return
 							}
-							z.Waiting[za0008].Group = entry.Group(zb0012)
+							z.Waiting[za0009].Group = entry.Group(zb0013)
 						}
 					case "Count":
-						z.Waiting[za0008].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0009].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0008, "Count")
+							err = msgp.WrapError(err, "Waiting", za0009, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0008)
+							err = msgp.WrapError(err, "Waiting", za0009)
 							return
 						}
 					}
 				}
 			}
 		case "HeldUp":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0013)
+				z.HeldUp = make(map[string]int, zb0014)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0013 > 0 {
-				var za0010 int
-				zb0013--
-				var za0009 string
-				za0009, bts, err = msgp.ReadStringBytes(bts)
+			for zb0014 > 0 {
+				var za0011 int
+				zb0014--
+				var za0010 string
+				za0010, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HeldUp")
 					return
 				}
-				za0010, bts, err = msgp.ReadIntBytes(bts)
+				za0011, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HeldUp", za0009)
+					err = msgp.WrapError(err, "HeldUp", za0010)
 					return
 				}
-				z.HeldUp[za0009] = za0010
+				z.HeldUp[za0010] = za0011
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -5009,7 +6610,7 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HealthReply) Msgsize() (s int) {
-	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
+	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
 	if z.Log == nil {
 		s += msgp.NilSize
 	} else {
@@ -5019,9 +6620,19 @@ func (z *HealthReply) Msgsize() (s int) {
 	for za0001 := range z.Quarantined {
 		s += z.Quarantined[za0001].Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
-	for za0004 := range z.Objections {
-		s += z.Objections[za0004].Msgsize()
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Healing {
+		s += msgp.StringPrefixSize + len(z.Healing[za0002])
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 11
+	if z.StateBytes == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
+	for za0005 := range z.Objections {
+		s += z.Objections[za0005].Msgsize()
 	}
 	s += 5
 	if z.Lane == nil {
@@ -5031,16 +6642,16 @@ func (z *HealthReply) Msgsize() (s int) {
 	}
 	s += 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
-		for za0006, za0007 := range z.States {
-			_ = za0007
-			s += msgp.StringPrefixSize + len(za0006) + msgp.IntSize
+		for za0007, za0008 := range z.States {
+			_ = za0008
+			s += msgp.StringPrefixSize + len(za0007) + msgp.IntSize
 		}
 	}
 	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
 	if z.HeldUp != nil {
-		for za0009, za0010 := range z.HeldUp {
-			_ = za0010
-			s += msgp.StringPrefixSize + len(za0009) + msgp.IntSize
+		for za0010, za0011 := range z.HeldUp {
+			_ = za0011
+			s += msgp.StringPrefixSize + len(za0010) + msgp.IntSize
 		}
 	}
 	return
@@ -5531,6 +7142,198 @@ func (z *InstalledFilter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Invitation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Guest"
+	o = append(o, 0x83, 0xa5, 0x47, 0x75, 0x65, 0x73, 0x74)
+	o = msgp.AppendString(o, z.Guest)
+	// string "Sealed"
+	o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBytes(o, z.Sealed)
+	// string "Claim"
+	o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+	o = msgp.AppendString(o, z.Claim)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Invitation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Guest":
+			z.Guest, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Guest")
+				return
+			}
+		case "Sealed":
+			z.Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Sealed)
+			if err != nil {
+				err = msgp.WrapError(err, "Sealed")
+				return
+			}
+		case "Claim":
+			z.Claim, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Invitation) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Guest) + 7 + msgp.BytesPrefixSize + len(z.Sealed) + 6 + msgp.StringPrefixSize + len(z.Claim)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Sealed"
+	o = append(o, 0x82, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBytes(o, z.Sealed)
+	// string "ClusterFile"
+	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x46, 0x69, 0x6c, 0x65)
+	o = msgp.AppendBytes(o, z.ClusterFile)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Sealed":
+			z.Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Sealed)
+			if err != nil {
+				err = msgp.WrapError(err, "Sealed")
+				return
+			}
+		case "ClusterFile":
+			z.ClusterFile, bts, err = msgp.ReadBytesBytes(bts, z.ClusterFile)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterFile")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *JoinReply) Msgsize() (s int) {
+	s = 1 + 7 + msgp.BytesPrefixSize + len(z.Sealed) + 12 + msgp.BytesPrefixSize + len(z.ClusterFile)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Claim"
+	o = append(o, 0x82, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+	o = msgp.AppendString(o, z.Claim)
+	// string "Done"
+	o = append(o, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendBool(o, z.Done)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Claim":
+			z.Claim, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim")
+				return
+			}
+		case "Done":
+			z.Done, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Done")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z JoinRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.StringPrefixSize + len(z.Claim) + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5901,6 +7704,54 @@ func (z LastEntry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LateArrival) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendUint32(o, z.AgeMicros)
+	o = msgp.AppendBool(o, z.Held)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LateArrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.AgeMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AgeMicros")
+		return
+	}
+	z.Held, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LateArrival) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LedgerExport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -6111,6 +7962,34 @@ func (z *LedgerExport) Msgsize() (s int) {
 	for za0003 := range z.Moves {
 		s += z.Moves[za0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Lineage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Lineage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Lineage) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -6822,6 +8701,226 @@ func (z *LogsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogsRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + z.Filter.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MachineState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Machine"
+	o = append(o, 0x85, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+	o, err = z.Machine.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Machine")
+		return
+	}
+	// string "Draining"
+	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Draining)
+	// string "Invitation"
+	o = append(o, 0xaa, 0x49, 0x6e, 0x76, 0x69, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	if z.Invitation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 3
+		// string "Guest"
+		o = append(o, 0x83, 0xa5, 0x47, 0x75, 0x65, 0x73, 0x74)
+		o = msgp.AppendString(o, z.Invitation.Guest)
+		// string "Sealed"
+		o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.Invitation.Sealed)
+		// string "Claim"
+		o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+		o = msgp.AppendString(o, z.Invitation.Claim)
+	}
+	// string "Restart"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Restart)
+	// string "Grants"
+	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+	for za0001 := range z.Grants {
+		// map header, size 3
+		// string "Node"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Grants[za0001].Node)
+		// string "Replaces"
+		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+		o = msgp.AppendString(o, z.Grants[za0001].Replaces)
+		// string "Sealed"
+		o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.Grants[za0001].Sealed)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MachineState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Machine":
+			bts, err = z.Machine.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
+		case "Draining":
+			z.Draining, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Draining")
+				return
+			}
+		case "Invitation":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Invitation = nil
+			} else {
+				if z.Invitation == nil {
+					z.Invitation = new(Invitation)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Invitation")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Invitation")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Guest":
+						z.Invitation.Guest, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation", "Guest")
+							return
+						}
+					case "Sealed":
+						z.Invitation.Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Invitation.Sealed)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation", "Sealed")
+							return
+						}
+					case "Claim":
+						z.Invitation.Claim, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation", "Claim")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Invitation")
+							return
+						}
+					}
+				}
+			}
+		case "Restart":
+			z.Restart, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restart")
+				return
+			}
+		case "Grants":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants")
+				return
+			}
+			if cap(z.Grants) >= int(zb0003) {
+				z.Grants = (z.Grants)[:zb0003]
+			} else {
+				z.Grants = make([]Grant, zb0003)
+			}
+			for za0001 := range z.Grants {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants", za0001)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Grants[za0001].Node, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001, "Node")
+							return
+						}
+					case "Replaces":
+						z.Grants[za0001].Replaces, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001, "Replaces")
+							return
+						}
+					case "Sealed":
+						z.Grants[za0001].Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Grants[za0001].Sealed)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001, "Sealed")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Grants", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MachineState) Msgsize() (s int) {
+	s = 1 + 8 + z.Machine.Msgsize() + 9 + msgp.BoolSize + 11
+	if z.Invitation == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.StringPrefixSize + len(z.Invitation.Guest) + 7 + msgp.BytesPrefixSize + len(z.Invitation.Sealed) + 6 + msgp.StringPrefixSize + len(z.Invitation.Claim)
+	}
+	s += 8 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Grants {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Grants[za0001].Node) + 9 + msgp.StringPrefixSize + len(z.Grants[za0001].Replaces) + 7 + msgp.BytesPrefixSize + len(z.Grants[za0001].Sealed)
+	}
 	return
 }
 
@@ -7601,10 +9700,11 @@ func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
 	for za0001 := range z.Nonces {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
 		o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
+		o = msgp.AppendBool(o, z.Nonces[za0001].HasDelegated)
 	}
 	return
 }
@@ -7652,8 +9752,8 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Nonces", za0001)
 					return
 				}
-				if zb0003 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				if zb0003 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 					return
 				}
 				z.Nonces[za0001].Free, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7664,6 +9764,11 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Nonces[za0001].Next, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", za0001, "Next")
+					return
+				}
+				z.Nonces[za0001].HasDelegated, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonces", za0001, "HasDelegated")
 					return
 				}
 			}
@@ -7681,7 +9786,7 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NoncesReply) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (24 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
 	return
 }
 
@@ -7921,8 +10026,8 @@ func (z ObjectionReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OfferRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
 	for za0001 := range z.Offers {
@@ -7932,8 +10037,6 @@ func (z *OfferRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Block)
-	o = msgp.AppendUint64(o, z.Time)
 	return
 }
 
@@ -7945,8 +10048,8 @@ func (z *OfferRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -7972,16 +10075,6 @@ func (z *OfferRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Block")
-		return
-	}
-	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
 	o = bts
 	return
 }
@@ -7992,15 +10085,14 @@ func (z *OfferRequest) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -8010,6 +10102,17 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Keys")
 		return
 	}
+	o, err = z.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	o, err = z.Delegations.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Delegations")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Verified)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendUint64(o, z.Flow)
 	o = msgp.AppendInt64(o, z.AgeMicros)
@@ -8019,7 +10122,6 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Insists)
 	o = msgp.AppendBool(o, z.Exact)
 	o = msgp.AppendBool(o, z.Heavy)
-	o = msgp.AppendBool(o, z.Verifies)
 	o = msgp.AppendUint8(o, z.Outlasted)
 	if z.Admitted == nil {
 		o = msgp.AppendNil(o)
@@ -8045,8 +10147,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 18 {
-		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
+	if zb0001 != 20 {
+		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8072,6 +10174,21 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Keys.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	bts, err = z.Run.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	bts, err = z.Delegations.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Delegations")
+		return
+	}
+	z.Verified, bts, err = msgp.ReadBytesBytes(bts, z.Verified)
+	if err != nil {
+		err = msgp.WrapError(err, "Verified")
 		return
 	}
 	z.Client, bts, err = msgp.ReadStringBytes(bts)
@@ -8123,11 +10240,6 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Heavy")
 		return
 	}
-	z.Verifies, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Verifies")
-		return
-	}
 	z.Outlasted, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Outlasted")
@@ -8175,13 +10287,101 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Admitted == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Int64Size + msgp.BoolSize
 	}
 	s += z.Payer.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Original) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Ticket)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o, err = z.Place.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if z.Outcome == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Outcome.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Original) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	bts, err = z.Place.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Outcome = nil
+	} else {
+		if z.Outcome == nil {
+			z.Outcome = new(entry.Outcome)
+		}
+		bts, err = z.Outcome.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Original) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + z.Place.Msgsize()
+	if z.Outcome == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Outcome.Msgsize()
+	}
 	return
 }
 
@@ -8373,9 +10573,9 @@ func (z OrphansRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutcomesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Results"
-	o = append(o, 0x84, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = append(o, 0x85, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -8397,6 +10597,9 @@ func (z *OutcomesReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Reached")
 		return
 	}
+	// string "Packed"
+	o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendBytes(o, z.Packed)
 	return
 }
 
@@ -8463,6 +10666,12 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Reached")
 				return
 			}
+		case "Packed":
+			z.Packed, bts, err = msgp.ReadBytesBytes(bts, z.Packed)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8481,23 +10690,26 @@ func (z *OutcomesReply) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + z.Reached.Msgsize()
+	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 7 + msgp.BytesPrefixSize + len(z.Packed)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z OutcomesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *OutcomesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "After"
-	o = append(o, 0x83, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0x84, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.After))
 	// string "Last"
 	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Last))
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendUint64(o, uint64(z.Limit))
+	// string "OnlyChecked"
+	o = append(o, 0xab, 0x4f, 0x6e, 0x6c, 0x79, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.OnlyChecked)
+	// string "Packed"
+	o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Packed)
 	return
 }
 
@@ -8539,15 +10751,17 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Last = entry.Position(zb0003)
 			}
-		case "Limit":
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Limit")
-					return
-				}
-				z.Limit = entry.Position(zb0004)
+		case "OnlyChecked":
+			z.OnlyChecked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OnlyChecked")
+				return
+			}
+		case "Packed":
+			z.Packed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -8562,16 +10776,16 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z OutcomesRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size
+func (z *OutcomesRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 12 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Verdict.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Verdict")
@@ -8580,6 +10794,8 @@ func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.Value)[:])
 	o = msgp.AppendBool(o, z.Pending)
 	o = msgp.AppendBool(o, z.Delayed)
+	o = msgp.AppendBool(o, z.Attended)
+	o = msgp.AppendUint64(o, uint64(z.Instead))
 	return
 }
 
@@ -8591,8 +10807,8 @@ func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Verdict.UnmarshalMsg(bts)
@@ -8615,13 +10831,27 @@ func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Delayed")
 		return
 	}
+	z.Attended, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Attended")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Instead")
+			return
+		}
+		z.Instead = entry.Position(zb0002)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Output) Msgsize() (s int) {
-	s = 1 + z.Verdict.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Verdict.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -8822,6 +11052,71 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Part) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PassedHead) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Head"
+	o = append(o, 0x82, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o, err = z.Head.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Head")
+		return
+	}
+	// string "Leader"
+	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Leader)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PassedHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Head":
+			bts, err = z.Head.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Head")
+				return
+			}
+		case "Leader":
+			z.Leader, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leader")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PassedHead) Msgsize() (s int) {
+	s = 1 + 5 + z.Head.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Leader)
 	return
 }
 
@@ -9053,15 +11348,407 @@ func (z *PendingAttempt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ProgressReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PlannedMove) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Range"
+	o = append(o, 0x84, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendUint16(o, uint16(z.From))
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendUint16(o, uint16(z.To))
+	// string "About"
+	o = append(o, 0xa5, 0x41, 0x62, 0x6f, 0x75, 0x74)
+	o = msgp.AppendString(o, z.About)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlannedMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "From":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From")
+					return
+				}
+				z.From = entry.Group(zb0002)
+			}
+		case "To":
+			{
+				var zb0003 uint16
+				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To")
+					return
+				}
+				z.To = entry.Group(zb0003)
+			}
+		case "About":
+			z.About, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "About")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PlannedMove) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint16Size + 3 + msgp.Uint16Size + 6 + msgp.StringPrefixSize + len(z.About)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Pledge) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Signer"
+	o = append(o, 0x83, 0xa6, 0x53, 0x69, 0x67, 0x6e, 0x65, 0x72)
+	o = msgp.AppendBytes(o, (z.Signer)[:])
+	// string "Block"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	// string "Hash"
+	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendUint64(o, z.Hash)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Signer":
+			bts, err = msgp.ReadExactBytes(bts, (z.Signer)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Signer")
+				return
+			}
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		case "Hash":
+			z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pledge) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PledgesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Pledges"
+	o = append(o, 0x83, 0xa7, 0x50, 0x6c, 0x65, 0x64, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pledges)))
+	for za0001 := range z.Pledges {
+		o, err = z.Pledges[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pledges", za0001)
+			return
+		}
+	}
+	// string "Nodes"
+	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+	for za0002 := range z.Nodes {
+		o = msgp.AppendString(o, z.Nodes[za0002])
+	}
+	// string "Counts"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.Counts)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PledgesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Pledges":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pledges")
+				return
+			}
+			if cap(z.Pledges) >= int(zb0002) {
+				z.Pledges = (z.Pledges)[:zb0002]
+			} else {
+				z.Pledges = make([]Pledge, zb0002)
+			}
+			for za0001 := range z.Pledges {
+				bts, err = z.Pledges[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pledges", za0001)
+					return
+				}
+			}
+		case "Nodes":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes")
+				return
+			}
+			if cap(z.Nodes) >= int(zb0003) {
+				z.Nodes = (z.Nodes)[:zb0003]
+			} else {
+				z.Nodes = make([]string, zb0003)
+			}
+			for za0002 := range z.Nodes {
+				z.Nodes[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0002)
+					return
+				}
+			}
+		case "Counts":
+			z.Counts, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PledgesReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pledges {
+		s += z.Pledges[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Nodes {
+		s += msgp.StringPrefixSize + len(z.Nodes[za0002])
+	}
+	s += 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PledgesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
+	// string "Add"
+	o = append(o, 0x82, 0xa3, 0x41, 0x64, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Add)))
+	for za0001 := range z.Add {
+		o, err = z.Add[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Add", za0001)
+			return
+		}
+	}
+	// string "Drop"
+	o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Drop)))
+	for za0002 := range z.Drop {
+		o, err = z.Drop[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Drop", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PledgesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Add":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Add")
+				return
+			}
+			if cap(z.Add) >= int(zb0002) {
+				z.Add = (z.Add)[:zb0002]
+			} else {
+				z.Add = make([]Pledge, zb0002)
+			}
+			for za0001 := range z.Add {
+				bts, err = z.Add[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Add", za0001)
+					return
+				}
+			}
+		case "Drop":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drop")
+				return
+			}
+			if cap(z.Drop) >= int(zb0003) {
+				z.Drop = (z.Drop)[:zb0003]
+			} else {
+				z.Drop = make([]Pledge, zb0003)
+			}
+			for za0002 := range z.Drop {
+				bts, err = z.Drop[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drop", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PledgesRequest) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize
+	for za0001 := range z.Add {
+		s += z.Add[za0001].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Drop {
+		s += z.Drop[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ProgressReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
 	// string "Light"
-	o = append(o, 0x82, 0xa5, 0x4c, 0x69, 0x67, 0x68, 0x74)
+	o = append(o, 0x85, 0xa5, 0x4c, 0x69, 0x67, 0x68, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Light))
 	// string "Heavy"
 	o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x76, 0x79)
 	o = msgp.AppendUint64(o, uint64(z.Heavy))
+	// string "Taken"
+	o = append(o, 0xa5, 0x54, 0x61, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Taken))
+	// string "LightAgoMs"
+	o = append(o, 0xaa, 0x4c, 0x69, 0x67, 0x68, 0x74, 0x41, 0x67, 0x6f, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.LightAgoMs)
+	// string "HeavyAgoMs"
+	o = append(o, 0xaa, 0x48, 0x65, 0x61, 0x76, 0x79, 0x41, 0x67, 0x6f, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.HeavyAgoMs)
 	return
 }
 
@@ -9103,6 +11790,28 @@ func (z *ProgressReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Heavy = entry.Position(zb0003)
 			}
+		case "Taken":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Taken")
+					return
+				}
+				z.Taken = entry.Position(zb0004)
+			}
+		case "LightAgoMs":
+			z.LightAgoMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LightAgoMs")
+				return
+			}
+		case "HeavyAgoMs":
+			z.HeavyAgoMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeavyAgoMs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9116,8 +11825,8 @@ func (z *ProgressReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ProgressReply) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size
+func (z *ProgressReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
@@ -9346,6 +12055,231 @@ func (z *Proposal) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ProveReceiptReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 9
+	// string "BlockHash"
+	o = append(o, 0x89, 0xa9, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendBytes(o, (z.BlockHash)[:])
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendUint64(o, z.Time)
+	// string "TransactionsRoot"
+	o = append(o, 0xb0, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73, 0x52, 0x6f, 0x6f, 0x74)
+	o = msgp.AppendBytes(o, (z.TransactionsRoot)[:])
+	// string "ReceiptsRoot"
+	o = append(o, 0xac, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73, 0x52, 0x6f, 0x6f, 0x74)
+	o = msgp.AppendBytes(o, (z.ReceiptsRoot)[:])
+	// string "Signer"
+	o = append(o, 0xa6, 0x53, 0x69, 0x67, 0x6e, 0x65, 0x72)
+	o = msgp.AppendBytes(o, (z.Signer)[:])
+	// string "Signature"
+	o = append(o, 0xa9, 0x53, 0x69, 0x67, 0x6e, 0x61, 0x74, 0x75, 0x72, 0x65)
+	o = msgp.AppendBytes(o, z.Signature)
+	// string "TransactionPath"
+	o = append(o, 0xaf, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x50, 0x61, 0x74, 0x68)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TransactionPath)))
+	for za0005 := range z.TransactionPath {
+		o = msgp.AppendBytes(o, z.TransactionPath[za0005])
+	}
+	// string "ReceiptPath"
+	o = append(o, 0xab, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x50, 0x61, 0x74, 0x68)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReceiptPath)))
+	for za0006 := range z.ReceiptPath {
+		o = msgp.AppendBytes(o, z.ReceiptPath[za0006])
+	}
+	// string "WorkMicros"
+	o = append(o, 0xaa, 0x57, 0x6f, 0x72, 0x6b, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendInt64(o, z.WorkMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProveReceiptReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "BlockHash":
+			bts, err = msgp.ReadExactBytes(bts, (z.BlockHash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "BlockHash")
+				return
+			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "TransactionsRoot":
+			bts, err = msgp.ReadExactBytes(bts, (z.TransactionsRoot)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "TransactionsRoot")
+				return
+			}
+		case "ReceiptsRoot":
+			bts, err = msgp.ReadExactBytes(bts, (z.ReceiptsRoot)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ReceiptsRoot")
+				return
+			}
+		case "Signer":
+			bts, err = msgp.ReadExactBytes(bts, (z.Signer)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Signer")
+				return
+			}
+		case "Signature":
+			z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
+			if err != nil {
+				err = msgp.WrapError(err, "Signature")
+				return
+			}
+		case "TransactionPath":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TransactionPath")
+				return
+			}
+			if cap(z.TransactionPath) >= int(zb0002) {
+				z.TransactionPath = (z.TransactionPath)[:zb0002]
+			} else {
+				z.TransactionPath = make([][]byte, zb0002)
+			}
+			for za0005 := range z.TransactionPath {
+				z.TransactionPath[za0005], bts, err = msgp.ReadBytesBytes(bts, z.TransactionPath[za0005])
+				if err != nil {
+					err = msgp.WrapError(err, "TransactionPath", za0005)
+					return
+				}
+			}
+		case "ReceiptPath":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReceiptPath")
+				return
+			}
+			if cap(z.ReceiptPath) >= int(zb0003) {
+				z.ReceiptPath = (z.ReceiptPath)[:zb0003]
+			} else {
+				z.ReceiptPath = make([][]byte, zb0003)
+			}
+			for za0006 := range z.ReceiptPath {
+				z.ReceiptPath[za0006], bts, err = msgp.ReadBytesBytes(bts, z.ReceiptPath[za0006])
+				if err != nil {
+					err = msgp.WrapError(err, "ReceiptPath", za0006)
+					return
+				}
+			}
+		case "WorkMicros":
+			z.WorkMicros, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WorkMicros")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ProveReceiptReply) Msgsize() (s int) {
+	s = 1 + 10 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 5 + msgp.Uint64Size + 17 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 13 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 10 + msgp.BytesPrefixSize + len(z.Signature) + 16 + msgp.ArrayHeaderSize
+	for za0005 := range z.TransactionPath {
+		s += msgp.BytesPrefixSize + len(z.TransactionPath[za0005])
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0006 := range z.ReceiptPath {
+		s += msgp.BytesPrefixSize + len(z.ReceiptPath[za0006])
+	}
+	s += 11 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ProveReceiptRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Block"
+	o = append(o, 0x82, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	// string "Index"
+	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint32(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProveReceiptRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ProveReceiptRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 6 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Quarantine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -9515,20 +12449,23 @@ func (z *Quarantines) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.From)
 	o, err = z.Clocks.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Clocks")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBool(o, z.Fitness.Hangs)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Fitness.Full)
 	o = msgp.AppendInt(o, z.Fitness.Gateways)
 	o = msgp.AppendBytes(o, z.Raft)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.For)))
+	for za0001 := range z.For {
+		o = msgp.AppendUint64(o, z.For[za0001])
+	}
 	if z.Survey == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -9536,7 +12473,7 @@ func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Survey.Life)
 		o = msgp.AppendUint64(o, z.Survey.Round)
-		o = msgp.AppendBool(o, z.Survey.Recovered)
+		o = msgp.AppendUint64(o, z.Survey.Fence)
 	}
 	if z.Report == nil {
 		o = msgp.AppendNil(o)
@@ -9558,8 +12495,8 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.From, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9578,13 +12515,8 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fitness")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Fitness.Hangs, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fitness", "Hangs")
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
 	z.Fitness.Full, bts, err = msgp.ReadBoolBytes(bts)
@@ -9602,6 +12534,24 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Raft")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "For")
+		return
+	}
+	if cap(z.For) >= int(zb0003) {
+		z.For = (z.For)[:zb0003]
+	} else {
+		z.For = make([]uint64, zb0003)
+	}
+	for za0001 := range z.For {
+		z.For[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For", za0001)
+			return
+		}
+	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -9612,14 +12562,14 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Survey == nil {
 			z.Survey = new(Survey)
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Survey")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		z.Survey.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -9632,9 +12582,9 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Survey", "Round")
 			return
 		}
-		z.Survey.Recovered, bts, err = msgp.ReadBoolBytes(bts)
+		z.Survey.Fence, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Survey", "Recovered")
+			err = msgp.WrapError(err, "Survey", "Fence")
 			return
 		}
 	}
@@ -9660,11 +12610,11 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Clocks.Msgsize() + 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft)
+	s = 1 + msgp.Uint64Size + z.Clocks.Msgsize() + 1 + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft) + msgp.ArrayHeaderSize + (len(z.For) * (msgp.Uint64Size))
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	}
 	if z.Report == nil {
 		s += msgp.NilSize
@@ -10081,6 +13031,257 @@ func (z *ReadThroughRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ReadsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Replies"
+	o = append(o, 0x82, 0xa7, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replies)))
+	for za0001 := range z.Replies {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Replies[za0001].Values)))
+		for za0002 := range z.Replies[za0001].Values {
+			o = msgp.AppendBytes(o, (z.Replies[za0001].Values[za0002])[:])
+		}
+	}
+	// string "Late"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x74, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Late)))
+	for za0004 := range z.Late {
+		o = msgp.AppendUint32(o, z.Late[za0004])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Replies":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replies")
+				return
+			}
+			if cap(z.Replies) >= int(zb0002) {
+				z.Replies = (z.Replies)[:zb0002]
+			} else {
+				z.Replies = make([]ReadReply, zb0002)
+			}
+			for za0001 := range z.Replies {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replies", za0001)
+					return
+				}
+				if zb0003 != 1 {
+					err = msgp.ArrayError{Wanted: 1, Got: zb0003}
+					return
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replies", za0001, "Values")
+					return
+				}
+				if cap(z.Replies[za0001].Values) >= int(zb0004) {
+					z.Replies[za0001].Values = (z.Replies[za0001].Values)[:zb0004]
+				} else {
+					z.Replies[za0001].Values = make([]common.Hash, zb0004)
+				}
+				for za0002 := range z.Replies[za0001].Values {
+					bts, err = msgp.ReadExactBytes(bts, (z.Replies[za0001].Values[za0002])[:])
+					if err != nil {
+						err = msgp.WrapError(err, "Replies", za0001, "Values", za0002)
+						return
+					}
+				}
+			}
+		case "Late":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late")
+				return
+			}
+			if cap(z.Late) >= int(zb0005) {
+				z.Late = (z.Late)[:zb0005]
+			} else {
+				z.Late = make([]uint32, zb0005)
+			}
+			for za0004 := range z.Late {
+				z.Late[za0004], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Late", za0004)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadsReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Replies {
+		s += 1 + msgp.ArrayHeaderSize + (len(z.Replies[za0001].Values) * (32 * (msgp.ByteSize)))
+	}
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Late) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReadsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Reads"
+	o = append(o, 0x82, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reads)))
+	for za0001 := range z.Reads {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Reads[za0001].At))
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Reads[za0001].Keys)))
+		for za0002 := range z.Reads[za0001].Keys {
+			o, err = z.Reads[za0001].Keys[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Reads", za0001, "Keys", za0002)
+				return
+			}
+		}
+	}
+	// string "Urge"
+	o = append(o, 0xa4, 0x55, 0x72, 0x67, 0x65)
+	o = msgp.AppendBool(o, z.Urge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Reads":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reads")
+				return
+			}
+			if cap(z.Reads) >= int(zb0002) {
+				z.Reads = (z.Reads)[:zb0002]
+			} else {
+				z.Reads = make([]ReadRequest, zb0002)
+			}
+			for za0001 := range z.Reads {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reads", za0001)
+					return
+				}
+				if zb0003 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+					return
+				}
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reads", za0001, "At")
+						return
+					}
+					z.Reads[za0001].At = entry.Position(zb0004)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reads", za0001, "Keys")
+					return
+				}
+				if cap(z.Reads[za0001].Keys) >= int(zb0005) {
+					z.Reads[za0001].Keys = (z.Reads[za0001].Keys)[:zb0005]
+				} else {
+					z.Reads[za0001].Keys = make([]entry.Key, zb0005)
+				}
+				for za0002 := range z.Reads[za0001].Keys {
+					bts, err = z.Reads[za0001].Keys[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reads", za0001, "Keys", za0002)
+						return
+					}
+				}
+			}
+		case "Urge":
+			z.Urge, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Urge")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadsRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Reads {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+		for za0002 := range z.Reads[za0001].Keys {
+			s += z.Reads[za0001].Keys[za0002].Msgsize()
+		}
+	}
+	s += 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Reason) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -10423,15 +13624,303 @@ func (z *RefusalReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReplayRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Regrouping) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 6
+	// string "Command"
+	o = append(o, 0x86, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
+	o = msgp.AppendString(o, z.Command)
+	// string "Adds"
+	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Adds)))
+	for za0001 := range z.Adds {
+		o = msgp.AppendUint16(o, uint16(z.Adds[za0001]))
+	}
+	// string "Moves"
+	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+	for za0002 := range z.Moves {
+		o, err = z.Moves[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Moves", za0002)
+			return
+		}
+	}
+	// string "Removes"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Removes)))
+	for za0003 := range z.Removes {
+		o = msgp.AppendUint16(o, uint16(z.Removes[za0003]))
+	}
+	// string "EmptyAt"
+	o = append(o, 0xa7, 0x45, 0x6d, 0x70, 0x74, 0x79, 0x41, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.EmptyAt))
+	// string "EmptyInBlock"
+	o = append(o, 0xac, 0x45, 0x6d, 0x70, 0x74, 0x79, 0x49, 0x6e, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.EmptyInBlock)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Regrouping) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Command":
+			z.Command, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Command")
+				return
+			}
+		case "Adds":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adds")
+				return
+			}
+			if cap(z.Adds) >= int(zb0002) {
+				z.Adds = (z.Adds)[:zb0002]
+			} else {
+				z.Adds = make([]entry.Group, zb0002)
+			}
+			for za0001 := range z.Adds {
+				{
+					var zb0003 uint16
+					zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Adds", za0001)
+						return
+					}
+					z.Adds[za0001] = entry.Group(zb0003)
+				}
+			}
+		case "Moves":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
+			if cap(z.Moves) >= int(zb0004) {
+				z.Moves = (z.Moves)[:zb0004]
+			} else {
+				z.Moves = make([]PlannedMove, zb0004)
+			}
+			for za0002 := range z.Moves {
+				bts, err = z.Moves[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0002)
+					return
+				}
+			}
+		case "Removes":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removes")
+				return
+			}
+			if cap(z.Removes) >= int(zb0005) {
+				z.Removes = (z.Removes)[:zb0005]
+			} else {
+				z.Removes = make([]entry.Group, zb0005)
+			}
+			for za0003 := range z.Removes {
+				{
+					var zb0006 uint16
+					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Removes", za0003)
+						return
+					}
+					z.Removes[za0003] = entry.Group(zb0006)
+				}
+			}
+		case "EmptyAt":
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EmptyAt")
+					return
+				}
+				z.EmptyAt = entry.Position(zb0007)
+			}
+		case "EmptyInBlock":
+			z.EmptyInBlock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EmptyInBlock")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Regrouping) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Command) + 5 + msgp.ArrayHeaderSize + (len(z.Adds) * (msgp.Uint16Size)) + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Moves {
+		s += z.Moves[za0002].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Removes) * (msgp.Uint16Size)) + 8 + msgp.Uint64Size + 13 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Relation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Relation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Relation(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Relation) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Repair) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Old"
+	o = append(o, 0x85, 0xa3, 0x4f, 0x6c, 0x64)
+	o = msgp.AppendString(o, z.Old)
+	// string "New"
+	o = append(o, 0xa3, 0x4e, 0x65, 0x77)
+	o = msgp.AppendString(o, z.New)
+	// string "Why"
+	o = append(o, 0xa3, 0x57, 0x68, 0x79)
+	o = msgp.AppendString(o, z.Why)
+	// string "Ordered"
+	o = append(o, 0xa7, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Ordered)
+	// string "Stopping"
+	o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Stopping)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Repair) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Old":
+			z.Old, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Old")
+				return
+			}
+		case "New":
+			z.New, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "New")
+				return
+			}
+		case "Why":
+			z.Why, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Why")
+				return
+			}
+		case "Ordered":
+			z.Ordered, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ordered")
+				return
+			}
+		case "Stopping":
+			z.Stopping, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stopping")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Repair) Msgsize() (s int) {
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.Old) + 4 + msgp.StringPrefixSize + len(z.New) + 4 + msgp.StringPrefixSize + len(z.Why) + 8 + msgp.BoolSize + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReplayRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
 	// string "Group"
-	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	// string "After"
 	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.After))
+	// string "Reached"
+	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+	o, err = z.Reached.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
 	return
 }
 
@@ -10473,6 +13962,12 @@ func (z *ReplayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.After = entry.Position(zb0003)
 			}
+		case "Reached":
+			bts, err = z.Reached.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10486,16 +13981,16 @@ func (z *ReplayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReplayRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.Uint64Size
+func (z *ReplayRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.Uint64Size + 8 + z.Reached.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendUint64(o, z.OwnLife)
@@ -10516,10 +14011,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Members")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Counted)
 	o = msgp.AppendBool(o, z.Steady)
 	o = msgp.AppendBool(o, z.Forgot)
-	o = msgp.AppendUint64(o, z.VotersSince)
+	o = msgp.AppendBool(o, z.Established)
 	return
 }
 
@@ -10531,8 +14025,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -10615,11 +14109,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Members")
 		return
 	}
-	z.Counted, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Counted")
-		return
-	}
 	z.Steady, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Steady")
@@ -10630,9 +14119,9 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Forgot")
 		return
 	}
-	z.VotersSince, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Established, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "VotersSince")
+		err = msgp.WrapError(err, "Established")
 		return
 	}
 	o = bts
@@ -10641,7 +14130,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -10771,6 +14260,54 @@ func (z *ReportRequest) Msgsize() (s int) {
 	for za0003 := range z.Returned {
 		s += z.Returned[za0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Resend) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Ticket)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendUint32(o, z.PatienceMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Resend) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	z.PatienceMicros, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PatienceMicros")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Resend) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint32Size
 	return
 }
 
@@ -11288,16 +14825,24 @@ func (z *Returned) Msgsize() (s int) {
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Past == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
+	if z.RemovedGroups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Fleet == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
 	if z.Names == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -11334,11 +14879,19 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "RemovedGroups"
+			o = append(o, 0xad, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedGroups)))
+			for za0003 := range z.RemovedGroups {
+				o = msgp.AppendUint16(o, uint16(z.RemovedGroups[za0003]))
+			}
+		}
 		// string "Retired"
 		o = append(o, 0xa7, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
-		for za0003 := range z.Retired {
-			o = msgp.AppendString(o, z.Retired[za0003])
+		for za0004 := range z.Retired {
+			o = msgp.AppendString(o, z.Retired[za0004])
 		}
 		// string "OldestOperator"
 		o = append(o, 0xae, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
@@ -11352,14 +14905,27 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "List"
 		o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantines.List)))
-		for za0004 := range z.Quarantines.List {
-			o, err = z.Quarantines.List[za0004].MarshalMsg(o)
+		for za0005 := range z.Quarantines.List {
+			o, err = z.Quarantines.List[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Quarantines", "List", za0004)
+				err = msgp.WrapError(err, "Quarantines", "List", za0005)
 				return
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Fleet"
+			o = append(o, 0xa5, 0x46, 0x6c, 0x65, 0x65, 0x74)
+			if z.Fleet == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Fleet.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Fleet")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Names"
 			o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Names)
@@ -11465,22 +15031,45 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Retired":
+		case "RemovedGroups":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedGroups")
+				return
+			}
+			if cap(z.RemovedGroups) >= int(zb0005) {
+				z.RemovedGroups = (z.RemovedGroups)[:zb0005]
+			} else {
+				z.RemovedGroups = make([]entry.Group, zb0005)
+			}
+			for za0003 := range z.RemovedGroups {
+				{
+					var zb0006 uint16
+					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedGroups", za0003)
+						return
+					}
+					z.RemovedGroups[za0003] = entry.Group(zb0006)
+				}
+			}
+		case "Retired":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Retired")
 				return
 			}
-			if cap(z.Retired) >= int(zb0005) {
-				z.Retired = (z.Retired)[:zb0005]
+			if cap(z.Retired) >= int(zb0007) {
+				z.Retired = (z.Retired)[:zb0007]
 			} else {
-				z.Retired = make([]string, zb0005)
+				z.Retired = make([]string, zb0007)
 			}
-			for za0003 := range z.Retired {
-				z.Retired[za0003], bts, err = msgp.ReadStringBytes(bts)
+			for za0004 := range z.Retired {
+				z.Retired[za0004], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Retired", za0003)
+					err = msgp.WrapError(err, "Retired", za0004)
 					return
 				}
 			}
@@ -11491,14 +15080,14 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Quarantines":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quarantines")
 				return
 			}
-			for zb0006 > 0 {
-				zb0006--
+			for zb0008 > 0 {
+				zb0008--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Quarantines")
@@ -11512,21 +15101,21 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				case "List":
-					var zb0007 uint32
-					zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0009 uint32
+					zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Quarantines", "List")
 						return
 					}
-					if cap(z.Quarantines.List) >= int(zb0007) {
-						z.Quarantines.List = (z.Quarantines.List)[:zb0007]
+					if cap(z.Quarantines.List) >= int(zb0009) {
+						z.Quarantines.List = (z.Quarantines.List)[:zb0009]
 					} else {
-						z.Quarantines.List = make([]Quarantine, zb0007)
+						z.Quarantines.List = make([]Quarantine, zb0009)
 					}
-					for za0004 := range z.Quarantines.List {
-						bts, err = z.Quarantines.List[za0004].UnmarshalMsg(bts)
+					for za0005 := range z.Quarantines.List {
+						bts, err = z.Quarantines.List[za0005].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Quarantines", "List", za0004)
+							err = msgp.WrapError(err, "Quarantines", "List", za0005)
 							return
 						}
 					}
@@ -11536,6 +15125,23 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Quarantines")
 						return
 					}
+				}
+			}
+		case "Fleet":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Fleet = nil
+			} else {
+				if z.Fleet == nil {
+					z.Fleet = new(Fleet)
+				}
+				bts, err = z.Fleet.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fleet")
+					return
 				}
 			}
 		case "Names":
@@ -11562,13 +15168,19 @@ func (z *Roster) Msgsize() (s int) {
 	for za0002 := range z.Nodes {
 		s += z.Nodes[za0002].Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.Retired {
-		s += msgp.StringPrefixSize + len(z.Retired[za0003])
+	s += 14 + msgp.ArrayHeaderSize + (len(z.RemovedGroups) * (msgp.Uint16Size)) + 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.Retired {
+		s += msgp.StringPrefixSize + len(z.Retired[za0004])
 	}
 	s += 15 + msgp.Uint64Size + 12 + 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
-	for za0004 := range z.Quarantines.List {
-		s += z.Quarantines.List[za0004].Msgsize()
+	for za0005 := range z.Quarantines.List {
+		s += z.Quarantines.List[za0005].Msgsize()
+	}
+	s += 6
+	if z.Fleet == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Fleet.Msgsize()
 	}
 	s += 6 + msgp.Uint64Size
 	return
@@ -11945,6 +15557,82 @@ func (z *RunRequest) Msgsize() (s int) {
 	for za0001 := range z.Runs {
 		s += z.Runs[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RunSummary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendBool(o, z.Succeeded)
+	o = msgp.AppendUint64(o, z.Gas)
+	o = msgp.AppendUint32(o, z.Logs)
+	o, err = z.Extra.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Extra")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendBytes(o, z.Inputs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Succeeded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Succeeded")
+		return
+	}
+	z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gas")
+		return
+	}
+	z.Logs, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Logs")
+		return
+	}
+	bts, err = z.Extra.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Extra")
+		return
+	}
+	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	z.Inputs, bts, err = msgp.ReadBytesBytes(bts, z.Inputs)
+	if err != nil {
+		err = msgp.WrapError(err, "Inputs")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RunSummary) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + z.Extra.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
 	return
 }
 
@@ -12573,10 +16261,11 @@ func (z *SegmentsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SenderNonces) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Free)
 	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendBool(o, z.HasDelegated)
 	return
 }
 
@@ -12588,8 +16277,8 @@ func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Free, bts, err = msgp.ReadUint64Bytes(bts)
@@ -12602,13 +16291,18 @@ func (z *SenderNonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
+	z.HasDelegated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasDelegated")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SenderNonces) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -13202,6 +16896,116 @@ func (z *Sighting) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Silence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Silent"
+	o = append(o, 0x83, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
+	for za0001 := range z.Silent {
+		o = msgp.AppendString(o, z.Silent[za0001])
+	}
+	// string "Dead"
+	o = append(o, 0xa4, 0x44, 0x65, 0x61, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Dead)))
+	for za0002 := range z.Dead {
+		o = msgp.AppendString(o, z.Dead[za0002])
+	}
+	// string "Hold"
+	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+	o = msgp.AppendString(o, z.Hold)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Silence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Silent":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent")
+				return
+			}
+			if cap(z.Silent) >= int(zb0002) {
+				z.Silent = (z.Silent)[:zb0002]
+			} else {
+				z.Silent = make([]string, zb0002)
+			}
+			for za0001 := range z.Silent {
+				z.Silent[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Silent", za0001)
+					return
+				}
+			}
+		case "Dead":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dead")
+				return
+			}
+			if cap(z.Dead) >= int(zb0003) {
+				z.Dead = (z.Dead)[:zb0003]
+			} else {
+				z.Dead = make([]string, zb0003)
+			}
+			for za0002 := range z.Dead {
+				z.Dead[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Dead", za0002)
+					return
+				}
+			}
+		case "Hold":
+			z.Hold, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hold")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Silence) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Silent {
+		s += msgp.StringPrefixSize + len(z.Silent[za0001])
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Dead {
+		s += msgp.StringPrefixSize + len(z.Dead[za0002])
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.Hold)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Slot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -13765,58 +17569,6 @@ func (z *Sponsorship) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z StallReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "WaitedMs"
-	o = append(o, 0x81, 0xa8, 0x57, 0x61, 0x69, 0x74, 0x65, 0x64, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.WaitedMs)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *StallReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "WaitedMs":
-			z.WaitedMs, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WaitedMs")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z StallReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -13908,9 +17660,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "Oldest"
-	o = append(o, 0x89, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x8b, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -13927,9 +17679,15 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Stranded"
 	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Stranded)
+	// string "Following"
+	o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Following)
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Damaged)
+	// string "Checked"
+	o = append(o, 0xa7, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Checked))
 	// string "At"
 	o = append(o, 0xa2, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.At))
@@ -14010,31 +17768,47 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stranded")
 				return
 			}
+		case "Following":
+			z.Following, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Following")
+				return
+			}
 		case "Damaged":
 			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Damaged")
 				return
 			}
-		case "At":
+		case "Checked":
 			{
 				var zb0004 uint64
 				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "Checked")
+					return
+				}
+				z.Checked = entry.Position(zb0004)
+			}
+		case "At":
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "At")
 					return
 				}
-				z.At = entry.Position(zb0004)
+				z.At = entry.Position(zb0005)
 			}
 		case "Tally":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tally")
 				return
 			}
-			for zb0005 > 0 {
-				zb0005--
+			for zb0006 > 0 {
+				zb0006--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tally")
@@ -14081,7 +17855,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 
@@ -14138,6 +17912,42 @@ func (z *StockRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z StockRequest) Msgsize() (s int) {
 	s = 1 + 3 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Stretch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stretch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+	if err != nil {
+		err = msgp.WrapError(err, "Data")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stretch) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 
@@ -14280,13 +18090,10 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Lane.Node)
 	o = msgp.AppendUint64(o, z.Lane.Term)
 	o = msgp.AppendBytes(o, (z.Seed)[:])
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Admissions)))
-	for za0002 := range z.Admissions {
-		o, err = z.Admissions[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0002)
-			return
-		}
+	o, err = z.Admissions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Admissions")
+		return
 	}
 	if z.Move == nil {
 		o = msgp.AppendNil(o)
@@ -14372,23 +18179,10 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Seed")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Admissions.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Admissions")
 		return
-	}
-	if cap(z.Admissions) >= int(zb0004) {
-		z.Admissions = (z.Admissions)[:zb0004]
-	} else {
-		z.Admissions = make([]Admission, zb0004)
-	}
-	for za0002 := range z.Admissions {
-		bts, err = z.Admissions[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0002)
-			return
-		}
 	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
@@ -14402,14 +18196,14 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		var field []byte
 		_ = field
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Move")
 			return
 		}
-		for zb0005 > 0 {
-			zb0005--
+		for zb0004 > 0 {
+			zb0004--
 			field, bts, err = msgp.ReadMapKeyZC(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Move")
@@ -14441,14 +18235,14 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Team == nil {
 			z.Team = new(TeamChanged)
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Team")
 			return
 		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+		if zb0005 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 			return
 		}
 		z.Team.Refusal, bts, err = msgp.ReadStringBytes(bts)
@@ -14484,10 +18278,7 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitReply) Msgsize() (s int) {
-	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Admissions {
-		s += z.Admissions[za0002].Msgsize()
-	}
+	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Admissions.Msgsize()
 	if z.Move == nil {
 		s += msgp.NilSize
 	} else {
@@ -14509,10 +18300,11 @@ func (z *SubmitReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
+	o = msgp.AppendUint32(o, z.WaitedMs)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
 	for za0001 := range z.Code {
 		o = msgp.AppendBytes(o, z.Code[za0001])
@@ -14617,6 +18409,8 @@ func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.Trust.Vouchers[za0008])
 		}
 	}
+	o = msgp.AppendBytes(o, z.Packed)
+	o = msgp.AppendBool(o, z.IsCompressed)
 	return
 }
 
@@ -14628,8 +18422,8 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -14640,6 +18434,11 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "LaneOnly")
+		return
+	}
+	z.WaitedMs, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WaitedMs")
 		return
 	}
 	var zb0002 uint32
@@ -14896,13 +18695,23 @@ func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	z.Packed, bts, err = msgp.ReadBytesBytes(bts, z.Packed)
+	if err != nil {
+		err = msgp.WrapError(err, "Packed")
+		return
+	}
+	z.IsCompressed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCompressed")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Gateway) + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.Gateway) + msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Code {
 		s += msgp.BytesPrefixSize + len(z.Code[za0001])
 	}
@@ -14959,15 +18768,16 @@ func (z *SubmitRequest) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0008])
 		}
 	}
+	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Place"
-	o = append(o, 0x87, 0xa5, 0x50, 0x6c, 0x61, 0x63, 0x65)
+	o = append(o, 0x88, 0xa5, 0x50, 0x6c, 0x61, 0x63, 0x65)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -14995,6 +18805,13 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GasUsed"
 	o = append(o, 0xa7, 0x47, 0x61, 0x73, 0x55, 0x73, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.GasUsed)
+	// string "Delegations"
+	o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x67, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o, err = z.Delegations.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Delegations")
+		return
+	}
 	return
 }
 
@@ -15058,6 +18875,12 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GasUsed")
 				return
 			}
+		case "Delegations":
+			bts, err = z.Delegations.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delegations")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15072,7 +18895,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + 6 + z.Place.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size + 4 + msgp.BytesPrefixSize + len(z.Raw) + 8 + z.Verdict.Msgsize() + 8 + msgp.Uint64Size
+	s = 1 + 6 + z.Place.Msgsize() + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 7 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size + 4 + msgp.BytesPrefixSize + len(z.Raw) + 8 + z.Verdict.Msgsize() + 8 + msgp.Uint64Size + 12 + z.Delegations.Msgsize()
 	return
 }
 
@@ -15083,7 +18906,7 @@ func (z Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
-	o = msgp.AppendBool(o, z.Recovered)
+	o = msgp.AppendUint64(o, z.Fence)
 	return
 }
 
@@ -15109,9 +18932,9 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Round")
 		return
 	}
-	z.Recovered, bts, err = msgp.ReadBoolBytes(bts)
+	z.Fence, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Recovered")
+		err = msgp.WrapError(err, "Fence")
 		return
 	}
 	o = bts
@@ -15120,7 +18943,7 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Survey) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -15135,19 +18958,17 @@ func (z *TablePage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
 	for za0001 := range z.Nonces {
-		// map header, size 2
-		// string "Address"
-		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBytes(o, (z.Nonces[za0001].Address)[:])
-		// string "Nonce"
-		o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
-		o = msgp.AppendUint64(o, z.Nonces[za0001].Nonce)
+		o, err = z.Nonces[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonces", za0001)
+			return
+		}
 	}
 	// string "Code"
 	o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
-	for za0003 := range z.Code {
-		o = msgp.AppendBytes(o, (z.Code[za0003])[:])
+	for za0002 := range z.Code {
+		o = msgp.AppendBytes(o, (z.Code[za0002])[:])
 	}
 	// string "More"
 	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
@@ -15195,57 +19016,28 @@ func (z *TablePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Nonces = make([]AccountNonce, zb0002)
 			}
 			for za0001 := range z.Nonces {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Nonces[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", za0001)
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Nonces", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Address":
-						bts, err = msgp.ReadExactBytes(bts, (z.Nonces[za0001].Address)[:])
-						if err != nil {
-							err = msgp.WrapError(err, "Nonces", za0001, "Address")
-							return
-						}
-					case "Nonce":
-						z.Nonces[za0001].Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Nonces", za0001, "Nonce")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Nonces", za0001)
-							return
-						}
-					}
-				}
 			}
 		case "Code":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Code")
 				return
 			}
-			if cap(z.Code) >= int(zb0004) {
-				z.Code = (z.Code)[:zb0004]
+			if cap(z.Code) >= int(zb0003) {
+				z.Code = (z.Code)[:zb0003]
 			} else {
-				z.Code = make([]common.Hash, zb0004)
+				z.Code = make([]common.Hash, zb0003)
 			}
-			for za0003 := range z.Code {
-				bts, err = msgp.ReadExactBytes(bts, (z.Code[za0003])[:])
+			for za0002 := range z.Code {
+				bts, err = msgp.ReadExactBytes(bts, (z.Code[za0002])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Code", za0003)
+					err = msgp.WrapError(err, "Code", za0002)
 					return
 				}
 			}
@@ -15275,7 +19067,11 @@ func (z *TablePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TablePage) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Code) * (32 * (msgp.ByteSize))) + 5 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Nonces {
+		s += z.Nonces[za0001].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Code) * (32 * (msgp.ByteSize))) + 5 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 
@@ -15336,17 +19132,10 @@ func (z *TailReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Batches)))
-	for za0001 := range z.Batches {
-		if z.Batches[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Batches[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Batches", za0001)
-				return
-			}
-		}
+	o, err = z.Batches.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Batches")
+		return
 	}
 	o = msgp.AppendUint64(o, z.End)
 	o, err = z.Tenures.MarshalMsg(o)
@@ -15369,34 +19158,10 @@ func (z *TailReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Batches.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Batches")
 		return
-	}
-	if cap(z.Batches) >= int(zb0002) {
-		z.Batches = (z.Batches)[:zb0002]
-	} else {
-		z.Batches = make([]*entry.Batch, zb0002)
-	}
-	for za0001 := range z.Batches {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Batches[za0001] = nil
-		} else {
-			if z.Batches[za0001] == nil {
-				z.Batches[za0001] = new(entry.Batch)
-			}
-			bts, err = z.Batches[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Batches", za0001)
-				return
-			}
-		}
 	}
 	z.End, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -15414,15 +19179,7 @@ func (z *TailReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TailReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Batches {
-		if z.Batches[za0001] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Batches[za0001].Msgsize()
-		}
-	}
-	s += msgp.Uint64Size + z.Tenures.Msgsize()
+	s = 1 + z.Batches.Msgsize() + msgp.Uint64Size + z.Tenures.Msgsize()
 	return
 }
 
@@ -16798,6 +20555,67 @@ func (z *TimelineReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Transfer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Node)
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendString(o, z.To)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Transfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			z.Node, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "To":
+			z.To, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Transfer) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Node) + 3 + msgp.StringPrefixSize + len(z.To)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Trust) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -16994,10 +20812,7 @@ func (z *UpdatesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.Updates)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Next.Feed)
-	o = msgp.AppendUint64(o, z.Next.Updates)
+	o = msgp.AppendUint64(o, z.Seq)
 	return
 }
 
@@ -17018,24 +20833,9 @@ func (z *UpdatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Updates")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Next")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Next.Feed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next", "Feed")
-		return
-	}
-	z.Next.Updates, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next", "Updates")
+		err = msgp.WrapError(err, "Seq")
 		return
 	}
 	o = bts
@@ -17044,20 +20844,18 @@ func (z *UpdatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UpdatesReply) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Updates) + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Updates) + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *UpdatesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z UpdatesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Seed)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.After.Feed)
-	o = msgp.AppendUint64(o, z.After.Updates)
+	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendBool(o, z.OfFollower)
 	return
 }
 
@@ -17069,8 +20867,8 @@ func (z *UpdatesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Seed, bts, err = msgp.ReadUint64Bytes(bts)
@@ -17078,24 +20876,14 @@ func (z *UpdatesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Seed")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.After, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "After")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.After.Feed, bts, err = msgp.ReadUint64Bytes(bts)
+	z.OfFollower, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "After", "Feed")
-		return
-	}
-	z.After.Updates, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After", "Updates")
+		err = msgp.WrapError(err, "OfFollower")
 		return
 	}
 	o = bts
@@ -17103,8 +20891,8 @@ func (z *UpdatesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *UpdatesRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z UpdatesRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -49,15 +49,15 @@ type RaftRequest struct {
 	From    uint64
 	Clocks  Clocks
 	Fitness Fitness
-	Raft    []byte // a raftpb.Message
+	Raft    []byte   // a raftpb.Message
+	For     []uint64 // if set, the sequencers that Raft is for. The receiver passes it on to those besides itself
 	Survey  *Survey
 	Report  *Report
 }
 
-// A Fitness says how well a sequencer could lead.
+// A Fitness says how well a sequencer could lead. How fast it works is in the report that comes with its replies.
 type Fitness struct {
-	Hangs bool // a write, or the applying of a record, has taken seconds
-	Full  bool // it has too little room for new transactions
+	Full bool // it has too little room for new transactions
 	// Gateways is how many have lately both reached it and heard its answer.
 	Gateways int
 }
@@ -72,8 +72,8 @@ type LogEnd struct {
 type Survey struct {
 	Life  uint64 // drawn anew at each start
 	Round uint64 // the next begins once every voter has answered
-	// Recovered says that the sender has not just started. It asks only to be counted.
-	Recovered bool
+	// Fence, if set, is a term that the peer must move to before it answers.
+	Fence uint64
 }
 
 // A Report answers a Survey.
@@ -88,11 +88,10 @@ type Report struct {
 	Surveyed bool   // the sender has finished its own survey
 	Floor    LogEnd // what that found
 	Members  Membership
-	Counted  uint64 // how many lives of the asker have surveyed this life of the sender. One that returns counts again
-	Steady   bool   // the sender has recovered, and has no change of voters under way
-	Forgot   bool   // the sender's disk was found empty or old, and has not caught up
-	// VotersSince is a record after which, as far as the sender has applied the log, the voters have not changed. If it is 0, take Members.Index.
-	VotersSince uint64
+	Steady   bool // the sender has recovered, and has no change of voters under way
+	Forgot   bool // the sender's disk was found empty or old, and has not caught up
+	// Established says that the voters in Members have committed a record which was made after they became the voters.
+	Established bool
 }
 
 // A Membership is Raft's configuration.

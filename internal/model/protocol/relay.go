@@ -1,13 +1,17 @@
 package protocol
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple FollowRequest FollowReply TailRequest TailReply LastEntry
+//msgp:tuple FollowRequest FollowFields TailRequest TailReply LastEntry
+//msgp:ignore FollowReply
 
 // Relays, and the relay inside each sequencer, answer these. A request with a
 // Seq is answered only from a log at least that long: the relay waits a moment,
@@ -57,21 +61,86 @@ type FollowRequest struct {
 	Unsettled []entry.Position
 	// Uncompared are others whose settlements it wants only to compare with its results. They never cause a reply.
 	Uncompared []entry.Position
+	// WantKnown asks for the reply's Known, for which the relay has to decode entries.
+	WantKnown bool
+
+	// The rest is for a host that has results from another replica.
+
+	// Through, if not 0, is where the reply ends at the latest. The caller gives the same Need.
+	Through entry.Position
+	// Skip are entries, in log order, that the reply leaves out with their settlements.
+	Skip []entry.Position
+	// Vouched is the other replica's proof. The relay's log must have that batch too.
+	Vouched Proof
+}
+
+// End returns the last position that the reply may cover.
+func (r *FollowRequest) End() entry.Position { return max(cmp.Or(r.Through, entry.Forever), r.After) }
+
+// Skips reports whether the reply leaves an entry out.
+func (r *FollowRequest) Skips(p entry.Position) bool {
+	_, found := slices.BinarySearch(r.Skip, p)
+	return found
 }
 
 // A FollowReply holds all the group's entries after the request's After, up to Watermark.
-type FollowReply struct {
-	Entries    []*entry.Entry
-	Watermark  entry.Position     // never below After; below Last if the reply was full
-	Last       entry.Position     // the end of the relay's log
-	Placements []entry.Placement  // those that the caller lacks, up to Last at least
-	Settled    []entry.Settlement // of Unsettled, Uncompared and Entries, without their Outputs
+type FollowReply FollowFields
+
+// FollowFields are those of a FollowReply, with their generated encoding.
+type FollowFields struct {
+	// Only Part is sent. A relay cuts it from its batches, and leaves Entries and Settled empty. A caller gets those two, and no Part.
+	Part    entry.CompressedPart
+	Entries []*entry.Entry     `msg:"-"`
+	Settled []entry.Settlement `msg:"-"` // of Unsettled, Uncompared and Entries, without their Outputs
+
+	Watermark  entry.Position    // never below After; below Last if the reply was full
+	Last       entry.Position    // the end of the relay's log
+	Placements []entry.Placement // those that the caller lacks, up to Last at least
 	// Known has parts of other groups' outcomes that the group needs for the Entries which it leads.
 	Known []*entry.Outcome
 	// Sealed is how far history has the log. The host must keep what comes after.
 	Sealed entry.Position
 	// Reached names the relay's newest batch, which covers all of the reply.
 	Reached Proof
+	// Leader is the relay's name if its sequencer leads. The caller should then prefer another relay.
+	Leader string
+}
+
+// Msgsize implements msgp.Sizer.
+func (r *FollowReply) Msgsize() int {
+	size := (*FollowFields)(r).Msgsize()
+	for _, e := range r.Entries {
+		size += e.Msgsize()
+	}
+	for i := range r.Settled {
+		size += r.Settled[i].Msgsize()
+	}
+	return size
+}
+
+// MarshalMsg implements msgp.Marshaler. It takes a reply that has been decoded, too.
+func (r *FollowReply) MarshalMsg(b []byte) ([]byte, error) {
+	fields := FollowFields(*r)
+	if len(r.Entries)+len(r.Settled) > 0 {
+		var part entry.Part
+		for _, e := range r.Entries {
+			part.AddEntry(e.PackAlone(), 0)
+		}
+		for i := range r.Settled {
+			part.AddSettlement(r.Settled[i].AppendPacked(nil), true)
+		}
+		fields.Part = part.Compress()
+	}
+	return fields.MarshalMsg(b)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (r *FollowReply) UnmarshalMsg(b []byte) (rest []byte, err error) {
+	if rest, err = (*FollowFields)(r).UnmarshalMsg(b); err == nil {
+		r.Entries, r.Settled, err = r.Part.Unpack()
+		r.Part = nil
+	}
+	return rest, err
 }
 
 // A TailRequest asks for the batches after a Seq.
@@ -83,7 +152,7 @@ type TailRequest struct {
 
 // A TailReply holds consecutive batches of a bounded size.
 type TailReply struct {
-	Batches []*entry.Batch
+	Batches entry.CompressedBatches
 	End     uint64 // the relay's newest Seq
 	// Tenures is set if OrOldest has left batches out. It has the log's up to the last of those.
 	Tenures entry.Tenures
@@ -94,6 +163,8 @@ type EntriesRequest struct {
 	Positions []entry.Position
 	// Sources asks also for the recent entries that those take inputs from, back to settled ones.
 	Sources bool
+	// Limit, unless it is 0, is a number of entries beyond which no source is added.
+	Limit int
 }
 
 // A FindRequest names a transaction or, for Locate, a block.
@@ -193,13 +264,15 @@ type Summary struct {
 	Raw     []byte
 	Verdict entry.Verdict // 0 if not yet settled: ask a participant
 	GasUsed uint64
+
+	Delegations entry.Delegations // like Raw, only if that was asked for
 }
 
 // Summarize leaves out the verdict, and the signed bytes unless raw.
 func Summarize(e *entry.Entry, raw bool) Summary {
 	s := Summary{Place: e.Place, Hash: e.Hash, Sender: e.Sender, Nonce: e.Nonce}
 	if raw {
-		s.Raw = e.Raw
+		s.Raw, s.Delegations = e.Raw, e.Delegations
 	}
 	return s
 }

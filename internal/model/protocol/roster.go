@@ -1,8 +1,11 @@
 package protocol
 
 import (
+	"fmt"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -18,7 +21,7 @@ var (
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
 	// A host that does not know its log yet lists itself, and is refused if the node has it in another group.
 	// It is the only call that is left to a removed node, which finds out by it.
-	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, history, operator).ForAnyCertificate()
+	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, history, operator, cluster.Agent).ForAnyCertificate()
 )
 
 // A Roster is the list of nodes, as the log has it.
@@ -27,14 +30,17 @@ type Roster struct {
 	// Past has the logs that recoveries have made this one from. It never changes, and whoever takes Log must take it too.
 	Past []PastLog `msg:",omitempty" json:",omitempty"`
 
-	Version uint64 // counts the changes; see cluster.File
-	Nodes   []cluster.Node
-	Retired []string // former nodes, whose names may not be used again
+	Version       uint64 // counts the changes; see cluster.File
+	Nodes         []cluster.Node
+	RemovedGroups []entry.Group `msg:",omitempty" json:",omitempty"` // whoever takes Nodes must take these too
+	Retired       []string      // former nodes, whose names may not be used again
 	// OldestOperator revokes the operator's certificates with lower serial numbers, and those that were counted on another log.
 	// It only grows, and Version does not count it.
 	OldestOperator uint64
 
 	Quarantines Quarantines
+	// Fleet is only in the log's own roster, like Retired. It is nil there until it first changes. Version does not count it.
+	Fleet *Fleet `msg:",omitempty" json:"-"`
 	// Names is a hash of the nodes' names. It is set only where WatchRoster leaves out Nodes.
 	Names uint64 `msg:",omitempty" json:"-"`
 }
@@ -46,6 +52,29 @@ type PastLog struct {
 
 // Revision grows whenever the nodes that may be trusted change.
 func (r *Roster) Revision() uint64 { return r.Version + r.Quarantines.Version }
+
+// CopyTo gives a cluster file the roster's nodes, and its machines if it has the fleet.
+func (r *Roster) CopyTo(file *cluster.File) {
+	file.Version, file.Nodes, file.RemovedGroups = r.Version, r.Nodes, r.RemovedGroups
+	if r.Fleet != nil {
+		file.Machines = r.Fleet.Listed()
+	}
+}
+
+// RosterOf returns a cluster file's list of nodes.
+func RosterOf(file *cluster.File) *Roster {
+	return &Roster{Version: file.Version, Nodes: file.Nodes, RemovedGroups: file.RemovedGroups}
+}
+
+// CheckNoArchive refuses to give up a group whose old state an archive host keeps.
+func (r *Roster) CheckNoArchive(g entry.Group) error {
+	for _, n := range r.Nodes {
+		if n.Archive && n.Group == g {
+			return fmt.Errorf("%s keeps the old state of group %d, which no other group can serve. If you can do without that, remove the node first", n.Name, g)
+		}
+	}
+	return nil
+}
 
 // A ChangeRequest removes a node, adds some, or does both to give a node other addresses.
 // An empty one only reads the roster.

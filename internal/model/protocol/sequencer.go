@@ -13,7 +13,8 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple SubmitRequest Trust Submission SubmitReply Admission Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Cursor Source Output
+//msgp:tuple SubmitRequest Trust Submission SubmitReply Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Source Output
+//msgp:ignore Admission
 
 // Only the leader answers these; the others say rpc.NotLeader.
 var (
@@ -28,7 +29,7 @@ var (
 	Nonces = rpc.Define[NoncesRequest, NoncesReply](4, "Nonces", gateway, lane).Batched()
 	// PeekNonces is Nonces without the quorum's confirmation: quicker, but it may be out of date.
 	PeekNonces = rpc.Define[NoncesRequest, NoncesReply](19, "PeekNonces", gateway, lane).Batched()
-	// Updates waits a moment for the log's next writes.
+	// Updates waits a moment for the log's next writes. A follower answers too, if the request says so.
 	Updates = rpc.Define[UpdatesRequest, UpdatesReply](5, "Updates", gateway, lane)
 	// Outputs says at once what recent entries have left in some keys, as far as they are settled.
 	Outputs = rpc.Define[OutputsRequest, OutputsReply](92, "Outputs", gateway, lane).Batched()
@@ -54,12 +55,13 @@ type Head struct {
 type SubmitRequest struct {
 	Gateway     string // or lane
 	LaneOnly    bool   // the node serves no clients
+	WaitedMs    uint32 // from the node's detector.Meter. The lane goes to a node that works fast
 	Code        [][]byte
 	Settled     []entry.Settlement
 	Grown       []entry.Growth   // for each of Settled
 	Misleading  []entry.Key      // whose writers have spoiled a prediction. They are passed on in updates
 	Reserved    []entry.Key      // whose writers are to go to the lane for a moment. Likewise
-	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output
+	Delayed     []entry.Position // the node's entries whose outcomes it has asked hosts for. See Output
 	Submissions []Submission
 	Move        *MoveRequest   // comes alone, and not from a gateway
 	Team        *TeamChange    // likewise
@@ -68,6 +70,10 @@ type SubmitRequest struct {
 	Cursor      *CursorChange  // likewise
 	// Trust is checked by the leader, and does not go in the log. Every gateway and lane sets it.
 	Trust *Trust
+	// Packed stands for Settled, Grown and Submissions, once Pack has encoded them. The leader puts it in the log as it is.
+	Packed []byte
+	// IsCompressed says that Packed is compressed for its way to the leader, which expands it again.
+	IsCompressed bool
 }
 
 // Trust says whom a node has believed in making a request. The log does not check signatures, so a request that
@@ -109,7 +115,7 @@ const MaxPending = 1024
 // SenderKey stands for a sender in updates.
 func SenderKey(sender common.Address) entry.Key { return entry.Key{Address: sender, Kind: entry.Logs} }
 
-// TransactionKey stands for a transaction in updates. Each of its attempts claims it.
+// TransactionKey stands for a transaction in updates. Each of its attempts is told as entry.Ordered.
 func TransactionKey(hash common.Hash) entry.Key { return entry.Key{Kind: entry.Logs, Slot: hash} }
 
 // NonceValue is the value of a SenderKey: the nonce after that of the sender's last attempt.
@@ -117,6 +123,18 @@ func NonceValue(next uint64) (value common.Hash) {
 	binary.BigEndian.PutUint64(value[common.HashLength-8:], next)
 	return value
 }
+
+// DelegatedValue is NonceValue for a sender that has delegated. See entry.Delegations.
+func DelegatedValue(next uint64) common.Hash {
+	value := NonceValue(next)
+	value[delegatedByte] = 1
+	return value
+}
+
+const delegatedByte = common.HashLength - 9
+
+// HasDelegated tells a DelegatedValue from a NonceValue.
+func HasDelegated(value common.Hash) bool { return value[delegatedByte] != 0 }
 
 // NonceOf reverses NonceValue.
 func NonceOf(value common.Hash) uint64 { return binary.BigEndian.Uint64(value[common.HashLength-8:]) }
@@ -134,7 +152,7 @@ type SubmitReply struct {
 	Floor      entry.Position // a witness from before this is Stale
 	Lane       Lane
 	Seed       entry.MixSeed // for predictions. So only gateways and lanes may get this reply
-	Admissions []Admission
+	Admissions Admissions
 	Move       *MoveReply
 	Team       *TeamChanged
 	Cursor     *FilterCursor
@@ -144,18 +162,20 @@ type SubmitReply struct {
 type Status uint8
 
 const (
-	Placed      Status = iota + 1 // it has a new position, or an earlier copy of this very submission got one
-	Duplicate                     // another attempt at the same transaction has one
-	NonceUsed                     // the nonce has run, or another transaction holds it
-	NonceGap                      // an earlier nonce has no live attempt
-	Stale                         // a witness is older than the sequencer's memory
-	UnknownCode                   // send the code of Missing along
-	OtherBlock                    // it was predicted for an earlier or a later block
-	Spoiled                       // a submission that it was to follow has no position
-	Inexact                       // only an exact attempt will do: the transaction has often been void or claims very many logs, or the log is crowded
-	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
-	Full                          // the log takes no new transactions until it has room again
-	Revoked                       // the transaction is not saved, and its Payer's key has been revoked
+	Placed           Status = iota + 1 // it has a new position, or an earlier copy of this very submission got one
+	Duplicate                          // another attempt at the same transaction has one
+	NonceUsed                          // the nonce has run, or another transaction holds it
+	NonceGap                           // an earlier nonce has no live attempt
+	Stale                              // a witness is older than the sequencer's memory
+	UnknownCode                        // send the code of Missing along
+	OtherBlock                         // it was predicted for an earlier or a later block
+	Spoiled                            // a submission that it was to follow has no position
+	Inexact                            // only an exact attempt will do: the transaction has often been void or claims very many logs, or the log is crowded
+	Dependent                          // it was to be independent, and an input comes from an entry that is not settled
+	Full                               // the log takes no new transactions until it has room again
+	Revoked                            // the transaction is not saved, and its Payer's key has been revoked
+	OtherDelegations                   // predict it again, with the admission's Delegations
+	NonceHeld                          // an unfinished transaction may use its sender's nonce by an authorization, or the nonce of one of its own authorizations
 )
 
 // ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).
@@ -166,12 +186,15 @@ type Admission struct {
 	Status   Status
 	Place    entry.Place      // Placed, Duplicate
 	Writers  []entry.Position // Placed, Inexact: each claim's Writer; nil if none has one
+	Inputs   []byte           // Placed: what some of those have left in their keys, by their settlements in the log. See entry.Unpack
 	Previous entry.Position   // Placed: the entry's
 	Next     uint64           // NonceUsed, NonceGap: the first nonce without a live attempt
 	Missing  []common.Hash    // UnknownCode
+
+	Delegations entry.Delegations // OtherDelegations
 }
 
-// A Proposal is one record of the replicated log, before the rules are applied to it.
+// A Proposal is one record of the replicated log, before the rules are applied to it. See ProposalEncoder.
 type Proposal struct {
 	Rules    compat.Version // from this record on, unless newer ones are in force. It stays first: see RulesOf
 	Derived  Checkpoint     // the leader's newest batch
@@ -224,23 +247,21 @@ type NoncesReply struct {
 type SenderNonces struct {
 	Free uint64 // the first nonce without any attempt in the log, even a void one
 	Next uint64 // the first nonce without a live attempt
+
+	HasDelegated bool // see entry.Delegations
 }
 
 // An UpdatesRequest asks what has been written.
 type UpdatesRequest struct {
-	Seed  uint64 // for the keys' tags
-	After Cursor // from the last reply
+	Seed       uint64 // for the keys' tags
+	After      uint64 // the Seq of the last reply, from any sequencer. With 0, it asks for none of the past
+	OfFollower bool   // the sequencer need not lead. The caller checks that it keeps up
 }
 
 // An UpdatesReply may skip updates.
 type UpdatesReply struct {
 	Updates []byte // see entry.Updates
-	Next    Cursor
-}
-
-// A Cursor is a place in one leader's updates.
-type Cursor struct {
-	Feed, Updates uint64
+	Seq     uint64 // of the last batch that the sequencer has applied
 }
 
 // An OutputsRequest names inputs of ordered entries.
@@ -261,10 +282,13 @@ type OutputsReply struct {
 
 // An Output is taken from an entry's settlement.
 type Output struct {
-	Verdict entry.Verdict // 0 unless the output is known
-	Value   common.Hash
-	Pending bool // the entry is not settled yet, so it is worth asking again
-	Delayed bool // and its finisher has said that it waits for hosts, for this outcome or for an input
+	Verdict  entry.Verdict // 0 unless the output is known
+	Value    common.Hash
+	Pending  bool // the entry is not settled yet, so it is worth asking again
+	Delayed  bool // it is pending, and its finisher has asked hosts for its outcome
+	Attended bool // it is pending, and the node that is to settle it has just been heard from
+	// Instead, unless it is 0, is an earlier entry with the same output, since the entry that was asked for is void. Pending, Delayed and Attended are then of the earlier entry.
+	Instead entry.Position
 }
 
 // An OrphansRequest asks for those of the gateway's senders that have waited a while.

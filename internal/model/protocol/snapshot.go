@@ -16,6 +16,10 @@ var (
 	DoubtSnapshot = rpc.Define[None, None](123, "DoubtSnapshot", sequencer, relay, host, operator)
 )
 
+// ReadImport returns the bytes at an offset of the import's manifest or shared part, and none at the file's end. It uses only the request's
+// Name and Offset, and gives no Sum, since the caller knows each file's hash. A sequencer may need it before there can be a leader.
+var ReadImport = rpc.Define[ChunkRequest, Chunk](124, "ReadImport", sequencer, relay, history).WithoutLease()
+
 // A SnapshotID is random, so that it never names two different snapshots.
 type SnapshotID struct {
 	ID uint64

@@ -13,7 +13,7 @@ import (
 // These calls only describe the network to people. No transaction depends on their answers.
 var (
 	// Health is answered by every node, at once, ready or not.
-	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, gateway, history, operator).WithoutLease()
+	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, relay, gateway, history, operator).WithoutLease()
 	// Activity has a relay sum up the last second of its log.
 	Activity = rpc.Define[ActivityRequest, ActivityReply](111, "Activity", gateway, operator)
 	// Timeline asks a gateway where the time went for a transaction that it handled lately.
@@ -32,6 +32,7 @@ type HealthReply struct {
 	Forked      bool    // it has stopped, because its log differs from another node's
 	Progress    float64 // of a rebuild, from 0 to 1
 	UptimeMs    int64
+	WaitedMs    int64 // see detector.Report
 	MemoryBytes uint64
 	// DiskBytes is the size of the file system that holds the node's folder, and FreeBytes what is left of it.
 	DiskBytes, FreeBytes uint64
@@ -45,11 +46,13 @@ type HealthReply struct {
 	Leads       bool
 	Log         *LogHealth   // sequencers only
 	Quarantined []Quarantine // likewise
+	Healing     []string     // the leader only: what its healer is doing or waiting for, and why
 	Full        string       // why a relay, if its sequencer leads, has new transactions refused
 	UnsealedMs  int64        // how far history trails a relay's log, if that is much more than a segment
 	OldestBlock uint64       // the first that a relay's archive has not pruned; 0 while it has none
 
 	// Hosts only.
+	StateBytes *uint64        // about what the present keys take on disk; nil until that has been measured
 	Largest    []ContractSize // as measured lately, largest first
 	Objections []Objection    // that the leader has not decided
 

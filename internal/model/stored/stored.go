@@ -54,14 +54,6 @@ func Head(b []byte, h *protocol.Head) error {
 	return older(b, h, HeadFrom1)
 }
 
-// Result decodes a host's result.
-func Result(b []byte, r *protocol.Result) error {
-	if isCurrent(b) {
-		return Whole(r.UnmarshalMsg(b[1:]))
-	}
-	return older(b, r, resultFrom1)
-}
-
 // Proof decodes a proof.
 func Proof(b []byte, p *protocol.Proof) error {
 	if isCurrent(b) {

@@ -67,7 +67,7 @@ func claimFrom1(c *version1.Claim) entry.Claim {
 }
 
 func moveFrom1(m *version1.Move) entry.Move {
-	return entry.Move{Range: entry.Range(m.Range), To: entry.Group(m.To), Step: entry.Step(m.Step), Keys: Each(m.Keys, KeyFrom1)}
+	return entry.Move{Range: rangeFrom1(m.Range), To: entry.Group(m.To), Step: entry.Step(m.Step), Keys: Each(m.Keys, KeyFrom1)}
 }
 
 func settlementFrom1(s *version1.Settlement) entry.Settlement {
@@ -79,13 +79,13 @@ func settlementFrom1(s *version1.Settlement) entry.Settlement {
 
 // PlacementFrom1 converts a placement.
 func PlacementFrom1(p *version1.Placement) entry.Placement {
-	return entry.Placement{Range: entry.Range(p.Range), Group: entry.Group(p.Group), Since: entry.Position(p.Since)}
+	return entry.Placement{Range: rangeFrom1(p.Range), Group: entry.Group(p.Group), Since: entry.Position(p.Since)}
 }
 
 // MoveStateFrom1 converts a move that is under way.
 func MoveStateFrom1(s *version1.MoveState) protocol.MoveState {
 	return protocol.MoveState{
-		Range: entry.Range(s.Range), To: entry.Group(s.To), Phase: protocol.MovePhase(s.Phase), Last: entry.Position(s.Last),
+		Range: rangeFrom1(s.Range), To: entry.Group(s.To), Phase: protocol.MovePhase(s.Phase), Last: entry.Position(s.Last),
 		Groups: Each(s.Groups, groupFrom1), Scanned: s.Scanned, Next: KeyFrom1(&s.Next), Keys: s.Keys,
 	}
 }
@@ -218,3 +218,5 @@ func TeamsExportFrom1(e *version1.TeamsExport) *protocol.TeamsExport {
 		Unsettled: Each(e.Unsettled, func(p *version1.Position) entry.Position { return entry.Position(*p) }),
 	}
 }
+
+func rangeFrom1(r version1.Range) entry.Range { return entry.Range{First: r.First, Last: r.Last} }

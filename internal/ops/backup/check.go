@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ const (
 // scrubSnapshots reads every snapshot through, and sets the damaged ones aside, so that new ones are taken.
 func (k *keeper) scrubSnapshots(ctx context.Context) error {
 	root := k.root()
-	for g := range entry.Group(k.net.Groups()) {
+	for _, g := range k.net.Groups() {
 		positions, err := root.numbers(groupPrefix(g))
 		for i := 0; i < len(positions) && err == nil; i++ {
 			snapshot := root.numbered(groupPrefix(g), positions[i])
@@ -84,7 +85,7 @@ func (k *keeper) scrubHistory(ctx context.Context) error {
 		return err
 	}
 	if !k.copiesHistory() {
-		start, _ := k.checkStarts() // if that fails, check says so
+		start, _ := k.checkStarts(ctx) // if that fails, check says so
 		for _, ref := range k.sealed.Segments(0) {
 			if ref.Last <= start {
 				continue
@@ -114,7 +115,7 @@ func (k *keeper) leastEnd(ctx context.Context) (least, latest uint64, _ error) {
 		return 0, 0, fmt.Errorf("asking how far the log is: %w", err)
 	}
 	allowed := uint64((2*history.SealInterval(k.Cluster) + slack) / entry.BlockInterval)
-	least = max(head.Block, allowed+1) - allowed
+	least = max(head.Block, k.Cluster.GenesisBlock+allowed+1) - allowed
 	for _, sealed := range health.AskAll(k.net.History(), protocol.Sealed, &protocol.None{}) {
 		if sealed != nil {
 			least = max(least, sealed.EndBlock)
@@ -163,14 +164,14 @@ func (k *keeper) catchUp(ctx context.Context) error {
 
 // check makes sure that the backup could bring the network back now. If history has yet to pass a snapshot for that, it waits.
 func (k *keeper) check(ctx context.Context) error {
-	if _, err := k.checkStarts(); err == nil {
+	if _, err := k.checkStarts(ctx); err == nil {
 		return nil
 	}
 	_, latest, err := k.leastEnd(ctx)
 	if err == nil {
 		err = k.awaitHistory(ctx, latest, patience)
 	}
-	_, failure := k.checkStarts()
+	_, failure := k.checkStarts(ctx)
 	if failure == nil {
 		return nil
 	}
@@ -183,7 +184,7 @@ func (k *keeper) watch(ctx context.Context) error {
 	if err == nil {
 		err = k.awaitHistory(ctx, least, slack)
 	}
-	if _, failure := k.checkStarts(); err == nil {
+	if _, failure := k.checkStarts(ctx); err == nil {
 		err = failure
 	}
 	return errors.Join(err, k.checkLinks(ctx))
@@ -199,19 +200,26 @@ func (k *keeper) checkLinks(ctx context.Context) error {
 
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
 // It returns the first of those positions.
-func (k *keeper) checkStarts() (first entry.Position, failures error) {
+func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failures error) {
 	l := k.loadLedger()
 	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
+	if err := checkNotCutOff(ctx, k.sealed, l.Head.Proof()); failures == nil && err != nil {
+		failures = fmt.Errorf("the backup's ledger: %w", err)
+	}
 	for _, g := range k.knownGroups() {
 		positions, err := k.root().numbers(groupPrefix(g))
 		var start entry.Position
-		if i := firstUpTo(positions, k.sealed.End().Last); i < len(positions) {
-			start = entry.Position(positions[i])
+		var cutOff error
+		for _, position := range positions[firstUpTo(positions, k.sealed.End().Last):] {
+			if snapshot := k.root().numbered(groupPrefix(g), position); k.isReached(snapshot) {
+				start, cutOff = entry.Position(position), k.checkSnapshotNotCutOff(ctx, snapshot)
+				break
+			}
 		}
 		if err == nil {
 			start, err = checkGroupFrom(k.sealed, l, g, start)
 		}
-		first, failures = min(first, start), errors.Join(failures, err)
+		first, failures = min(first, start), errors.Join(failures, cmp.Or(err, cutOff))
 	}
 	return first, failures
 }

@@ -30,6 +30,9 @@ func (k *keeper) skipGap(ctx context.Context, l *ledger.Ledger) error {
 		}
 		for _, account := range page.Nonces {
 			l.Nonces[account.Address] = account.Nonce
+			if account.HasDelegated {
+				l.Delegated[account.Address] = true
+			}
 		}
 		for _, hash := range page.Code {
 			if err := k.fetchCode(ctx, l, hash); err != nil {

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"sort"
 	"strconv"
@@ -141,12 +142,17 @@ func firstUpTo(positions []uint64, end entry.Position) int {
 // removeNeedless leaves a group's newest snapshot, and those just before and just after the end of history.
 // A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
 // The one just after it will be the next to serve, however often snapshots are taken.
-func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
+// Earlier snapshots stay until history has reached the last batch that a later one has seen, since only that batch shows its side of the log.
+func (f folder) removeNeedless(g entry.Group, end entry.Position, isReached func(snapshot folder) bool) error {
 	prefix := groupPrefix(g)
 	positions, err := f.numbers(prefix)
 	covered := firstUpTo(positions, end)
+	oldest := covered
+	for oldest < len(positions)-1 && !isReached(f.numbered(prefix, positions[oldest])) {
+		oldest++
+	}
 	for i, position := range positions {
-		if i == 0 || i == covered-1 || i == covered {
+		if i == 0 || covered-1 <= i && i <= oldest {
 			continue
 		}
 		// Renamed first, so that nobody takes what is left of it for the whole.
@@ -165,7 +171,7 @@ func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
 	return f.numbered(groupPrefix(g), position).moveTo(aside)
 }
 
-// copyTo copies the files of a database that nobody has open. Only its large files, which Pebble never changes, may be shared.
+// copyTo copies the files of a database that nobody has open. Only its large files, which are never changed, may be shared.
 func (f folder) copyTo(to folder) error {
 	names, err := f.list()
 	if err := errors.Join(err, to.remove(), to.make()); err != nil {
@@ -176,7 +182,7 @@ func (f folder) copyTo(to folder) error {
 		if info, err := from.fs.Stat(from.path); err == nil && info.IsDir() {
 			continue
 		}
-		if from.fs == to.fs && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
+		if from.fs == to.fs && slices.Contains([]string{".sst", ".blob", ".seg", ".idx"}, filepath.Ext(name)) {
 			err = vfs.LinkOrCopy(f.fs, from.path, to.path)
 		} else {
 			err = vfs.CopyAcrossFS(from.fs, from.path, to.fs, to.path)

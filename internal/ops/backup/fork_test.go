@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // The sides of a release's fork have the same tenures, times and blocks' hashes.
@@ -29,13 +29,15 @@ func headAt(side segmenttest.Side, block uint64, batch int) protocol.Head {
 	return protocol.Head{Seq: b.Seq - uint64(lastBatch-batch), Hash: b.Batches[batch], Tenure: b.Tenures.At(b.Seq), Block: block, Time: b.Time, Ancestry: b.Ancestry}
 }
 
-func (h holding) past(t *testing.T) past {
-	b := &Backup{Cluster: &cluster.File{}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+func (h holding) past(t *testing.T) past { return h.vouchedBefore(t, 0) }
+
+func (h holding) vouchedBefore(t *testing.T, block uint64) past {
+	b := &Backup{Cluster: &cluster.File{History: cluster.HistorySettings{VouchedBeforeBlock: block}}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	sealed := catalog.New(h.store(t), b.Cluster)
 	if err := sealed.Refresh(t.Context(), true); err != nil {
 		t.Fatal(err)
 	}
-	return past{b, sealed, catalog.Lineage{}, sealed.End()}
+	return past{b, sealed, catalog.Lineage{}, sealed.End(), false}
 }
 
 // checkSnapshotAt is checkSnapshot for the store of a host that has followed a log up to a head.
@@ -104,15 +106,37 @@ func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
 }
 
 func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing.T) {
-	known.Bug(t, 266)
-	for name, h := range map[string]holding{
-		"beyond history's end":      {segments: [][2]uint64{{1, 19}}},
-		"in a gap without an index": {segments: [][2]uint64{{401, 410}}},
+	for name, c := range map[string]struct {
+		holding
+		word uint64 // the least vouchedBeforeBlock that lets the snapshot pass
+	}{
+		"beyond history's end":          {holding{segments: [][2]uint64{{1, 19}}}, 21},
+		"in a gap without an index":     {holding{segments: [][2]uint64{{401, 410}}}, 401},
+		"before a gap without an index": {holding{forkedSide, nil, [][2]uint64{{1, 30}, {401, 410}}}, 401},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if h.past(t).checkSnapshotAt(t, headAt(forkedSide, 20, firstBatch)) == nil {
-				t.Error("the snapshot passes")
+			head := headAt(forkedSide, 20, firstBatch)
+			for _, word := range []uint64{0, c.word - 1, c.word} {
+				p := c.vouchedBefore(t, word)
+				failures := []error{p.checkSnapshotAt(t, head)}
+				if head.Block <= p.end.LastBlock { // checkLedger refuses any other ledger
+					failures = append(failures, p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head}))
+				}
+				for _, err := range failures {
+					if (err == nil) != (word == c.word) || err != nil && !strings.HasSuffix(err.Error(), fmt.Sprint("vouchedBeforeBlock to ", c.word)) {
+						t.Errorf("with the operator's word before block %d, it gives %v", word, err)
+					}
+				}
 			}
 		})
+	}
+}
+
+func TestTheBlockAfterAGapLinksTheBatchBeforeIt(t *testing.T) {
+	p := holding{segments: [][2]uint64{{21, 30}}}.past(t)
+	for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: errUnlinked} {
+		if err := p.checkSnapshotAt(t, headAt(side, 20, lastBatch)); !errors.Is(err, want) {
+			t.Errorf("a snapshot of side %d gives %v", side.Name, err)
+		}
 	}
 }

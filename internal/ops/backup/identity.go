@@ -81,10 +81,7 @@ func (id identity) rank(log uint64) uint64 {
 	return id.Past[log]
 }
 
-func (b *Backup) settings() common.Hash {
-	facts, _ := json.Marshal([]any{b.Cluster.ChainID, b.Cluster.Groups, b.Cluster.Genesis}) // they came from JSON
-	return crypto.Keccak256Hash(facts)
-}
+func (b *Backup) settings() common.Hash { return crypto.Keccak256Hash(b.Cluster.FixedSettings()) }
 
 // identity refuses a folder that was made with other settings, or in a format that this binary does not know.
 // If the folder is no backup yet, the error is fs.ErrNotExist.

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
@@ -100,6 +101,7 @@ type keeper struct {
 	work     folder
 	results  map[entry.Group]uint64 // how many each snapshot of this run has
 	rounds   map[entry.Group]round
+	proofs   proofs
 	damaged  sync.Map   // of the groups whose snapshot the scrub has set aside
 	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
 
@@ -179,6 +181,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 		k.repeat(ctx, min(k.Every, copyEvery, soon), k.keepLedgerIfDue, "the ledger is falling behind")
 	})
 	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.scrubSnapshots, "the snapshots are not checked") })
+	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.keepImport, "the import is not saved") })
 	tasks.Go(func() { k.repeat(ctx, max(k.Every, scrubEvery), k.scrubHistory, "history is not whole") })
 	tasks.Go(func() {
 		if wait.For(ctx, patience) {
@@ -191,7 +194,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 
 // once makes one round. It saves all that it can, whatever fails.
 func (k *keeper) once(ctx context.Context) error {
-	err := errors.Join(k.saveSettings(ctx), k.scrubSnapshots(ctx), k.snapshots(ctx))
+	err := errors.Join(k.keepImport(ctx), k.saveSettings(ctx), k.scrubSnapshots(ctx), k.snapshots(ctx))
 	if k.copiesHistory() { // first, since indexes are merged and the ledger is read from it
 		err = errors.Join(err, k.scrubHistory(ctx))
 	}
@@ -227,8 +230,8 @@ func (k *keeper) follow(ctx context.Context) error {
 		err = k.listBucket(ctx)
 	}
 	if end := k.sealed.End(); end.LastBlock > 0 { // otherwise the bucket may not have been listed yet
-		for g := range entry.Group(k.net.Groups()) {
-			err = errors.Join(err, k.root().removeNeedless(g, end.Last))
+		for _, g := range k.net.Groups() {
+			err = errors.Join(err, k.root().removeNeedless(g, end.Last, k.isReached))
 		}
 	}
 	return err
@@ -272,7 +275,7 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	every := min(k.Every, ledgerEvery)
 	if k.ledgerRound.failed {
 		every = min(every, patience)
-	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
+	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil || checkNotCutOff(ctx, k.sealed, k.ledgerHead.Proof()) != nil {
 		every = 0
 	}
 	if time.Since(k.ledgerRound.began) < every {
@@ -295,11 +298,15 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 	}
 	l := k.loadLedger()
 	defer func() { k.ledgerHead = l.Head }()
-	if err := k.checkLedgerSide(ctx, k.sealed, l); err != nil {
-		return err
+	err := k.checkLedgerSide(ctx, k.sealed, l)
+	if err == nil {
+		err = k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
 	}
-	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
-	if _, isGap := errors.AsType[*gapError](err); !isGap {
+	if errors.Is(err, errUnlinked) { // only its code is the same on every side
+		code := l.Code
+		l = ledger.New(k.Cluster)
+		l.Code = code
+	} else if _, isGap := errors.AsType[*gapError](err); !isGap {
 		return err
 	}
 	k.Log.Info("asking the sequencers for the nonces", "why", err)
@@ -348,7 +355,7 @@ func (k *keeper) snapshots(ctx context.Context) error {
 	}
 	for _, g := range groups {
 		last, every := k.rounds[g], k.Every
-		if last.failed || k.needsSnapshot(g) {
+		if last.failed || k.needsSnapshot(ctx, g) {
 			every = min(every, patience)
 		}
 		if time.Since(last.began) < every {
@@ -377,8 +384,5 @@ func (k *keeper) knownGroups() (groups []entry.Group) {
 	if k.Groups != nil {
 		return k.Groups
 	}
-	for g := range entry.Group(k.net.Groups()) {
-		groups = append(groups, g)
-	}
-	return groups
+	return k.net.Groups()
 }

@@ -38,6 +38,9 @@ func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS
 		return "", err
 	}
 	defer own.Close()
+	if err := b.restoreImport(ctx, self, disk, dir); err != nil {
+		return "", err
+	}
 	result := "needs nothing from the backup" // a relay copies from the sequencers, and a gateway stores nothing
 	switch self.Role {
 	case cluster.Sequencer:

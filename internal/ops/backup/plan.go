@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -37,6 +38,8 @@ type plan struct {
 	certain segment.Ref
 	// snapshots says of each that has been read whether it is whole.
 	snapshots map[folder]bool
+	// starts has the position of the snapshot that each group will be restored from.
+	starts map[entry.Group]entry.Position
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
@@ -96,16 +99,22 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 }
 
 // groups returns those of the cluster file, and any that were added after it was saved and are known to have entries.
+// A group that the file has as removed counts only if the ledger ends before it was empty.
 func (p *plan) groups() (groups []entry.Group) {
 	count := p.Cluster.Groups
 	for _, n := range p.Cluster.WithRole(cluster.Host) {
 		count = max(count, int(n.Group)+1)
 	}
-	for g := range cmp.Or(p.ledger, p.saved).LastEntries {
+	l := cmp.Or(p.ledger, p.saved)
+	for g := range l.LastEntries {
 		count = max(count, int(g)+1)
 	}
+	placed := placement.New(p.Cluster.Groups).With(l.Placements...)
 	for g := range entry.Group(count) {
-		groups = append(groups, g)
+		isNeeded := placed.HostedUntil(g) == entry.Forever || slices.ContainsFunc(l.Moves, func(m protocol.MoveState) bool { return m.Involves(g) })
+		if isNeeded || !slices.Contains(p.Cluster.RemovedGroups, g) {
+			groups = append(groups, g)
+		}
 	}
 	return groups
 }
@@ -232,7 +241,7 @@ func (p *plan) salvage(ctx context.Context) error {
 
 // gapsOf returns the blocks that are in no segment, whether they were dropped or lost.
 func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {
-	next := uint64(1)
+	next := sealed.FirstBlock()
 	for _, ref := range sealed.Segments(0) {
 		if ref.FirstBlock > next {
 			gaps = append(gaps, catalog.Gap{First: next, Last: ref.FirstBlock - 1})
@@ -263,7 +272,10 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 }
 
 // startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
+// It passes over those that no hash links to history, if history leads on from an earlier state.
 func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
+	var start entry.Position
+	var passedOver []entry.Position
 	positions, err := p.root().numbers(groupPrefix(g))
 	if err != nil {
 		return 0, err
@@ -275,11 +287,19 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, erro
 				return 0, err
 			}
 		}
-		if p.snapshots[snapshot] {
-			return entry.Position(position), nil
+		if !p.snapshots[snapshot] {
+			continue
 		}
+		if !errors.Is(p.past().checkSnapshot(ctx, g, snapshot, snapshot), errUnlinked) { // checkStartsSide reports any other error
+			start = entry.Position(position)
+			break
+		}
+		passedOver = append(passedOver, entry.Position(position))
 	}
-	return 0, nil
+	if _, err := checkGroupFrom(p.sealed, p.saved, g, start); err != nil && passedOver != nil {
+		return passedOver[0], nil
+	}
+	return start, nil
 }
 
 // next returns the new log's lineage.
@@ -371,9 +391,10 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		}
 		for _, position := range positions {
 			furthest = max(furthest, entry.Position(position))
-			if entry.Position(position) > p.certain.Last {
+			whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]
+			if entry.Position(position) > p.certain.Last || whole && entry.Position(position) > p.starts[g] {
 				err = root.setAside(g, position, lostPrefix)
-			} else if whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]; read && !whole {
+			} else if read && !whole {
 				err = root.setAside(g, position, damagedPrefix)
 			}
 			if err != nil {

@@ -107,6 +107,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if _, err := b.identity(); err != nil { // before the lock makes a file there
 		return nil, err
 	}
+	if err := b.checkImport(ctx); err != nil {
+		return nil, err
+	}
 	lock, err := b.lock()
 	if err != nil {
 		return nil, err
@@ -434,7 +437,7 @@ func (b *Backup) sharedFolder(ctx context.Context, id identity) objects.Store {
 	return store
 }
 
-// withHostsFor adds hosts for the groups that have none. They go beside those of group 0, on their machines' next ports.
+// withHostsFor adds hosts for the groups that have none. They go beside those of the first group, on their machines' next ports.
 func withHostsFor(groups []entry.Group, nodes []cluster.Node) (_ []cluster.Node, added []entry.Group) {
 	all, taken, lastPort := slices.Clone(nodes), map[string]bool{}, map[string]int{}
 	for _, n := range nodes {
@@ -455,13 +458,14 @@ func withHostsFor(groups []entry.Group, nodes []cluster.Node) (_ []cluster.Node,
 		taken[candidate(i)] = true
 		return candidate(i)
 	}
+	model := nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.Host })].Group
 	for _, g := range groups {
 		if slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.Host && n.Group == g }) {
 			continue
 		}
 		added = append(added, g)
 		for _, n := range nodes {
-			if n.Role != cluster.Host || n.Group != 0 || n.Archive {
+			if n.Role != cluster.Host || n.Group != model || n.Archive {
 				continue
 			}
 			machine := n.Machine()

@@ -130,7 +130,7 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		}
 	}
 	if work.in(sequencer.RaftFolders[0]).exists() {
-		raft, err := sequencer.ReadRemains(ctx, &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log})
+		raft, err := b.readRaft(ctx, work)
 		switch {
 		case err == nil:
 			r.raft = raft
@@ -241,4 +241,15 @@ func (all remnants) next(head protocol.Head, unsealed ...[]*entry.Batch) (_ []*e
 // isFurther compares two Raft logs as an election does.
 func isFurther(a, b protocol.LogEnd) bool {
 	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+
+// readRaft derives the batches in a copy of a sequencer's folder.
+func (b *Backup) readRaft(ctx context.Context, work folder) (*sequencer.Remains, error) {
+	env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
+	release, err := b.lendImport(ctx, env)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return sequencer.ReadRemains(ctx, env)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,10 +52,8 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	if err := work.make(); err != nil {
 		return 0, err
 	}
-	position, err := b.takeOut(ctx, g, state)
-	if err == nil {
-		err = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, b.root().numbered(groupPrefix(g), uint64(position)), state)
-	}
+	known := past{b, sealed, id.lineage(), sealed.End(), true}
+	position, err := known.takeOut(ctx, g, state)
 	if err == nil {
 		position, err = b.replay(ctx, id, sealed, g, state, position)
 	}
@@ -74,28 +73,33 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		}
 		if isArchive && mayReachFurtherBack(present, state) {
 			if damage == nil {
-				damage = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, present, present)
+				damage = known.checkSnapshot(ctx, g, present, present)
 			}
 			if damage == nil {
 				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
+			}
+			if damage == nil {
+				damage = checkSamePast(present, state)
 			}
 			if damage == nil { // it keeps its old state, and needs no history node to get as far as the backup
 				if err := own.Bind(); err != nil {
 					return 0, err
 				}
-				return b.replay(ctx, id, sealed, g, present, p)
+				if position, err = b.replay(ctx, id, sealed, g, present, p); err != nil {
+					return 0, err
+				}
+				if err = checkSamePast(present, state); errors.Is(err, entry.ErrFork) { // it was too far behind to be compared
+					err = errors.Join(err, present.moveTo(target.unusedAside()))
+				}
+				return position, err
 			}
 			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
 				"to do without it, move it away and run this again. The trouble: %w", present.path, damage)
 		}
-		aside := target.in(host.AsideFolder)
-		for n := uint64(2); aside.stat() == nil; n++ { // an earlier run may have put the last copy of something there
-			aside = target.numbered(host.AsideFolder+"-", n)
-		}
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
-		if err := present.moveTo(aside); err != nil {
+		if err := present.moveTo(target.unusedAside()); err != nil {
 			return 0, err
 		}
 	}
@@ -103,6 +107,15 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 		return 0, err
 	}
 	return position, state.moveTo(present)
+}
+
+// unusedAside returns where a host's folder can set its store aside. An earlier run may have put the last copy of something in the usual place.
+func (f folder) unusedAside() folder {
+	aside := f.in(host.AsideFolder)
+	for n := uint64(2); aside.stat() == nil; n++ {
+		aside = f.numbered(host.AsideFolder+"-", n)
+	}
+	return aside
 }
 
 // mayReachFurtherBack reports whether a store has older state than another, or it can't be told.
@@ -178,19 +191,37 @@ func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, st
 }
 
 // takeOut copies the group's newest snapshot that is whole, or else makes its store at the genesis. It returns the position.
-func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
-	root := b.root()
+// It passes over snapshots that no hash links to history, and fails if history does not lead on from an earlier state.
+func (p past) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
+	root, l := p.root(), p.loadLedger()
 	positions, err := root.numbers(groupPrefix(g))
 	if err != nil {
 		return 0, err
 	}
+	var passedOver error // why the newest snapshot won't do
 	for _, number := range positions {
-		b.Log.Info("copying the snapshot", "group", g, "position", number)
-		if whole, err := b.copyWhole(ctx, root.numbered(groupPrefix(g), number), state); whole || err != nil {
+		p.Log.Info("copying the snapshot", "group", g, "position", number)
+		snapshot := root.numbered(groupPrefix(g), number)
+		if whole, err := p.copyWhole(ctx, snapshot, state); err != nil {
+			return 0, err
+		} else if !whole {
+			continue
+		}
+		err := p.checkSnapshot(ctx, g, snapshot, state)
+		isUnlinked := errors.Is(err, errUnlinked)
+		if _, gap := checkGroupFrom(p.sealed, l, g, entry.Position(number)); gap != nil && (isUnlinked || passedOver != nil) {
+			return 0, cmp.Or(passedOver, gap)
+		}
+		if !isUnlinked {
 			return entry.Position(number), err
 		}
+		p.Log.Warn("looking for an earlier state", "why", err)
+		passedOver = cmp.Or(passedOver, err)
 	}
-	b.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
+	if _, gap := checkGroupFrom(p.sealed, l, g, 0); gap != nil && passedOver != nil {
+		return 0, passedOver
+	}
+	p.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
 	if err := state.remove(); err != nil {
 		return 0, err
 	}
@@ -198,7 +229,7 @@ func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entr
 	if err != nil {
 		return 0, err
 	}
-	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close())
+	return 0, errors.Join(s.Begin(ctx, p.Cluster, g, p.imported()), s.Close())
 }
 
 // replay brings a store from its position to the end of history, and returns that.

@@ -60,6 +60,11 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	if err := b.useUpSeed(id, own.Env.Self.Name, seeding); err != nil {
 		return "", err
 	}
+	release, err := b.lendImport(ctx, own.Env)
+	if err != nil {
+		return "", err
+	}
+	defer release()
 	if err := sequencer.Seed(ctx, own, l, teams.Export); err != nil {
 		return "", err
 	}

@@ -50,7 +50,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	k.useNodes(roster)
 	stale := k.rereadSettings()
 	file := *k.edited
-	file.Version, file.Nodes = roster.Version, roster.Nodes
+	roster.CopyTo(&file)
 	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
 		if file.History.Store, err = filepath.Abs(k.Cluster.HistoryStore()); err != nil {
 			return err

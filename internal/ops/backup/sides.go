@@ -100,9 +100,10 @@ type past struct {
 	sealed  *catalog.Catalog
 	lineage catalog.Lineage
 	end     segment.Ref
+	goesOn  bool // the log keeps its name, unlike in a recovery
 }
 
-func (p *plan) past() past { return past{p.Backup, p.sealed, p.base.lineage(), p.certain} }
+func (p *plan) past() past { return past{p.Backup, p.sealed, p.base.lineage(), p.certain, false} }
 
 // contradicts reports whether history can't be of the same side as a batch that a node has seen.
 func (p past) contradicts(ctx context.Context, seen protocol.Proof) (bool, error) {
@@ -150,7 +151,8 @@ func (p past) contradictsState(ctx context.Context, g entry.Group, o store.Origi
 	return false, cmp.Or(err1, err2, err3)
 }
 
-// checkSnapshot refuses one whose host had followed another side than history has. It reads that from a copy, which may be the snapshot itself.
+// checkSnapshot refuses one whose host had followed another side than history has, or may have: that is errUnlinked.
+// It reads that from a copy, which may be the snapshot itself.
 func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied folder) error {
 	origin, err := store.OriginOf(copied.fs, copied.path)
 	if err != nil {
@@ -163,10 +165,13 @@ func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied
 	} else if differs {
 		return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
 	}
+	if err := p.checkLinked(ctx, origin); err != nil {
+		return fmt.Errorf("the snapshot %s: %w", snapshot.path, err)
+	}
 	return nil
 }
 
-// checkLedgerSide refuses a ledger that was read from another side than history has now.
+// checkLedgerSide refuses a ledger that was read from another side than history has now, or may have been: that is errUnlinked.
 func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
 	differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash())
 	if err == nil && !differs {
@@ -178,15 +183,21 @@ func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l
 		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
 	} else if isDamage(err) {
 		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
-		return nil
+	} else if err != nil {
+		return err
 	}
-	return err
+	if err := checkNotCutOff(ctx, sealed, l.Head.Proof()); err != nil {
+		return fmt.Errorf("the backup's ledger: %w", err)
+	}
+	return nil
 }
 
 // checkStartsSide compares history with the ledger, and with the snapshots that a restore will begin from.
 func (p *plan) checkStartsSide(ctx context.Context) error {
+	p.starts = map[entry.Group]entry.Position{}
 	for _, g := range p.groups() {
 		start, err := p.startOf(ctx, g)
+		p.starts[g] = start
 		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
 			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
 		}

@@ -29,7 +29,7 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	if !current { // what they have is still worth copying
 		defer func() { err = errors.Join(err, errors.New("no host has a state from which the log goes on")) }()
 	}
-	if before, ok := k.results[g]; had && ok && before == results && !k.needsSnapshot(g) {
+	if before, ok := k.results[g]; had && ok && before == results && !k.needsSnapshot(ctx, g) {
 		return nil // the group has run nothing since
 	}
 	k.damaged.Delete(g)
@@ -40,28 +40,37 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 		position, results, err = inspect(ctx, fetched)
 		return err
 	})
+	kept := k.root().numbered(groupPrefix(g), uint64(position))
+	defer k.proofs.forget(fetched)
 	switch {
 	case err != nil:
 		return err
 	case had && uint64(position) < old:
 		return fmt.Errorf("the snapshot at position %d is too old", position)
+	case had && uint64(position) == old && k.checkSnapshotNotCutOff(ctx, kept) != nil && k.checkSnapshotNotCutOff(ctx, fetched) == nil:
+		k.changing.Lock()
+		defer k.changing.Unlock()
+		if err := k.root().setAside(g, old, lostPrefix); err != nil {
+			return err
+		}
 	case had && uint64(position) == old:
 		k.results[g] = results
 		return fetched.remove()
 	}
-	if err := fetched.moveTo(k.root().numbered(groupPrefix(g), uint64(position))); err != nil {
+	if err := fetched.moveTo(kept); err != nil {
 		return err
 	}
+	k.proofs.forget(kept)
 	k.results[g] = results
 	k.Log.Info("took a snapshot", "group", g, "position", position)
 	return nil
 }
 
-// needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged or before a gap.
-func (k *keeper) needsSnapshot(g entry.Group) bool {
+// needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged, or in or before a gap.
+func (k *keeper) needsSnapshot(ctx context.Context, g entry.Group) bool {
 	_, damaged := k.damaged.Load(g)
 	newest, had, _ := k.root().newest(groupPrefix(g)) // taking one will fail in the same way
-	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil
+	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil || k.checkSnapshotNotCutOff(ctx, k.root().numbered(groupPrefix(g), newest)) != nil
 }
 
 // fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.

@@ -84,7 +84,7 @@ func (p *plan) sealedTeams(ctx context.Context, from entry.Position) (found []en
 
 // covers reports whether the segments that were read are all that the recovered log has from a position on.
 func (p *plan) covers(read map[segment.Ref]bool, from entry.Position) bool {
-	next := uint64(1)
+	next := p.sealed.FirstBlock()
 	for _, ref := range p.sealed.Segments(0) {
 		followsGap := ref.FirstBlock > next && ref.First > from
 		if followsGap || ref.Last >= from && !read[ref] {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/platform/certs"
 )
 
@@ -17,8 +19,8 @@ func place(list string, shape cluster.Shape) (*cluster.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := Place(machines, shape, Ports{Base: 7100, RPC: 8545})
-	return &cluster.File{ChainID: 1, Groups: shape.Groups, RetentionSeconds: 1, Nodes: nodes}, err
+	nodes, err := Place(machines, shape, layout.Ports{Base: 7100, RPC: 8545})
+	return &cluster.File{ChainID: 1, Groups: shape.Groups, RetentionSeconds: 1, Nodes: nodes, Machines: machines}, err
 }
 
 func TestReplicasSpreadOverZonesAndLoadFollowsWeight(t *testing.T) {
@@ -55,7 +57,7 @@ func TestHistoryGoesWhereItDisturbsLeast(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		nodes, err := Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 5, Replicas: 3, History: HistoryNodes(machines)}, Ports{Base: 7100, RPC: 8545})
+		nodes, err := Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 5, Replicas: 3, History: HistoryNodes(machines)}, layout.Ports{Base: 7100, RPC: 8545})
 		var got []string
 		for _, n := range (&cluster.File{Nodes: nodes}).WithRole(cluster.History) {
 			got = append(got, n.Machine())
@@ -92,12 +94,19 @@ func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
 	}
 	for machine, nodes := range ByMachine(file.Nodes) {
 		home := filepath.Join(dir, "machines", machine)
-		if keys, _ := filepath.Glob(filepath.Join(home, "certs", "*.key")); len(keys) != len(nodes) {
+		if keys, _ := filepath.Glob(filepath.Join(home, "certs", "*.key")); len(keys) != len(nodes)+1 { // and the machine's own
 			t.Errorf("%s has %d nodes and the keys %v", machine, len(nodes), keys)
 		}
-		target, _ := os.ReadFile(filepath.Join(home, "systemd", "weft.target"))
+		self, _ := file.MachineAt(machine)
+		if _, err := certs.AsAgent(filepath.Join(home, "certs"), self); err != nil {
+			t.Errorf("the further key of %s is not its own: %v", machine, err)
+		}
+		if target, _ := os.ReadFile(filepath.Join(home, "systemd", "weft.target")); !strings.Contains(string(target), "Wants=weft.service") {
+			t.Errorf("%s would not run weft up:\n%s", machine, target)
+		}
+		target, _ := os.ReadFile(filepath.Join(home, "systemd", "weft.service"))
 		for _, n := range nodes {
-			if _, err := certs.Load(filepath.Join(home, "certs"), n.Name, n.Role); err != nil || !strings.Contains(string(target), n.Name) {
+			if _, err := certs.Load(filepath.Join(home, "certs"), n.Name, n.Role); err != nil || !strings.Contains(string(target), "--machine "+machine+" ") {
 				t.Errorf("%s could not start: %v\n%s", n.Name, err, target)
 			}
 		}
@@ -107,13 +116,65 @@ func TestEachMachineGetsOnlyItsOwnKeys(t *testing.T) {
 	}
 }
 
-func TestFirstHostsAreSpreadEvenly(t *testing.T) {
-	var machines []Machine
-	for i := range 9 {
-		machines = append(machines, Machine{Address: fmt.Sprint("m", i), Weights: map[cluster.Role]float64{cluster.Host: 1}})
+// A network of the first release lists no machines.
+func TestAMachineThatIsNotListedGetsAUnitAndAKeyForEachNode(t *testing.T) {
+	file, _ := place("a\nb", cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 2, Replicas: 2})
+	dir := t.TempDir()
+	file.Machines = nil
+	if err := Write(dir, file); err != nil {
+		t.Fatal(err)
 	}
-	machines = append(machines, Machine{Address: "rest", Weights: map[cluster.Role]float64{cluster.Sequencer: 1, cluster.Gateway: 1}})
-	nodes, err := Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 36, Replicas: 3}, Ports{Base: 7100, RPC: 8545})
+	for machine, nodes := range ByMachine(file.Nodes) {
+		home := filepath.Join(dir, "machines", machine)
+		if keys, _ := filepath.Glob(filepath.Join(home, "certs", "*.key")); len(keys) != len(nodes) {
+			t.Errorf("%s has %d nodes and the keys %v", machine, len(nodes), keys)
+		}
+		target, _ := os.ReadFile(filepath.Join(home, "systemd", "weft.target"))
+		_, noUnit := os.Stat(filepath.Join(home, "systemd", "weft@.service"))
+		for _, n := range nodes {
+			if _, err := certs.Load(filepath.Join(home, "certs"), n.Name, n.Role); err != nil || noUnit != nil || !strings.Contains(string(target), "Wants=weft@"+n.Name+".service") {
+				t.Errorf("%s could not start: %v, %v\n%s", n.Name, err, noUnit, target)
+			}
+		}
+	}
+}
+
+func TestACopyOfTheOperatorsFolderCanCertifyANodeOnALaterMachine(t *testing.T) {
+	file, _ := place("a", cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1})
+	dir, copied, later := t.TempDir(), t.TempDir(), []cluster.Machine{{Name: "m2", Address: "b"}}
+	keys, heir := filepath.Join(dir, "certs"), cluster.Node{Name: "sequencer-1", Role: cluster.Sequencer}
+	if err := errors.Join(Write(dir, file), os.CopyFS(copied, os.DirFS(keys)), certs.MakeMachines(keys, later), certs.MakeMachines(copied, later)); err != nil {
+		t.Fatal(err)
+	}
+	granted, err := certs.Grant(copied, later[0], heir)
+	if err := errors.Join(err, certs.Provide(keys, later[0], heir, granted)); err != nil {
+		t.Error(err)
+	}
+	if certs.Provide(copied, file.Machines[0], heir, granted) == nil {
+		t.Error("another machine has opened the grant")
+	}
+}
+
+func TestARefreshLeavesAPairThatTheMachineHasMade(t *testing.T) {
+	file, _ := place("a", cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1})
+	dir, heir := t.TempDir(), cluster.Node{Name: "host-0-1.m1", Role: cluster.Host, Addr: "a:1", Ops: "a:2"}
+	path, keys := filepath.Join(dir, cluster.FileName), filepath.Join(dir, "machines", "a", "certs")
+	err := errors.Join(Write(dir, file), certs.Provide(keys, file.Machines[0], heir, nil))
+	before, _ := os.ReadFile(filepath.Join(keys, heir.Name+".key"))
+	file.Nodes = append(file.Nodes, heir)
+	err = errors.Join(err, file.Save(path), Refresh(path))
+	if after, _ := os.ReadFile(filepath.Join(keys, heir.Name+".key")); err != nil || string(after) != string(before) {
+		t.Errorf("the key was replaced, or: %v", err)
+	}
+}
+
+func TestFirstHostsAreSpreadEvenly(t *testing.T) {
+	var machines []cluster.Machine
+	for i := range 9 {
+		machines = append(machines, cluster.Machine{Address: fmt.Sprint("m", i), Weights: map[cluster.Role]float64{cluster.Host: 1}})
+	}
+	machines = append(machines, cluster.Machine{Address: "rest", Weights: map[cluster.Role]float64{cluster.Sequencer: 1, cluster.Gateway: 1}})
+	nodes, err := Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 36, Replicas: 3}, layout.Ports{Base: 7100, RPC: 8545})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -139,5 +200,17 @@ func TestLanesGoToTheirOwnMachines(t *testing.T) {
 	}
 	if _, err := place(others, shape); err == nil || !strings.Contains(err.Error(), "none may run a lane") {
 		t.Errorf("with no machine for lanes, got %v", err)
+	}
+}
+
+func TestSixSequencersOnlyWhereALostZoneWouldLeaveFiveNoneToSpare(t *testing.T) {
+	for zones, want := range map[string]int{"aabbcc": 6, "aaaabbcc": 6, "aabbcd": 6, "aaabbc": 5, "aaabbb": 5, "aabcde": 5} {
+		var machines []cluster.Machine
+		for _, zone := range zones {
+			machines = append(machines, cluster.Machine{Zone: string(zone), Weights: map[cluster.Role]float64{cluster.Sequencer: 1}})
+		}
+		if got := Sequencers(machines); got != want {
+			t.Errorf("machines in the zones %s get %d sequencers", zones, got)
+		}
 	}
 }

@@ -15,14 +15,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 )
 
-// A Machine is somewhere to run nodes.
-type Machine struct {
-	Address string // the name or IP address by which the others reach it
-	Zone    string
-	// Weights are its shares of each role's nodes. It runs no role that is not here.
-	Weights map[cluster.Role]float64
-}
-
 var (
 	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 	// What has only digits and dots is meant as an IP address.
@@ -34,17 +26,18 @@ var (
 //	ADDRESS [zone=ZONE] [ROLE[=WEIGHT]]...   # a comment
 //
 // A machine with no role listed takes any. The default weight is 1.
-func ParseMachines(text string) ([]Machine, error) {
-	var machines []Machine
+func ParseMachines(text string) ([]cluster.Machine, error) {
+	var machines []cluster.Machine
 	for i, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {
 			continue
 		}
-		m, err := parseMachine(words)
+		m, err := ParseMachine(words)
+		m.Name = cluster.MachineName(len(machines) + 1)
 		for _, earlier := range machines {
-			err = cmp.Or(err, m.checkAgainst(earlier))
+			err = cmp.Or(err, m.CheckAgainst(earlier))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("machines, line %d: %w", i+1, err)
@@ -54,19 +47,9 @@ func ParseMachines(text string) ([]Machine, error) {
 	return machines, nil
 }
 
-// checkAgainst refuses two spellings of one machine or zone. Replicas would seem to be apart, and would not be.
-func (m Machine) checkAgainst(earlier Machine) error {
-	switch {
-	case cluster.CanonicalMachine(m.Address) == cluster.CanonicalMachine(earlier.Address):
-		return fmt.Errorf("%s is listed twice", m.Address)
-	case m.Zone != earlier.Zone && strings.EqualFold(m.Zone, earlier.Zone):
-		return fmt.Errorf("the zone %s is spelled %s on an earlier line", m.Zone, earlier.Zone)
-	}
-	return nil
-}
-
-func parseMachine(words []string) (Machine, error) {
-	m := Machine{Address: words[0], Weights: map[cluster.Role]float64{}}
+// ParseMachine reads the words of one such line. The machine has no name yet.
+func ParseMachine(words []string) (cluster.Machine, error) {
+	m := cluster.Machine{Address: words[0], Weights: map[cluster.Role]float64{}}
 	if isName := hostName.MatchString(m.Address) && !dottedNumbers.MatchString(m.Address); !isName && net.ParseIP(m.Address) == nil {
 		return m, fmt.Errorf("%q is neither a host name nor an IP address", m.Address)
 	}

@@ -1,42 +1,19 @@
 package deploy
 
 import (
-	"fmt"
-	"net"
 	"slices"
-	"strconv"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/layout"
 )
-
-// Ports says where each machine's port numbers start.
-type Ports struct {
-	Base int // each node takes two: one for other nodes, one for metrics
-	RPC  int // each gateway takes one
-}
-
-// A site is a machine with what has been placed on it.
-type site struct {
-	Machine
-	nodes    map[cluster.Role]int
-	total    int
-	firsts   int // nodes that are the first of their team
-	nextPort int
-}
-
-// A team is the nodes that stand in for one another: one group's hosts, or all of another role.
-type team struct {
-	role  cluster.Role
-	group entry.Group
-}
 
 // mostHistoryNodes keep two copies of everything while one of them is down.
 const mostHistoryNodes = 3
 
 // HistoryNodes returns how many history nodes suit the machines. If none is meant for that role, it lets
 // every machine take it, so that a list from before there was one still makes a network that keeps its past.
-func HistoryNodes(machines []Machine) int {
+func HistoryNodes(machines []cluster.Machine) int {
 	willing := 0
 	for _, m := range machines {
 		if m.Weights[cluster.History] > 0 {
@@ -52,10 +29,24 @@ func HistoryNodes(machines []Machine) int {
 	return min(willing, mostHistoryNodes)
 }
 
-// Place gives each node of a shape its machine and ports. Sequencers never share
-// a machine, nor do a group's hosts, and both are spread over as many zones as
-// there are. Within that, each machine gets its weight's share.
-func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node, error) {
+// Sequencers returns how many suit the machines: enough to go on if a zone is lost and one more then reboots, where the zones allow that.
+// See journal/six-sequencers.md.
+func Sequencers(machines []cluster.Machine) int {
+	inZone, fitting := map[string]int{}, 0
+	for _, m := range machines {
+		if m.Weights[cluster.Sequencer] > 0 && m.Zone != "" && inZone[m.Zone] < 2 {
+			inZone[m.Zone]++
+			fitting++
+		}
+	}
+	if fitting >= 6 && len(inZone) < 5 {
+		return 6
+	}
+	return 5
+}
+
+// Place gives each node of a shape its machine and ports.
+func Place(machines []cluster.Machine, shape cluster.Shape, ports layout.Ports) ([]cluster.Node, error) {
 	if err := shape.Validate(); err != nil {
 		return nil, err
 	}
@@ -63,7 +54,7 @@ func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node
 }
 
 // PlaceAgain lays out as many nodes of each role as a network has, and as many hosts in each group, but no archive hosts.
-func PlaceAgain(machines []Machine, file *cluster.File, ports Ports) ([]cluster.Node, error) {
+func PlaceAgain(machines []cluster.Machine, file *cluster.File, ports layout.Ports) ([]cluster.Node, error) {
 	shape, replicas := file.Shape(), map[entry.Group]int{}
 	for _, n := range file.WithRole(cluster.Host) { // groups may have been added
 		if !n.Archive {
@@ -78,7 +69,7 @@ func PlaceAgain(machines []Machine, file *cluster.File, ports Ports) ([]cluster.
 	placed := map[entry.Group]int{}
 	for _, n := range shape.Nodes() {
 		if n.Role == cluster.Host {
-			if placed[n.Group]++; placed[n.Group] > max(replicas[n.Group], 1) {
+			if placed[n.Group]++; placed[n.Group] > max(replicas[n.Group], 1) || slices.Contains(file.RemovedGroups, n.Group) {
 				continue
 			}
 		}
@@ -87,70 +78,12 @@ func PlaceAgain(machines []Machine, file *cluster.File, ports Ports) ([]cluster.
 	return placeNodes(machines, nodes, ports)
 }
 
-func placeNodes(machines []Machine, nodes []cluster.Node, ports Ports) ([]cluster.Node, error) {
-	sites := make([]*site, len(machines))
-	for i, m := range machines {
-		sites[i] = &site{Machine: m, nodes: map[cluster.Role]int{}, nextPort: ports.Base}
-	}
-	teams := map[team][]*site{}
-	for i := range nodes {
-		n := &nodes[i]
-		t := team{n.Role, n.Group}
-		s := choose(sites, n.Role, teams[t])
-		if s == nil && len(teams[t]) == 0 {
-			return nil, fmt.Errorf("no machine is left for %s: none may run a %s", n.Name, n.Role)
+func placeNodes(machines []cluster.Machine, nodes []cluster.Node, ports layout.Ports) (_ []cluster.Node, err error) {
+	l := layout.New(machines, nil, nil, ports)
+	for i, n := range nodes {
+		if nodes[i], err = l.Place(n); err != nil {
+			return nil, err
 		}
-		if s == nil {
-			return nil, fmt.Errorf("no machine is left for %s: only %d may run a %s, and replicas never share one", n.Name, len(teams[t]), n.Role)
-		}
-		n.Zone, n.Addr, n.Ops = s.Zone, s.address(s.nextPort), s.address(s.nextPort+1)
-		if n.Role == cluster.Gateway {
-			n.RPC = s.address(ports.RPC + s.nodes[n.Role])
-		}
-		if teams[t] = append(teams[t], s); len(teams[t]) == 1 {
-			s.firsts++
-		}
-		s.nodes[n.Role]++
-		s.total++
-		s.nextPort += 2
 	}
 	return nodes, nil
 }
-
-// choose returns the best site for one more node of a team, or nil.
-func choose(sites []*site, role cluster.Role, team []*site) *site {
-	replica := role == cluster.Sequencer || role == cluster.Host || role == cluster.History
-	var best *site
-	var bestCost []float64
-	for _, s := range sites {
-		if s.Weights[role] == 0 || replica && slices.Contains(team, s) {
-			continue
-		}
-		inZone := 0.0
-		for _, other := range team {
-			if other.Zone == s.Zone {
-				inZone++
-			}
-		}
-		load := float64(s.nodes[role]+1) / s.Weights[role]
-		// A group's first host does most of its work, so those must not all land on every third machine.
-		firsts := float64(s.firsts)
-		if len(team) > 0 {
-			firsts = -firsts
-		}
-		cost := []float64{load, inZone, float64(s.total), firsts}
-		if replica {
-			cost[0], cost[1] = inZone, load
-		}
-		if role == cluster.History { // its large writes must not delay the syncs that every transaction waits for
-			busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Lane] + s.nodes[cluster.Relay]
-			cost = slices.Insert(cost, 0, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
-		}
-		if best == nil || slices.Compare(cost, bestCost) < 0 {
-			best, bestCost = s, cost
-		}
-	}
-	return best
-}
-
-func (s *site) address(port int) string { return net.JoinHostPort(s.Address, strconv.Itoa(port)) }

@@ -7,15 +7,26 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/gofrs/flock"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/durable"
 )
 
+// machineUnit runs "weft up".
+//
+//go:embed weft.service
+var machineUnit string
+
+// nodeUnit runs one node, on a machine that the cluster file does not list.
+//
 //go:embed weft@.service
-var serviceUnit []byte
+var nodeUnit string
 
 // Write fills a folder with a new network's files:
 //
@@ -82,8 +93,17 @@ func Refresh(path string) error {
 	if err := certs.Make(certs.Beside(path), file.Nodes); err != nil {
 		return err
 	}
-	for machine, nodes := range ByMachine(file.Nodes) {
-		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
+	if err := certs.MakeMachines(certs.Beside(path), file.Machines); err != nil {
+		return err
+	}
+	placed := ByMachine(file.Nodes)
+	for _, m := range file.Machines {
+		if placed[m.Address] == nil {
+			placed[m.Address] = []cluster.Node{} // a spare needs its files too
+		}
+	}
+	for machine, nodes := range placed {
+		if err := writeMachine(dir, file, machine, nodes); err != nil {
 			return err
 		}
 	}
@@ -99,22 +119,60 @@ func ByMachine(nodes []cluster.Node) map[string][]cluster.Node {
 	return machines
 }
 
-func writeMachine(from, to string, nodes []cluster.Node) error {
-	target := "[Unit]\nDescription=This machine's Weft nodes\n"
-	copies := []string{cluster.FileName}
-	for _, n := range nodes {
-		target += "Wants=weft@" + n.Name + ".service\n"
-		for _, name := range certs.Files(n.Name) {
-			copies = append(copies, filepath.Join("certs", name))
+// WriteUnits writes a machine's systemd units into its /etc/weft.
+func WriteUnits(dir string, file *cluster.File, machine string) error {
+	name, unit, wants := "weft.service", strings.Replace(machineUnit, "MACHINE", machine, 1), "Wants=weft.service\n"
+	if _, listed := file.MachineAt(machine); !listed {
+		name, unit, wants = "weft@.service", nodeUnit, ""
+		for _, n := range ByMachine(file.Nodes)[machine] {
+			wants += "Wants=weft@" + n.Name + ".service\n"
 		}
 	}
-	target += "\n[Install]\nWantedBy=multi-user.target\n"
-	err := errors.Join(
-		durable.MkdirAll(filepath.Join(to, "certs"), 0o700),
-		durable.MkdirAll(filepath.Join(to, "systemd"), 0o755),
-		durable.WriteFile(filepath.Join(to, "systemd", "weft.target"), []byte(target), 0o644),
-		durable.WriteFile(filepath.Join(to, "systemd", "weft@.service"), serviceUnit, 0o644),
+	target := "[Unit]\nDescription=This machine's Weft nodes\n" + wants + "\n[Install]\nWantedBy=multi-user.target\n"
+	return errors.Join(
+		durable.MkdirAll(filepath.Join(dir, "systemd"), 0o755),
+		durable.WriteFile(filepath.Join(dir, "systemd", "weft.target"), []byte(target), 0o644),
+		durable.WriteFile(filepath.Join(dir, "systemd", name), []byte(unit), 0o644),
 	)
+}
+
+// LockFolder makes the writers of a cluster file's folder take turns: the operator's commands, and a "weft up" that runs from there, as in a rehearsal.
+func LockFolder(dir string) (unlock func()) {
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	_ = lock.Lock() // the folder may be new, some file systems can't lock a folder, and a single writer needs no lock
+	return func() { lock.Close() }
+}
+
+// isCertified reports whether a machine's folder has a pair for a node that needs no replacing. The machine may have made it,
+// and a node that started while its two files were being replaced would find that they do not match.
+func isCertified(from, to string, n cluster.Node) bool {
+	ours, _ := certs.SharedSeed(filepath.Join(from, "certs"))
+	theirs, _ := certs.SharedSeed(filepath.Join(to, "certs"))
+	identity, err := certs.Load(filepath.Join(to, "certs"), n.Name, n.Role)
+	return ours == theirs && err == nil && certs.CheckGroup(identity, n) == nil
+}
+
+func writeMachine(from string, file *cluster.File, machine string, nodes []cluster.Node) error {
+	to, copies := filepath.Join(from, "machines", machine), []string{cluster.FileName}
+	defer LockFolder(to)()
+	var keys []string
+	m, listed := file.MachineAt(machine)
+	if listed {
+		keys = certs.MachineFiles(m.Name)
+	}
+	for _, n := range nodes {
+		if !listed || !isCertified(from, to, n) {
+			keys = append(keys, certs.Files(n.Name)...)
+		}
+		if n.Role == cluster.History && certs.HasCheckpointsSecret(filepath.Join(from, "certs")) {
+			keys = append(keys, certs.CheckpointsFile)
+		}
+	}
+	slices.Sort(keys)
+	for _, name := range slices.Compact(keys) {
+		copies = append(copies, filepath.Join("certs", name))
+	}
+	err := errors.Join(durable.MkdirAll(filepath.Join(to, "certs"), 0o700), WriteUnits(to, file, machine), linkImport(from, to, file, nodes))
 	for _, name := range copies {
 		if err != nil {
 			break

@@ -181,7 +181,7 @@ func catchUp(dir string, file *cluster.File) {
 		}
 	}
 	if newest.Version > file.Version {
-		file.Version, file.Nodes = newest.Version, newest.Nodes
+		newest.CopyTo(file)
 		catchUp(dir, file) // that list may have other sequencers
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/checkpoint"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -71,7 +72,7 @@ func mergeStore(into, from string) error {
 	if err := catalog.CopyDisputes(ctx, old, heir); err != nil {
 		return err
 	}
-	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, segment.Segments, segment.Indexes} {
+	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, checkpoint.PledgesDirectory, segment.Segments, segment.Indexes} {
 		listed, err := heir.List(ctx, directory, "")
 		offered, other := old.List(ctx, directory, "")
 		if err = errors.Join(err, other); err != nil {

@@ -58,6 +58,9 @@ type child struct {
 	ended  chan struct{}
 	doomed atomic.Bool
 	paused bool
+	began  time.Time
+	// dismissed says that Keep has asked it to stop.
+	dismissed bool
 }
 
 func (l *Launcher) describe(n cluster.Node, c *child) Process {
@@ -91,7 +94,7 @@ func (l *Launcher) spawn(n cluster.Node) error {
 	if err := l.spawner.start(cmd); err != nil {
 		return err
 	}
-	c := &child{node: n, cmd: cmd, ended: make(chan struct{})}
+	c := &child{node: n, cmd: cmd, began: time.Now(), ended: make(chan struct{})}
 	l.children[n.Name] = c
 	go func() {
 		_ = cmd.Wait() // ProcessState says how it went

@@ -27,12 +27,13 @@ import (
 type Action string
 
 const (
-	Status Action = "status" // nothing
-	Kill   Action = "kill"   // SIGKILL
-	Pause  Action = "pause"  // SIGSTOP
-	Resume Action = "resume" // SIGCONT
-	Wipe   Action = "wipe"   // Kill, and delete the node's folder
-	Start  Action = "start"  // unless it is running
+	Status  Action = "status"  // nothing
+	Kill    Action = "kill"    // SIGKILL
+	Pause   Action = "pause"   // SIGSTOP
+	Resume  Action = "resume"  // SIGCONT
+	Wipe    Action = "wipe"    // Kill, and delete the node's folder
+	Start   Action = "start"   // unless it is running
+	Restart Action = "restart" // SIGTERM, and Start once it has ended; one node after another
 )
 
 // Leader is the target that matches the sequencer which leads at the time.

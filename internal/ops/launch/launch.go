@@ -2,8 +2,8 @@
 // other processes on the machine kill, pause, wipe and start them.
 //
 // A launcher owns a folder: nodes/NAME is a node's disk and logs/NAME.log its
-// output. A node that was killed, or that crashed, stays down until it is
-// started, so that a crash cannot go unnoticed. No node outlives the launcher.
+// output. A node that was killed stays down until it is started. So does a node
+// that crashed, unless the launcher's owner calls Keep. No node outlives the launcher.
 package launch
 
 import (
@@ -71,11 +71,19 @@ func Lock(config Config) (*Launcher, error) {
 	return &Launcher{config: config, lock: lock, spawner: newSpawner(), children: map[string]*child{}}, nil
 }
 
+// Config returns what the launcher was made with.
+func (l *Launcher) Config() Config { return l.config }
+
 // Start starts every node, and returns the means to control them.
 func (l *Launcher) Start() (*Control, error) {
 	if _, err := l.do(Start, All); err != nil {
 		return nil, err
 	}
+	return l.Listen()
+}
+
+// Listen returns the means to control the nodes, and starts none.
+func (l *Launcher) Listen() (*Control, error) {
 	if err := l.serveControl(); err != nil {
 		return nil, err
 	}
@@ -116,7 +124,7 @@ func (l *Launcher) do(action Action, target string) ([]Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !matches(target, n) }); len(nodes) == 0 {
+	if nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !matches(target, n) }); len(nodes) == 0 && target != All {
 		return nil, fmt.Errorf("no node here matches %q: give a node's name, group:N, role:ROLE, leader or all", target)
 	}
 	for _, n := range nodes { // they all get their signal before the wait for any
@@ -150,6 +158,9 @@ func (l *Launcher) apply(action Action, n cluster.Node) error {
 		if c.alive() {
 			awaitStop(c.cmd.Process.Pid)
 		}
+	case Restart:
+		c.terminate(true)
+		return l.apply(Start, n)
 	case Start:
 		if !c.alive() {
 			l.ports.Keep(n)
@@ -169,13 +180,15 @@ func (l *Launcher) nodes(action Action) ([]cluster.Node, error) {
 		return nil, err
 	}
 	machine := l.config.Machine
-	nodes := slices.DeleteFunc(file.Nodes, func(n cluster.Node) bool { return machine != "" && n.Machine() != machine })
+	nodes := slices.DeleteFunc(file.Nodes, func(n cluster.Node) bool {
+		return machine != "" && !(cluster.Machine{Address: machine}).Is(n.Machine())
+	})
 	for _, name := range slices.Sorted(maps.Keys(l.children)) {
-		if c := l.children[name]; action != Start && c.alive() && !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Name == name }) {
+		if c := l.children[name]; action != Start && action != Restart && (c.alive() || c.dismissed && (action == Kill || action == Wipe)) && !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Name == name }) {
 			nodes = append(nodes, c.node)
 		}
 	}
-	if len(nodes) == 0 {
+	if _, isListed := file.MachineAt(machine); len(nodes) == 0 && !isListed {
 		return nil, fmt.Errorf("%s has no node on the machine %q", l.config.ClusterFile, machine)
 	}
 	return nodes, nil

@@ -46,7 +46,7 @@ func (e *Editor) checkHistory(ctx context.Context, name string) (keeper string, 
 				last, aimed = max(last, furthest(claims), claims[m.Name].EndBlock), true
 			}
 			for err == nil && read[m.Name] < last {
-				before := read[m.Name]
+				before := max(read[m.Name], e.File.GenesisBlock)
 				blocks := protocol.ReadThroughRequest{First: before + 1, Last: min(before+blocksPerReport, last), Dropped: true}
 				if read[m.Name], err = peers.ReadThrough(ctx, m, blocks); read[m.Name] > before {
 					movedAt = time.Now()

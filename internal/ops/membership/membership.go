@@ -10,17 +10,15 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
@@ -94,7 +92,7 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 		return err
 	}
 	fmt.Fprintf(e.out, "Removed %s. Its folder is no longer needed.\n", name)
-	if e.dev == nil {
+	if _, isStopped := e.File.MachineAt(leaving.Machine()); e.dev == nil && !isStopped {
 		fmt.Fprintln(e.out, "  It does not exit: stop it, as the next node on its machine may be given its ports.")
 	}
 	patience, meanwhile := confirmTime, "may accept its certificate"
@@ -144,8 +142,13 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 		return err
 	}
 	// A node that is on the list but can't be given a certificate would be of no use.
-	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil {
+	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil && slices.ContainsFunc(request.Add, e.needsAuthority) {
 		return fmt.Errorf("adding a node needs the authority's key: %w", err)
+	}
+	for _, n := range request.Add {
+		if err := e.grant(ctx, n, leaving); err != nil {
+			return err
+		}
 	}
 	if err := e.change(ctx, request); err != nil {
 		return err
@@ -153,6 +156,9 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 	e.reserved.Release() // the launcher takes over, since it outlives this command
 	for _, n := range request.Add {
 		fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
+		if _, isStarted := e.File.MachineAt(n.Machine()); isStarted {
+			continue
+		}
 		if e.dev == nil {
 			fmt.Fprintf(e.out, "  Give %s its new files from %s, and start it there.\n", n.Machine(), filepath.Dir(e.path))
 		} else if _, err := e.dev.Do(ctx, launch.Start, n.Name); err != nil {
@@ -164,6 +170,21 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 			if err := e.awaitReady(ctx, n.Name); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// startAndAwait returns once some listed nodes are ready.
+func (e *Editor) startAndAwait(ctx context.Context, nodes []cluster.Node) error {
+	for _, n := range nodes {
+		if e.dev != nil {
+			if _, err := e.dev.Do(ctx, launch.Start, n.Name); err != nil {
+				return err
+			}
+		}
+		if err := e.awaitReady(ctx, n.Name); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -194,29 +215,11 @@ func (e *Editor) locate(n *cluster.Node, machine string, request *protocol.Chang
 		case machine == "":
 			return fmt.Errorf("say where %s will run, with --machine or --addr", n.Name)
 		default:
-			*addr = nextPort(slices.Concat(e.File.Nodes, request.Add), machine, addr == &n.RPC)
+			all := slices.Concat(e.File.Nodes, request.Add)
+			*addr = layout.New(nil, all, nil, layout.PortsOf(all)).TakePort(machine, addr == &n.RPC)
 		}
 	}
 	return n.Validate()
-}
-
-// nextPort returns the first address on a machine that no node has, counting from where the network's others begin.
-func nextPort(nodes []cluster.Node, machine string, rpc bool) string {
-	taken, port := map[string]bool{}, 1<<16
-	for _, n := range nodes {
-		for _, addr := range n.Addrs() {
-			taken[addr] = true
-			_, text, _ := net.SplitHostPort(addr)
-			if number, err := strconv.Atoi(text); err == nil && rpc == (addr == n.RPC) {
-				port = min(port, number)
-			}
-		}
-	}
-	for ; ; port++ {
-		if addr := net.JoinHostPort(machine, strconv.Itoa(port)); !taken[addr] {
-			return addr
-		}
-	}
 }
 
 // change asks the leader, and then updates the files.
@@ -239,10 +242,16 @@ func (e *Editor) change(ctx context.Context, request *protocol.ChangeRequest) er
 	}
 	// A change that is in effect already may have been interrupted after it saved the cluster file, and before it made the others.
 	asksNothing := request.Add == nil && request.Remove == ""
-	if e.retired = roster.Retired; roster.Version < e.File.Version || roster.Version == e.File.Version && asksNothing {
+	if e.retired = roster.Retired; roster.Version < e.File.Version || asksNothing && !e.isNews(roster) {
 		return nil
 	}
 	return e.updateFiles(ctx, roster)
+}
+
+// isNews reports whether a roster has other nodes or machines than the file.
+func (e *Editor) isNews(roster *protocol.Roster) bool {
+	otherMachines := roster.Fleet != nil && !reflect.DeepEqual(roster.Fleet.Listed(), e.File.Machines)
+	return roster.Version > e.File.Version || roster.Version == e.File.Version && otherMachines
 }
 
 // repeatIfOvertaken begins a change again if another command has changed the list meanwhile. Otherwise it returns the failure.
@@ -256,9 +265,7 @@ func (e *Editor) repeatIfOvertaken(ctx context.Context, request *protocol.Change
 
 // updateFiles takes the log's list. Commands in one folder do so in turn, and none puts an older list over a newer.
 func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error {
-	lock := flock.New(filepath.Dir(e.path), flock.SetFlag(os.O_RDONLY))
-	_ = lock.Lock() // some file systems can't lock a folder, and one command at a time needs no lock
-	defer lock.Close()
+	defer deploy.LockFolder(filepath.Dir(e.path))()
 	saved, err := cluster.Load(e.path)
 	if err != nil {
 		return err
@@ -272,7 +279,7 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 			}
 		}
 	}
-	e.File.Version, e.File.Nodes = roster.Version, roster.Nodes
+	roster.CopyTo(e.File)
 	e.network.SetNodes(roster.Nodes)
 	if saved.Version <= roster.Version {
 		if err := e.File.Save(e.path); err != nil {

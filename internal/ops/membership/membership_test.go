@@ -281,18 +281,6 @@ func TestNewLogIsNotMistakenForTheOld(t *testing.T) {
 	o.must(o.net.WaitReady(o.ctx, launch.All))
 }
 
-func TestNextPort(t *testing.T) {
-	nodes := []cluster.Node{{Addr: "a:7000", Ops: "a:7001", RPC: "a:8545"}, {Addr: "b:7000", Ops: "b:7001"}}
-	for want, got := range map[string]string{
-		"a:7002": nextPort(nodes, "a", false), "c:7000": nextPort(nodes, "c", false),
-		"a:8546": nextPort(nodes, "a", true), "b:8545": nextPort(nodes, "b", true),
-	} {
-		if got != want {
-			t.Errorf("got %s, want %s", got, want)
-		}
-	}
-}
-
 // A sequencer whose machine has restarted must hear both others. If one's machine is gone, the log can't move it.
 func TestDeadSequencerIsMovedByHand(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -29,7 +30,8 @@ func TestAReplacedOperatorIsRefused(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	addTeam := func(n *peers.Network, name string) error {
-		_, err := teamadmin.Change(ctx, n, &protocol.TeamChange{Name: name, Add: true})
+		keys := []common.Hash{common.BytesToHash([]byte(name))} // as in weft team add, these make a resend harmless
+		_, err := teamadmin.Change(ctx, n, &protocol.TeamChange{Name: name, Add: true, NewKeys: keys})
 		return err
 	}
 	old := c.Dial(certs.Operator)

@@ -24,7 +24,7 @@ func (e *Editor) place(added []cluster.Node, leaving string) error {
 		}
 	}
 	for i := range added {
-		if err := cmp.Or(e.checkSpelling(added[i]), e.findZone(&added[i], leaving)); err != nil {
+		if err := cmp.Or(e.checkSpelling(added[i]), e.checkSigner(added[i]), e.findZone(&added[i], leaving)); err != nil {
 			return err
 		}
 	}
@@ -69,6 +69,9 @@ func (e *Editor) findZone(n *cluster.Node, leaving string) error {
 		return nil
 	}
 	var zones []string
+	if m, _ := e.File.MachineAt(n.Machine()); m.Zone != "" && len(nodesOn(m, e.File.Nodes)) == 0 {
+		zones = []string{m.Zone}
+	}
 	for _, other := range e.File.Nodes {
 		if other.IsBeside(*n) && other.Zone != "" && !slices.Contains(zones, other.Zone) {
 			zones = append(zones, other.Zone)
@@ -84,6 +87,14 @@ func (e *Editor) findZone(n *cluster.Node, leaving string) error {
 		n.Zone = zones[0]
 	case slices.ContainsFunc(e.File.Nodes, func(other cluster.Node) bool { return other.Zone != "" }):
 		fmt.Fprintf(e.out, "%s is a new machine, and no --zone is given, so %s is listed in no zone.\n", n.Machine(), n.Name)
+	}
+	return nil
+}
+
+// checkSigner refuses a name that another machine than the node's own could sign for.
+func (e *Editor) checkSigner(n cluster.Node) error {
+	if m, _ := e.File.MachineAt(n.Machine()); strings.Contains(n.Name, ".") && !m.MaySignFor(n) {
+		return fmt.Errorf("refused: the name %s ends in that of another machine than %s: choose another name", n.Name, n.Machine())
 	}
 	return nil
 }

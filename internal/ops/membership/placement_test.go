@@ -25,6 +25,7 @@ func TestANodeGetsItsMachinesZoneAndNoReplicaBesideIt(t *testing.T) {
 		zone, refusalHas string
 	}{
 		"a known machine":          {added: []cluster.Node{host("h3", "A2", "")}, leaving: "h2", zone: "a"},
+		"a spare machine":          {added: []cluster.Node{host("h3", "c2", "")}, leaving: "h2", zone: "c"},
 		"a new machine":            {added: []cluster.Node{host("h3", "d1", "")}, leaving: "h2"},
 		"a new machine in a zone":  {added: []cluster.Node{host("h3", "d1", "d")}, leaving: "h2", zone: "d"},
 		"the old node's machine":   {added: []cluster.Node{host("h3", "c1", "")}, leaving: "h2", zone: "c"},
@@ -37,7 +38,7 @@ func TestANodeGetsItsMachinesZoneAndNoReplicaBesideIt(t *testing.T) {
 		"a sibling's machine":      {added: []cluster.Node{host("h3", "a1", "")}, leaving: "h2", refusalHas: "h0 and h3"},
 		"several on a new machine": {added: []cluster.Node{host("h3", "d1", ""), host("h4", "d1", "")}, refusalHas: "h3 and h4"},
 	} {
-		e := &Editor{File: &cluster.File{Nodes: listed}, out: io.Discard, ShareMachines: c.share}
+		e := &Editor{File: &cluster.File{Nodes: listed, Machines: []cluster.Machine{{Name: "m1", Address: "c2", Zone: "c"}}}, out: io.Discard, ShareMachines: c.share}
 		err := e.place(c.added, c.leaving)
 		if c.refusalHas != "" && (err == nil || !strings.Contains(err.Error(), c.refusalHas)) {
 			t.Errorf("%s: got %v, want a refusal", name, err)

@@ -60,6 +60,11 @@ func Run(ctx context.Context, env *node.Env) error {
 			return err
 		}
 	}
+	release, err := env.OpenImport(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	return byName[env.Self.Role](ctx, env)
 }
 

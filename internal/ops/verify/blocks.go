@@ -22,17 +22,24 @@ func noBlockHashes(uint64) (common.Hash, error) {
 }
 
 // A Chain has the hash of every block from genesis. It computes them from the blocks' times and mixes alone.
-type Chain struct{ hashes []common.Hash }
+type Chain struct {
+	genesis uint64 // the number of the first hash's block
+	hashes  []common.Hash
+}
 
 // NewChain returns the chain that has only block 0.
-func NewChain() *Chain { return &Chain{[]common.Hash{HashOfHeader(common.Hash{}, Block{})}} }
+func NewChain() *Chain { return chainFrom(0) }
+
+func chainFrom(genesis uint64) *Chain {
+	return &Chain{genesis, []common.Hash{HashOfHeader(common.Hash{}, Block{Number: genesis})}}
+}
 
 // Reach notes that the log has come to a block, which must be the last one or the next.
 func (c *Chain) Reach(block Block) error {
-	switch last := uint64(len(c.hashes) - 1); block.Number {
+	switch last := c.genesis + uint64(len(c.hashes)-1); block.Number {
 	case last:
 	case last + 1:
-		c.hashes = append(c.hashes, HashOfHeader(c.hashes[last], block))
+		c.hashes = append(c.hashes, HashOfHeader(c.hashes[last-c.genesis], block))
 	default:
 		return fmt.Errorf("block %d follows block %d", block.Number, last)
 	}
@@ -41,10 +48,13 @@ func (c *Chain) Reach(block Block) error {
 
 // Hash is a BlockHashes, while nobody calls Reach.
 func (c *Chain) Hash(number uint64) (common.Hash, error) {
-	if number >= uint64(len(c.hashes)) {
+	if number < c.genesis {
+		return common.Hash{}, nil
+	}
+	if number-c.genesis >= uint64(len(c.hashes)) {
 		return common.Hash{}, fmt.Errorf("block %d has not begun", number)
 	}
-	return c.hashes[number], nil
+	return c.hashes[number-c.genesis], nil
 }
 
 // HashOfHeader returns the hash that a Weft block must have.
@@ -58,7 +68,7 @@ func HashOfHeader(parent common.Hash, block Block) common.Hash {
 	if block.Mix != (common.Hash{}) {
 		h.MixDigest, h.Bloom = block.Mix, types.BytesToBloom(bytes.Repeat([]byte{0xff}, types.BloomByteLength))
 	}
-	if block.Number == 0 {
+	if isGenesis := parent == (common.Hash{}) && block.Time == 0; isGenesis {
 		h.TxHash, h.ReceiptHash = types.EmptyTxsHash, types.EmptyReceiptsHash
 	}
 	return h.Hash()

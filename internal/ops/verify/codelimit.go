@@ -29,6 +29,9 @@ func (r *recorder) sawTooMuchCode() bool {
 	}
 	codes := map[common.Hash]bool{}
 	for _, address := range r.inspected {
+		if _, hasDelegated := r.delegateOf(address); hasDelegated {
+			continue
+		}
 		if hash := r.StateDB.GetCodeHash(address); hash != (common.Hash{}) && hash != types.EmptyCodeHash && !r.IsNewContract(address) {
 			codes[hash] = true
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -115,6 +116,9 @@ func (a *auditor) outcomesOf(e *entry.Entry) (outcomes []hostOutcome) {
 func (a *auditor) silence(groups []entry.Group) error {
 	why := errors.New("there is no such host")
 	for _, g := range groups {
+		if a.net.IsRemoved(g) {
+			return nil
+		}
 		for _, c := range a.cursors[g] {
 			if c.page.pruned {
 				return nil
@@ -145,12 +149,15 @@ func (o *Oracle) State(senders map[common.Address]struct{}, yield func(entry.Key
 		}
 	}
 	for address, account := range o.world.accounts.all() {
-		if _, sends := senders[address]; sends {
+		_, isAuthority := o.db.authorities.Load(address)
+		if _, sends := senders[address]; sends || isAuthority || o.world.imported.hasSent(address) {
 			account.nonce = min(account.nonce, 1)
 		}
 		add(entry.Key{Address: address, Kind: entry.Nonce}, uint256.NewInt(account.nonce).Bytes32())
 		add(entry.Key{Address: address, Kind: entry.Balance}, account.balance.Bytes32())
-		if account.codeHash != types.EmptyCodeHash {
+		if isAuthority {
+			add(entry.Key{Address: address, Kind: entry.Code}, o.CodeValue(address))
+		} else if account.codeHash != types.EmptyCodeHash {
 			add(entry.Key{Address: address, Kind: entry.Code}, account.codeHash)
 		}
 	}
@@ -168,23 +175,26 @@ func (o *Oracle) value(key entry.Key, sends bool) (value common.Hash) {
 		return db.GetBalance(key.Address).Bytes32()
 	case entry.Nonce:
 		nonce := db.GetNonce(key.Address)
-		if sends {
+		if _, isAuthority := o.db.authorities.Load(key.Address); sends || isAuthority || o.world.imported.hasSent(key.Address) {
 			nonce = min(nonce, 1)
 		}
 		return uint256.NewInt(nonce).Bytes32()
 	case entry.Code:
-		if hash := db.GetCodeHash(key.Address); hash != types.EmptyCodeHash {
-			return hash
-		}
+		return o.CodeValue(key.Address)
 	}
 	return value
 }
 
-// facts divides the oracle's state among the groups.
+func (a *auditor) hostOf(address common.Address) entry.Group {
+	g, _ := a.net.Placement().At(address, a.Position)
+	return g
+}
+
+// facts divides the state that the oracle has in memory among the groups.
 func (a *auditor) facts() map[entry.Group][]fact {
 	facts := map[entry.Group][]fact{}
 	a.oracle.State(a.senders, func(key entry.Key, value common.Hash) {
-		g, _ := a.net.Placement().At(key.Address, a.Position)
+		g := a.hostOf(key.Address)
 		facts[g] = append(facts[g], fact{key, value})
 	})
 	return facts
@@ -202,28 +212,29 @@ func (a *auditor) inTransit(g entry.Group, address common.Address) bool {
 
 func (a *auditor) compareState(ctx context.Context) {
 	facts := a.facts()
+	unchanged := a.unchanged()
 	var mu sync.Mutex
 	var groups errgroup.Group
 	groups.SetLimit(16)
 	for g, cursors := range a.cursors {
 		groups.Go(func() error {
-			want := facts[g]
-			slices.SortFunc(want, func(a, b fact) int { return compareKeys(a.key, b.key) })
+			slices.SortFunc(facts[g], func(a, b fact) int { return compareKeys(a.key, b.key) })
+			want := merge(append(unchanged[g], slices.Values(facts[g])))
 			for _, c := range cursors {
 				differs := func(format string, args ...any) {
 					mu.Lock()
 					defer mu.Unlock()
 					a.Mismatches.Addf(c.host.Name+" "+format, args...)
 				}
-				err := c.page.err
+				values, err := 0, c.page.err
 				if err == nil {
-					err = a.compareHost(ctx, c.host, want, differs)
+					values, err = a.compareHost(ctx, c.host, want, differs)
 				}
 				mu.Lock()
 				if err != nil {
 					a.Unchecked = append(a.Unchecked, fmt.Sprintf("%s: %v", c.host.Name, err))
 				} else {
-					a.Hosts, a.Values = a.Hosts+1, a.Values+len(want)
+					a.Hosts, a.Values = a.Hosts+1, a.Values+values
 				}
 				mu.Unlock()
 			}
@@ -233,45 +244,49 @@ func (a *auditor) compareState(ctx context.Context) {
 	groups.Wait()
 }
 
-// compareHost checks that a host has exactly the sorted facts, and the code that they name.
-func (a *auditor) compareHost(ctx context.Context, host *peers.Member, want []fact, differs func(string, ...any)) error {
+// compareHost checks that a host has exactly the sorted facts, and the code that they name. It returns how many values the host has.
+func (a *auditor) compareHost(ctx context.Context, host *peers.Member, facts iter.Seq[fact], differs func(string, ...any)) (values int, _ error) {
+	nextFact, stop := iter.Pull(facts)
+	defer stop()
+	want, more := nextFact()
 	only := []*peers.Member{host}
 	code := map[common.Hash]bool{}
 	for next := new(entry.Key); next != nil; {
 		page, err := ask(ctx, only, protocol.Scan, &protocol.ScanRequest{At: a.Position, Start: *next})
 		if err != nil {
-			return err
+			return 0, err
 		}
 		next = page.Next
 		for i, key := range page.Keys {
 			if a.inTransit(host.Group, key.Address) {
 				continue
 			}
-			for ; len(want) > 0 && compareKeys(want[0].key, key) < 0; want = want[1:] {
-				differs("lacks %v", want[0].key)
+			for values++; more && compareKeys(want.key, key) < 0; want, more = nextFact() {
+				differs("lacks %v", want.key)
 			}
 			var value common.Hash
-			if len(want) > 0 && want[0].key == key {
-				value, want = want[0].value, want[1:]
+			if more && want.key == key {
+				value = want.value
+				want, more = nextFact()
 			}
 			if page.Values[i] != value {
 				differs("has %v at %v; the replay has %v in its group", page.Values[i], key, value)
-			} else if key.Kind == entry.Code {
+			} else if key.Kind == entry.Code && entry.IsCodeHash(value) {
 				code[value] = true
 			}
 		}
 	}
-	for _, f := range want {
-		differs("lacks %v", f.key)
+	for ; more; want, more = nextFact() {
+		differs("lacks %v", want.key)
 	}
 	for hash := range code {
 		reply, err := ask(ctx, only, protocol.Code, &protocol.CodeRequest{Hash: hash})
 		if err != nil {
-			return fmt.Errorf("code %v: %w", hash, err)
+			return 0, fmt.Errorf("code %v: %w", hash, err)
 		}
 		if crypto.Keccak256Hash(reply.Code) != hash {
 			differs("has other code than %v under that hash", hash)
 		}
 	}
-	return nil
+	return values, nil
 }

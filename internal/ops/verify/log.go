@@ -65,7 +65,11 @@ func (r *logReader) fromRelays(ctx context.Context, head *protocol.Head) (page [
 	if err != nil {
 		return nil, err
 	}
-	for _, b := range reply.Batches[:min(uint64(len(reply.Batches)), head.Seq-r.seq)] {
+	batches, err := reply.Batches[:min(uint64(len(reply.Batches)), head.Seq-r.seq)].Unpack()
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range batches {
 		if b.Seq != r.seq+1 {
 			return nil, fmt.Errorf("it has batch %d where %d belongs", b.Seq, r.seq+1)
 		}
@@ -80,7 +84,7 @@ func (r *logReader) fromHistory(ctx context.Context, head *protocol.Head) (page 
 		return nil, pruned(err)
 	}
 	// The relays may have given only the start of the last block.
-	for number, items := max(r.block, 1), 0; r.seq < head.Seq && items < sealedPageItems; number++ {
+	for number, items := max(r.block, r.sealed.FirstBlock()), 0; r.seq < head.Seq && items < sealedPageItems; number++ {
 		if len(page) > 0 && number > r.sealed.End().LastBlock {
 			break
 		}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,9 +85,14 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(file.ChainID))
 	a := &auditor{
 		net: net, log: &logReader{net: net, sealed: catalog.New(remote.Store(net), file), signer: signer},
-		oracle: New(file.ChainID), chain: NewChain(),
+		oracle: New(file.ChainID), chain: chainFrom(file.GenesisBlock),
 		unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
 	}
+	release, err := a.oracle.openImport(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	genesis := types.GenesisAlloc{}
 	for address, account := range file.Genesis {
 		genesis[address] = types.Account{Balance: account.Balance.ToInt(), Nonce: account.Nonce, Code: account.Code, Storage: account.Storage}
@@ -111,7 +117,7 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 		before = took
 	}
 	a.compareState(ctx)
-	return &a.Audit, ctx.Err()
+	return &a.Audit, cmp.Or(a.oracle.world.imported.err(), ctx.Err())
 }
 
 // replayToEnd goes on to where the log ends now.

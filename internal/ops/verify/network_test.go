@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
@@ -80,13 +81,18 @@ func TestNetwork(t *testing.T) {
 		liar := c.StartAll(cluster.Relay, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
 		protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 			reply, err := protocol.Tail.Call(ctx, honest, request)
-			for i := 0; err == nil && i < len(reply.Batches); i++ {
-				for _, s := range reply.Batches[i].Settled {
+			if err != nil {
+				return nil, err
+			}
+			batches, err := reply.Batches.Unpack()
+			for _, b := range batches {
+				for _, s := range b.Settled {
 					if len(s.Inputs) > 0 {
 						s.Inputs[len(s.Inputs)-1] ^= 1
 					}
 				}
 			}
+			reply.Batches = entry.CompressAll(batches)
 			return reply, err
 		})
 		audit, err := verify.Network(t.Context(), c.File, c.Dial(certs.Operator))

@@ -2,7 +2,7 @@
 // and compares what a network answered and stored with the result.
 //
 // It shares none of Weft's execution code. Where Weft departs from Ethereum (free gas, its block
-// context, a value that the sender turns out to lack, the limits on code) the rule is written again here.
+// context, a value that the sender turns out to lack, the limits on code, creations by delegated accounts) the rule is written again here.
 //
 // Give a new Oracle its genesis accounts with Load, Apply every transaction in position order, and
 // compare each Receipt with the network's; a Pipeline does the same on many cores. Then compare state:
@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/big"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -62,13 +63,13 @@ type machine struct {
 func New(chainID uint64) *Oracle {
 	config := *params.MergedTestChainConfig
 	config.ChainID = new(big.Int).SetUint64(chainID)
-	o := &Oracle{machine: newMachine(&config, noBlockHashes), world: new(world)}
+	o := &Oracle{machine: newMachine(&config, noBlockHashes, new(sync.Map)), world: new(world)}
 	o.db.open(o.world)
 	return o
 }
 
-func newMachine(config *params.ChainConfig, hashes BlockHashes) *machine {
-	m := &machine{db: newRecorder(), rules: config.Rules(new(big.Int), true, 0), hashes: hashes}
+func newMachine(config *params.ChainConfig, hashes BlockHashes, authorities *sync.Map) *machine {
+	m := &machine{db: newRecorder(authorities), rules: config.Rules(new(big.Int), true, 0), hashes: hashes}
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer,
 		Transfer:    core.Transfer,
@@ -107,6 +108,11 @@ func (o *Oracle) Load(accounts types.GenesisAlloc) {
 	o.db.Finalise(o.rules)
 }
 
+// SetOpeningSlots says what slots hold until they are written, if those are too many for Load. Several goroutines may ask at once.
+func (o *Oracle) SetOpeningSlots(opening func(common.Address, common.Hash) common.Hash) {
+	o.world.slots.opening = func(key slotKey) common.Hash { return opening(key.address, key.slot) }
+}
+
 // Apply executes the next transaction at a gas price of zero. An error means that no machine could
 // have run it at this point: its nonce is not the sender's next, for instance.
 func (o *Oracle) Apply(msg core.Message, block Block) (Receipt, error) {
@@ -135,8 +141,7 @@ func (m *machine) apply(msg core.Message, block Block) (Receipt, error) {
 	}
 	if m.db.sawTooMuchCode() || block.NoDeploy && m.db.leftNewCode() {
 		m.db.RevertToSnapshot(before)
-		m.db.SetNonce(msg.From, msg.Nonce+1, 0)
-		return NewReceipt(false, msg.GasLimit, created, nil), nil
+		return NewReceipt(false, msg.GasLimit, created, nil), m.useNonces(msg)
 	}
 	return NewReceipt(!result.Failed(), result.UsedGas, created, m.db.logs()), nil
 }
@@ -146,9 +151,11 @@ func (m *machine) bounce(msg *core.Message) (gas uint64, err error) {
 	if next := m.db.GetNonce(msg.From); next != msg.Nonce {
 		return 0, fmt.Errorf("%v sent nonce %d, but its next is %d", msg.From, msg.Nonce, next)
 	}
-	m.db.SetNonce(msg.From, msg.Nonce+1, 0)
+	if err := m.useNonces(*msg); err != nil {
+		return 0, err
+	}
 	m.db.touch(msg.From)
-	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, nil, msg.From, msg.To, msg.Value, m.rules)
+	intrinsic, err := core.IntrinsicGas(msg.Data, msg.AccessList, msg.SetCodeAuthorizations, msg.From, msg.To, msg.Value, m.rules)
 	if err != nil {
 		return 0, err
 	}
@@ -196,7 +203,8 @@ func (o *Oracle) Slot(address common.Address, slot common.Hash) common.Hash {
 	if _, dirty := o.db.dirtySlots[slotKey{address, slot}]; dirty {
 		return o.db.GetState(address, slot)
 	}
-	return o.world.slots.own(slotKey{address, slot})
+	value, _ := o.world.Storage(address, slot) // it has no way to fail
+	return value
 }
 
 // Touched returns the accounts that the last Apply or Call called, created, looked at, or moved value
@@ -206,6 +214,7 @@ func (o *Oracle) Touched() []common.Address { return o.db.touched }
 func (m *machine) begin(msg *core.Message, block Block) {
 	zero := new(uint256.Int)
 	msg.GasPrice, msg.GasFeeCap, msg.GasTipCap = zero, zero, zero
+	msg.SetCodeAuthorizations = withoutSystem(msg.SetCodeAuthorizations)
 	if msg.Value == nil {
 		msg.Value = zero
 	}

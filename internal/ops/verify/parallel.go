@@ -36,10 +36,10 @@ type Guess struct {
 	Slot, Value common.Hash
 }
 
-const (
-	maxInPipeline  = 1024
-	finishedAtOnce = 32 // so that the caller is not woken for each
-)
+// MaxInPipeline is the most steps that a Pipeline has added and not finished.
+const MaxInPipeline = 1024
+
+const finishedAtOnce = 32 // so that the caller is not woken for each
 
 // A Pipeline has the results of Apply or Call on each step in turn, but uses many cores.
 //
@@ -49,7 +49,7 @@ const (
 // are stored; if not, it runs again on the true state.
 type Pipeline struct {
 	oracle   *Oracle
-	ring     [maxInPipeline]attempt
+	ring     [MaxInPipeline]attempt
 	added    int64
 	finished atomic.Int64
 	series   map[int]*series
@@ -60,7 +60,7 @@ type Pipeline struct {
 // Pipeline starts a pipeline. Until that is closed, use only the oracle's Slot, which sees the finished steps.
 func (o *Oracle) Pipeline(cores int) *Pipeline {
 	o.flush()
-	p := &Pipeline{oracle: o, waiting: make(chan *attempt, maxInPipeline), series: map[int]*series{}}
+	p := &Pipeline{oracle: o, waiting: make(chan *attempt, MaxInPipeline), series: map[int]*series{}}
 	for i := range p.ring {
 		p.ring[i] = attempt{world: o.world, ran: make(chan struct{}, 1)}
 	}
@@ -71,7 +71,7 @@ func (o *Oracle) Pipeline(cores int) *Pipeline {
 }
 
 func (p *Pipeline) help(waiting <-chan *attempt) {
-	m := newMachine(p.oracle.evm.ChainConfig(), p.oracle.hashes)
+	m := newMachine(p.oracle.evm.ChainConfig(), p.oracle.hashes, p.oracle.db.authorities)
 	p.helpers.Go(func() {
 		for a := range waiting {
 			if a.run(m, true); a.series != nil {
@@ -84,10 +84,10 @@ func (p *Pipeline) help(waiting <-chan *attempt) {
 
 // Add queues the next step.
 func (p *Pipeline) Add(step Step) {
-	if p.added-p.finished.Load() == maxInPipeline {
+	if p.added-p.finished.Load() == MaxInPipeline {
 		p.finish(finishedAtOnce)
 	}
-	a := &p.ring[p.added%maxInPipeline]
+	a := &p.ring[p.added%MaxInPipeline]
 	a.Step, a.number, a.series = step, p.added, nil
 	p.added++
 	if step.Series == 0 {
@@ -96,7 +96,7 @@ func (p *Pipeline) Add(step Step) {
 		a.series = p.seriesOf(step.Series)
 		a.series.waiting <- a
 	}
-	for p.finished.Load() < p.added && len(p.ring[p.finished.Load()%maxInPipeline].ran) > 0 {
+	for p.finished.Load() < p.added && len(p.ring[p.finished.Load()%MaxInPipeline].ran) > 0 {
 		p.finish(1)
 	}
 }
@@ -124,10 +124,10 @@ func (p *Pipeline) Close() {
 
 func (p *Pipeline) finish(n int64) {
 	for i := n - 1; i >= 0; i-- {
-		<-p.ring[(p.finished.Load()+i)%maxInPipeline].ran
+		<-p.ring[(p.finished.Load()+i)%MaxInPipeline].ran
 	}
 	for range n {
-		a := &p.ring[p.finished.Load()%maxInPipeline]
+		a := &p.ring[p.finished.Load()%MaxInPipeline]
 		if !a.readTheTruth() {
 			a.run(p.oracle.machine, false)
 			p.oracle.db.open(a.world)

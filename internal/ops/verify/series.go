@@ -26,7 +26,7 @@ func (p *Pipeline) seriesOf(number int) *series {
 		return s
 	}
 	s := &series{
-		waiting: make(chan *attempt, maxInPipeline), finished: &p.finished,
+		waiting: make(chan *attempt, MaxInPipeline), finished: &p.finished,
 		accounts: map[common.Address]written[account]{}, slots: map[slotKey]written[common.Hash]{},
 	}
 	p.series[number] = s

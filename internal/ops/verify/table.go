@@ -9,6 +9,8 @@ import (
 // table is a map that one goroutine writes while any number read it.
 type table[K comparable, V any] struct {
 	shards [256]shard[K, V]
+	// opening, if set, gives get and own the value of a key that was never set.
+	opening func(K) V
 }
 
 type shard[K comparable, V any] struct {
@@ -30,9 +32,22 @@ func (t *table[K, V]) lock(key K) *shard[K, V] {
 }
 
 func (t *table[K, V]) get(key K) V {
+	value, found := t.find(key)
+	return t.orOpening(key, value, found)
+}
+
+func (t *table[K, V]) orOpening(key K, value V, found bool) V {
+	if found || t.opening == nil {
+		return value
+	}
+	return t.opening(key)
+}
+
+func (t *table[K, V]) find(key K) (V, bool) {
 	s := t.lock(key)
 	defer s.mu.Unlock()
-	return s.values[key]
+	value, found := s.values[key]
+	return value, found
 }
 
 func (t *table[K, V]) set(key K, value V) {
@@ -51,7 +66,10 @@ func (t *table[K, V]) delete(key K) {
 }
 
 // own, all and len are for the goroutine that writes, which needs no lock to read.
-func (t *table[K, V]) own(key K) V { return t.shardOf(key).values[key] }
+func (t *table[K, V]) own(key K) V {
+	value, found := t.shardOf(key).values[key]
+	return t.orOpening(key, value, found)
+}
 
 func (t *table[K, V]) all() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
@@ -21,6 +22,8 @@ type world struct {
 	code     table[common.Hash, []byte]
 
 	codeBytes int
+	// imported, if any, has whatever the maps lack. Only Network sets it.
+	imported *imported
 }
 
 // Past this much code, only the hash is kept of a contract of the very largest size, which is what
@@ -76,7 +79,7 @@ func (v *values) clear() { v.accounts, v.slots = v.accounts[:0], v.slots[:0] }
 
 func (w *world) store(changes *values) {
 	for _, v := range changes.accounts {
-		if !v.account.exists() {
+		if !v.account.exists() && w.imported == nil { // otherwise the zero must hide what was imported
 			w.accounts.delete(v.address)
 			continue
 		}
@@ -92,14 +95,29 @@ func (w *world) store(changes *values) {
 
 // Account and the four methods after it make a world a state.Reader.
 func (w *world) Account(address common.Address) (*types.StateAccount, error) {
-	return w.accounts.get(address).forStateDB(), nil
+	a, found := w.accounts.find(address)
+	if !found && w.imported != nil {
+		a = w.imported.account(address)
+	}
+	return a.forStateDB(), nil
 }
 
 func (w *world) Storage(address common.Address, slot common.Hash) (common.Hash, error) {
-	return w.slots.get(slotKey{address, slot}), nil
+	value, found := w.slots.find(slotKey{address, slot})
+	if !found && w.imported != nil {
+		return w.imported.value(entry.Key{Address: address, Slot: slot}), nil
+	}
+	return w.slots.orOpening(slotKey{address, slot}, value, found), nil
 }
 
-func (w *world) Code(_ common.Address, hash common.Hash) []byte  { return w.code.get(hash) }
+func (w *world) Code(address common.Address, hash common.Hash) []byte {
+	code := w.code.get(hash)
+	if code == nil && w.imported != nil {
+		return w.imported.code(address, hash)
+	}
+	return code
+}
+
 func (w *world) CodeSize(a common.Address, hash common.Hash) int { return len(w.Code(a, hash)) }
 func (w *world) Has(a common.Address, hash common.Hash) bool     { return w.CodeSize(a, hash) > 0 }
 
@@ -116,10 +134,15 @@ type recorder struct {
 	inspected  []common.Address
 	created    []common.Address // by the message, even in frames that were reverted
 	hasEmitter bool             // in the message's block
+
+	senderNonce uint64          // before the message
+	taken       *common.Address // see creatorKeepsNonce
+	// authorities has, as its keys, the accounts whose authorizations any run of this oracle has applied.
+	authorities *sync.Map
 }
 
-func newRecorder() *recorder {
-	return &recorder{dirtyAccounts: map[common.Address]struct{}{}, dirtySlots: map[slotKey]struct{}{}}
+func newRecorder(authorities *sync.Map) *recorder {
+	return &recorder{authorities: authorities, dirtyAccounts: map[common.Address]struct{}{}, dirtySlots: map[slotKey]struct{}{}}
 }
 
 func (r *recorder) open(from state.Reader) {
@@ -141,6 +164,7 @@ func (r *recorder) logs() []*types.Log { return r.GetLogs(r.tx, 0, common.Hash{}
 func (r *recorder) begin(sender common.Address) {
 	binary.BigEndian.PutUint64(r.tx[:], binary.BigEndian.Uint64(r.tx[:])+1)
 	r.SetTxContext(r.tx, 0, 0)
+	r.senderNonce = r.StateDB.GetNonce(sender)
 	r.sender, r.touched, r.inspected, r.created = sender, r.touched[:0], r.inspected[:0], r.created[:0]
 }
 
@@ -218,6 +242,12 @@ func (r *recorder) SubBalance(address common.Address, amount *uint256.Int, why t
 
 // SetNonce also covers code: a contract gets its first nonce before it gets its code.
 func (r *recorder) SetNonce(address common.Address, nonce uint64, why tracing.NonceChangeReason) {
+	if why == tracing.NonceChangeContractCreator && r.creatorKeepsNonce(address) {
+		return
+	}
+	if why == tracing.NonceChangeAuthorization {
+		r.authorities.Store(address, nil)
+	}
 	r.dirtyAccounts[address] = struct{}{}
 	r.StateDB.SetNonce(address, nonce, why)
 }

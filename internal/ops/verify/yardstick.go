@@ -115,7 +115,7 @@ func (t *Trace) Measure() (*Yardstick, error) {
 	if len(t.steps) == 0 {
 		return nil, errors.New("no transaction ran")
 	}
-	m := newMachine(t.oracle.evm.ChainConfig(), t.oracle.hashes)
+	m := newMachine(t.oracle.evm.ChainConfig(), t.oracle.hashes, t.oracle.db.authorities)
 	m.db.open(t.before)
 	m.evm.StateDB = m.db.StateDB
 

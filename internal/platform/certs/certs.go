@@ -1,6 +1,7 @@
 // Package certs makes and loads the certificates by which nodes know each other.
 //
-// One authority signs them all. A certificate's DNS name is its node's name, and
+// One authority signs them all, directly or through the key of the node's machine.
+// A certificate's DNS name is its node's name, and
 // its organizational unit is the role. A host's also has its group. They live in the folder "certs" beside the
 // cluster file, as NAME.crt and NAME.key. A node needs its own two and ca.crt;
 // ca.key is needed only to make more.
@@ -12,9 +13,11 @@ package certs
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -75,6 +78,9 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 			return err
 		}
 	}
+	if err := makeCheckpointsSecret(dir); err != nil {
+		return err
+	}
 	var ca tls.Certificate
 	for _, n := range nodes {
 		if exists(dir, n.Name) {
@@ -85,11 +91,7 @@ func Make(dir string, nodes []cluster.Node) (err error) {
 				return err
 			}
 		}
-		certificate := leaf(n.Name, n.Role)
-		if n.Role == cluster.Host {
-			certificate.Subject.Organization = []string{groupOf(n)}
-		}
-		if err := issue(dir, n.Name, certificate, &ca); err != nil {
+		if err := issue(dir, n.Name, nodeLeaf(n), &ca); err != nil {
 			return err
 		}
 	}
@@ -218,25 +220,56 @@ func leaf(name string, role cluster.Role) *x509.Certificate {
 	return c
 }
 
+func nodeLeaf(n cluster.Node) *x509.Certificate {
+	certificate := leaf(n.Name, n.Role)
+	if n.Role == cluster.Host {
+		certificate.Subject.Organization = []string{groupOf(n)}
+	}
+	return certificate
+}
+
+func loadPool(dir string) (*x509.CertPool, error) {
+	ca, err := os.ReadFile(filepath.Join(dir, authority+".crt"))
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM(ca)
+	return pool, err
+}
+
 // Load returns the named node's configuration, for serving and for calling alike.
 func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
 	own, err := loadPair(dir, name)
 	if err != nil {
 		return nil, fmt.Errorf("certificate of %s: %w (\"weft certs\" makes it)", name, err)
 	}
-	ca, err := os.ReadFile(filepath.Join(dir, authority+".crt"))
+	pool, err := loadPool(dir)
 	if err != nil {
 		return nil, err
 	}
-	pool := x509.NewCertPool()
-	pool.AppendCertsFromPEM(ca)
-	if _, err := own.Leaf.Verify(x509.VerifyOptions{DNSName: name, Roots: pool}); err != nil {
+	machine := x509.NewCertPool()
+	machine.AppendCertsFromPEM(encodeChain(own.Certificate[1:]...))
+	if _, err := own.Leaf.Verify(x509.VerifyOptions{DNSName: name, Roots: pool, Intermediates: machine}); err != nil {
 		return nil, fmt.Errorf("certificate of %s in %s: %w", name, dir, err)
 	}
 	if units := own.Leaf.Subject.OrganizationalUnit; len(units) != 1 || units[0] != string(role) {
 		return nil, fmt.Errorf("certificate of %s in %s is for the role %v, not %s", name, dir, units, role)
 	}
 	return configOf(own, pool), nil
+}
+
+// SharedSeed returns a number that all nodes of a network know from their start, and that no client can guess. It is a hash of the
+// authority's certificate, which no handshake sends. It is fit to seed hash tables, and must guard nothing else.
+func SharedSeed(dir string) (uint64, error) {
+	path := filepath.Join(dir, authority+".crt")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return 0, fmt.Errorf("%s holds no certificate", path)
+	}
+	sum := sha256.Sum256(block.Bytes)
+	return binary.BigEndian.Uint64(sum[:]), nil
 }
 
 func configOf(own tls.Certificate, pool *x509.CertPool) *tls.Config {
@@ -260,27 +293,33 @@ func template(subject pkix.Name) *x509.Certificate {
 
 // issue writes a new key and its certificate, signed by ca or else by itself.
 func issue(dir, name string, certificate *x509.Certificate, ca *tls.Certificate) error {
-	public, private, err := ed25519.GenerateKey(nil)
+	pair, err := sign(certificate, ca)
 	if err != nil {
 		return err
 	}
+	return save(dir, filesOf(name, pair))
+}
+
+// sign returns a new key with its certificate, and then ca's if that is a machine's.
+func sign(certificate *x509.Certificate, ca *tls.Certificate) (tls.Certificate, error) {
+	_, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return signKey(private, certificate, ca)
+}
+
+// signKey is sign for a given key.
+func signKey(private ed25519.PrivateKey, certificate *x509.Certificate, ca *tls.Certificate) (tls.Certificate, error) {
 	if ca == nil {
 		ca = &tls.Certificate{Leaf: certificate, PrivateKey: private}
 	}
-	signed, err := x509.CreateCertificate(rand.Reader, certificate, ca.Leaf, public, ca.PrivateKey)
-	if err != nil {
-		return err
+	signed, err := x509.CreateCertificate(rand.Reader, certificate, ca.Leaf, private.Public(), ca.PrivateKey)
+	pair := tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}
+	if isMachine := ca.Leaf.PermittedDNSDomains != nil; isMachine {
+		pair.Certificate = append(pair.Certificate, ca.Leaf.Raw)
 	}
-	key, err := x509.MarshalPKCS8PrivateKey(private)
-	if err != nil {
-		return err
-	}
-	base := filepath.Join(dir, name)
-	if err := durable.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
-		return err
-	}
-	// The certificate comes last, and whole: once it is there, Make leaves the pair alone.
-	return durable.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644)
+	return pair, err
 }
 
 func loadPair(dir, name string) (tls.Certificate, error) {

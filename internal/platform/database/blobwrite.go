@@ -90,7 +90,7 @@ func (w *blobWriter) endIfFinished(action string, err error) error {
 }
 
 func (w *blobWriter) reserve(end int64) error {
-	if err := w.Preallocate(w.reserved, end-w.reserved); isFull(err) { // some file systems can't reserve at all
+	if err := w.Preallocate(w.reserved, end-w.reserved); IsFull(err) { // some file systems can't reserve at all
 		return err
 	}
 	w.reserved = end

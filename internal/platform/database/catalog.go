@@ -144,5 +144,5 @@ func keepFiles(disk vfs.FS, dir string, names []string) error {
 			return err
 		}
 	}
-	return errors.Join(syncFolder(disk, kept), syncFolder(disk, disk.PathDir(dir)))
+	return errors.Join(SyncFolder(disk, kept), SyncFolder(disk, disk.PathDir(dir)))
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,31 @@ var ErrDamaged = errors.New("a file is damaged")
 // would not do, since that skips filters, and whatever is deleted but not yet compacted away. It changes nothing.
 // The error is ErrDamaged unless the fault lies with the machine, or the context has ended.
 func Verify(ctx context.Context, disk vfs.FS, dir string) error {
+	return new(Checked).Verify(ctx, disk, dir)
+}
+
+// IsDataFile reports whether a name is that of a table or a blob file. Those never change, unlike a database's other files.
+func IsDataFile(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
+}
+
+// Checked has the names of those data files of one folder that have been found whole. It is safe for concurrent use.
+// With it a copy is read as it arrives, while each file is still in the system's cache.
+type Checked struct{ whole sync.Map }
+
+// Check reads a file that has just been written, if it is a data file. Whatever is wrong with that is left for Verify to find.
+func (c *Checked) Check(ctx context.Context, disk vfs.FS, path string) {
+	name := disk.PathBase(path)
+	if c.Forget(name); IsDataFile(name) && checkFile(disk, path, func(int) error { return ctx.Err() }) == nil {
+		c.whole.Store(name, nil)
+	}
+}
+
+// Forget must be called for a file that is removed.
+func (c *Checked) Forget(name string) { c.whole.Delete(name) }
+
+// Verify is the function Verify, but does not read again what has been found whole.
+func (c *Checked) Verify(ctx context.Context, disk vfs.FS, dir string) error {
 	if _, err := checkCatalog(disk, dir); err != nil {
 		return asDamage("the catalog", err)
 	}
@@ -46,6 +72,9 @@ func Verify(ctx context.Context, disk vfs.FS, dir string) error {
 	checks.SetLimit(checksAtOnce)
 	for _, name := range names {
 		checks.Go(func() error {
+			if _, isWhole := c.whole.Load(name); isWhole {
+				return asDamage(name, sizes.check(disk, disk.PathJoin(dir, name)))
+			}
 			return asDamage(name, checkLive(disk, disk.PathJoin(dir, name), sizes, func(int) error { return checking.Err() }))
 		})
 	}

@@ -27,7 +27,7 @@ import (
 
 // Options returns options to be tuned further. damaged may be called from any goroutine.
 func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
-	slow := &brake{FS: disk}
+	slow := &brake{FS: orderedMarkers{disk}}
 	o := &pebble.Options{
 		FS:                 &blobGuard{FS: slow, log: logger{log}, damaged: damaged},
 		Logger:             logger{log},
@@ -49,7 +49,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 				if pebble.IsCorruptionError(err) {
 					damaged(err)
 				}
-				if isFull(err) {
+				if IsFull(err) {
 					fullAt.Store(new(time.Now()))
 				}
 				slow.on.Store(true)
@@ -58,7 +58,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 		},
 	}
 	// The usual scheduler wakes ten times a second, in case the allowed number of
-	// compactions has changed. Here it is always one.
+	// compactions has changed. Here that changes only with a flush or a compaction.
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return o
 }
@@ -105,6 +105,19 @@ func (b *brake) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 		time.Sleep(200 * time.Millisecond)
 	}
 	return b.FS.Create(name, category)
+}
+
+// orderedMarkers syncs a folder before a marker is made in it. Pebble 2.1 syncs it only afterwards,
+// so a loss of power could keep the marker of a new catalog, and lose that catalog's name.
+type orderedMarkers struct{ vfs.FS }
+
+func (o orderedMarkers) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(o.PathBase(name), "marker.manifest.") {
+		if err := SyncFolder(o.FS, o.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
+	return o.FS.Create(name, category)
 }
 
 var errBlob = errors.New("the blob file is damaged")

@@ -27,8 +27,8 @@ func LacksRoom() bool {
 	return at != nil && time.Since(*at) < 3*time.Second
 }
 
-// isFull reports whether a write failed for lack of room, on the disk or in a quota.
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// IsFull reports whether a write failed for lack of room, on the disk or in a quota.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // checkRoom fails unless the disk has room for another catalog. Pebble writes one at each opening, and ends the process if it can't.
 func checkRoom(disk vfs.FS, dir string) error {

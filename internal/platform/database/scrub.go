@@ -103,14 +103,18 @@ func signal(c chan<- struct{}) {
 	}
 }
 
+// A Check reads some files through, and returns ErrDamaged if they are. It calls pace with the size of each read, and ends if that fails.
+type Check func(pace func(bytes int) error) error
+
 // Run makes one pass after another until the context ends. The database must stay open until then.
-func (s *Scrubber) Run(ctx context.Context, db *pebble.DB) {
+// Each pass ends with the checks of the folder's other files.
+func (s *Scrubber) Run(ctx context.Context, db *pebble.DB, others ...Check) {
 	for ctx.Err() == nil {
 		s.keepNote()
 		s.mu.Lock()
 		began, reports := time.Now(), s.reports
 		s.mu.Unlock()
-		switch err := s.pass(ctx, db); {
+		switch err := s.pass(ctx, db, others...); {
 		case ctx.Err() != nil:
 		case errors.Is(err, ErrDamaged):
 			s.Report(err)
@@ -141,12 +145,13 @@ func (s *Scrubber) keepNote() {
 	case damage != nil && !s.noted:
 		if note, err := s.disk.Create(path, vfs.WriteCategoryUnspecified); err == nil {
 			_, _ = io.WriteString(note, damage.Error())
-			s.noted = errors.Join(note.Sync(), note.Close(), syncFolder(s.disk, s.dir)) == nil
+			s.noted = errors.Join(note.Sync(), note.Close(), SyncFolder(s.disk, s.dir)) == nil
 		}
 	}
 }
 
-func syncFolder(disk vfs.FS, dir string) error {
+// SyncFolder makes a folder's list of names durable.
+func SyncFolder(disk vfs.FS, dir string) error {
 	folder, err := disk.OpenDir(dir)
 	if err != nil {
 		return err
@@ -155,7 +160,7 @@ func syncFolder(disk vfs.FS, dir string) error {
 }
 
 // pass reads the files that are live as it begins. It ends at the first damage, but not at another failure.
-func (s *Scrubber) pass(ctx context.Context, db *pebble.DB) (failure error) {
+func (s *Scrubber) pass(ctx context.Context, db *pebble.DB, others ...Check) (failure error) {
 	hurried, unpaused := s.hurried.Swap(false), 0
 	pace := func(bytes int) error {
 		if unpaused += bytes; unpaused >= scrubBytes && !hurried && !s.hurried.Load() {
@@ -188,6 +193,9 @@ func (s *Scrubber) pass(ctx context.Context, db *pebble.DB) (failure error) {
 		if again, err := checkCatalog(s.disk, s.dir); err != nil && again == place {
 			return asDamage(place, err)
 		}
+	}
+	for _, check := range others {
+		failure = errors.Join(check(pace), failure)
 	}
 	return failure
 }

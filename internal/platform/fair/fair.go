@@ -36,6 +36,8 @@ type path struct {
 // An Item is a place in a queue, which its owner usually embeds. It is in one queue at most.
 type Item[T any] struct {
 	Value T
+	// Surcharge is added to its cost for its flow, but not for its client. So that flow yields to the client's others.
+	Surcharge int64
 
 	order  int64 // an item's rank, or the virtual time of a client or flow
 	cost   int64
@@ -139,7 +141,7 @@ func (q *Queue[T]) file(c *Item[T]) {
 // forgetDebts drops the idle clients that the others have caught up with and, if there are still too many, those who owe least.
 func (q *Queue[T]) forgetDebts() {
 	for len(q.idle.children) > keptDebtors || len(q.idle.children) > 0 && q.idle.children[0].order <= q.served {
-		q.dropBranch(q.idle.children[0])
+		q.dropBranch(q.idle.children[0].item)
 	}
 }
 
@@ -159,7 +161,7 @@ func (q *Queue[T]) Ready() bool { return len(q.ready.children) > 0 }
 // Peek returns what Pop would.
 func (q *Queue[T]) Peek() T { return q.next().Value }
 
-func (q *Queue[T]) next() *Item[T] { return q.ready.children[0].children[0].children[0] }
+func (q *Queue[T]) next() *Item[T] { return q.ready.children[0].item.children[0].item.children[0].item }
 
 // Pop removes the item that is next, and charges its cost. The queue must be ready.
 func (q *Queue[T]) Pop() T {
@@ -171,7 +173,7 @@ func (q *Queue[T]) Pop() T {
 func (q *Queue[T]) PopAhead() T {
 	item := q.next()
 	flow, client := item.parent, item.parent.parent
-	flow.charge(item.cost)
+	flow.charge(item.cost + item.Surcharge)
 	client.charge(item.cost)
 	q.Remove(item)
 	return item.Value
@@ -186,6 +188,7 @@ func (q *Queue[T]) Charge(client uint64, extra int64) {
 func (b *Item[T]) charge(cost int64) {
 	b.order += cost
 	if b.parent != nil {
+		b.parent.children[b.index].order = b.order
 		heap.Fix(&b.parent.children, b.index)
 	}
 }
@@ -203,23 +206,29 @@ func (q *Queue[T]) Remove(item *Item[T]) {
 	}
 }
 
-type children[T any] []*Item[T]
+// children are a heap. It has a copy of each one's order, since items lie far apart in memory.
+type children[T any] []child[T]
+
+type child[T any] struct {
+	order int64
+	item  *Item[T]
+}
 
 func (c children[T]) Len() int           { return len(c) }
 func (c children[T]) Less(i, j int) bool { return c[i].order < c[j].order }
 
 func (c children[T]) Swap(i, j int) {
 	c[i], c[j] = c[j], c[i]
-	c[i].index, c[j].index = i, j
+	c[i].item.index, c[j].item.index = i, j
 }
 
 func (c *children[T]) Push(x any) {
 	item := x.(*Item[T])
-	item.index, *c = len(*c), append(*c, item)
+	item.index, *c = len(*c), append(*c, child[T]{item.order, item})
 }
 
 func (c *children[T]) Pop() any {
 	last := len(*c) - 1
-	(*c)[last], *c = nil, (*c)[:last]
+	(*c)[last], *c = child[T]{}, (*c)[:last]
 	return nil
 }

@@ -33,6 +33,7 @@ func (s *survey) report() *Report {
 		if member.Role == cluster.Host {
 			g := r.group(member.Group)
 			g.Hosts = append(g.Hosts, n)
+			g.noteSize(s.replies[member.Name])
 		} else {
 			r.Nodes = append(r.Nodes, n)
 		}
@@ -63,10 +64,12 @@ func (s *survey) report() *Report {
 			break
 		}
 	}
+	s.tellHealing(r)
 	r.findProblems()
 	s.judgeSettlements(r)
 	s.judgeProgress(r)
 	s.judgeWaits(r)
+	s.judgeSpeeds(r)
 	r.Lanes, r.Waits = s.lanes(), s.waits()
 	r.Versions = s.versions()
 	r.Largest = s.largest()
@@ -122,6 +125,10 @@ func (s *survey) node(member *peers.Member, block uint64) Node {
 }
 
 func (g *Group) judge() {
+	if g.Hosts == nil {
+		g.State, g.Hosts = Removed, []Node{}
+		return
+	}
 	var lags []int
 	for _, host := range g.Hosts {
 		if host.State == OK || host.State == Lagging || host.Why == protocol.NoLeaderHeard { // a relay is enough to serve

@@ -96,3 +96,15 @@ func TestLatencyMergesGatewaysAndSkipsOneThatRestarted(t *testing.T) {
 		t.Errorf("with no receipts, got %+v", got)
 	}
 }
+
+func TestASlowNodeIsNamed(t *testing.T) {
+	s := &survey{activity: new(protocol.ActivityReply), replies: map[string]*protocol.HealthReply{
+		"sequencer-0": {Leads: true, WaitedMs: 3}, "sequencer-1": {WaitedMs: 380}, "gateway-0": {},
+	}}
+	for name, role := range map[string]cluster.Role{"sequencer-0": cluster.Sequencer, "sequencer-1": cluster.Sequencer, "gateway-0": cluster.Gateway} {
+		s.members = append(s.members, &peers.Member{Node: cluster.Node{Name: name, Role: role}})
+	}
+	if problems := s.report().Problems; len(problems) != 1 || !strings.HasPrefix(problems[0].Text, "sequencer-1 is slow: its work waits 380 ms") {
+		t.Errorf("the problems are %v", problems)
+	}
+}

@@ -25,6 +25,9 @@ func AwaitLeader(ctx context.Context, n *peers.Network, out io.Writer) error {
 		if cancel(); err == nil || rpc.CodeOf(err) == rpc.Incompatible || rpc.CodeOf(err) == rpc.Denied {
 			return err
 		}
+		if ctx.Err() == context.Canceled { // by the caller, which says nothing about the sequencers
+			return context.Cause(ctx)
+		}
 		why := sequencerStates(n)
 		if ctx.Err() != nil {
 			return fmt.Errorf("no sequencer leads:\n%sdocs/nodes.md says what to do when sequencers wait", why)

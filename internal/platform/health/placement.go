@@ -9,6 +9,18 @@ func (s *survey) judgePlacement(r *Report) {
 		nodes[i] = m.Node
 	}
 	for _, crowd := range cluster.Crowds(nodes) {
-		r.add(false, "%v: move one with \"weft node replace\"", crowd)
+		r.add(false, "%v: move one with \"weft balance\" or \"weft node replace\"", crowd)
+	}
+	if groups := cluster.CrowdedZones(nodes); len(groups) > 0 {
+		r.add(false, "Groups with two hosts in one zone and none in another: %d, such as group %d. Run \"weft balance\"", len(groups), groups[0])
+	}
+}
+
+// tellHealing passes on what the leader's healer is doing. That comes before the nodes that are down, which it explains.
+func (s *survey) tellHealing(r *Report) {
+	if leader := s.replies[r.Leader]; leader != nil {
+		for _, note := range leader.Healing {
+			r.add(false, "%s", note)
+		}
 	}
 }

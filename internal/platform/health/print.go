@@ -8,6 +8,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/dustin/go-humanize"
 )
 
 // Print writes the report for a terminal, with at most limit problems, and as
@@ -40,18 +42,18 @@ func (r *Report) Print(w io.Writer, limit int) {
 	r.printWaits(table)
 	r.Versions.print(table)
 
-	groups := slices.Clone(r.Groups)
+	groups := slices.DeleteFunc(slices.Clone(r.Groups), func(g Group) bool { return g.State == Removed })
 	if len(groups) > limit {
 		rank := map[State]int{Down: 3, Lagging: 2, Degraded: 1}
 		slices.SortStableFunc(groups, func(a, b Group) int { return cmp.Or(rank[b.State]-rank[a.State], cmp.Compare(b.Rate, a.Rate)) })
 	}
-	fmt.Fprintln(table, "\nGROUP\tSTATE\tENTRIES/S\tLAG\tWAITING\tHOSTS")
+	fmt.Fprintln(table, "\nGROUP\tSTATE\tSIZE\tENTRIES/S\tLAG\tWAITING\tHOSTS")
 	for _, g := range groups[:min(limit, len(groups))] {
 		var hosts []string
 		for _, host := range g.Hosts {
 			hosts = append(hosts, string(host.State))
 		}
-		fmt.Fprintf(table, "%d\t%s\t%.0f\t%d ms\t%d\t%s\n", g.Number, g.State, g.Rate, g.LagMs, g.Waiting, strings.Join(hosts, ", "))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%.0f\t%d ms\t%d\t%s\n", g.Number, g.State, humanize.IBytes(g.Bytes), g.Rate, g.LagMs, g.Waiting, strings.Join(hosts, ", "))
 	}
 	more(table, len(groups)-limit, "groups")
 

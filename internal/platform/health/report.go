@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // A State is the health of a node or a group, in a word.
@@ -19,6 +20,7 @@ const (
 	Rebuilding State = "rebuilding" // a node: it is copying a snapshot
 	NotReady   State = "not ready"  // a node: it answers, and says why it does not work
 	Down       State = "down"       // a node does not answer; a group has no host that works
+	Removed    State = "removed"    // a group: only its number is left
 )
 
 // LagLimitMs is how long an entry may wait for a host before that is worth telling.
@@ -104,6 +106,11 @@ type Group struct {
 	LagMs   int         `json:"lagMs"`   // of its best host
 	Waiting int         `json:"waiting"` // transactions that it holds up, at all gateways
 	Hosts   []Node      `json:"hosts"`
+
+	// These are of the host with the fewest bytes, which is the best compacted, among those that are ready and have measured themselves.
+	Bytes      uint64                  `json:"bytes"`
+	Largest    []protocol.ContractSize `json:"-"`
+	IsMeasured bool                    `json:"-"`
 }
 
 // A Heat is how often a contract is called, or a key written.

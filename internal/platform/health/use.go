@@ -76,6 +76,12 @@ type ContractSize struct {
 	Bytes   uint64         `json:"bytes"`
 }
 
+func (g *Group) noteSize(host *protocol.HealthReply) {
+	if host != nil && host.NotReady == "" && host.StateBytes != nil && (!g.IsMeasured || *host.StateBytes < g.Bytes) {
+		g.Bytes, g.Largest, g.IsMeasured = *host.StateBytes, host.Largest, true
+	}
+}
+
 func (s *survey) largest() (sizes []ContractSize) {
 	measured := map[entry.Group]bool{}
 	for _, member := range s.members {

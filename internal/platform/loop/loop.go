@@ -22,8 +22,9 @@ type Loop struct {
 	// Clock may be used only on the loop.
 	Clock step.Clock
 
-	wake chan struct{}
-	busy atomic.Int64
+	wake  chan struct{}
+	busy  atomic.Int64
+	awake atomic.Bool
 
 	mu      sync.Mutex
 	events  []func()
@@ -50,12 +51,16 @@ func (l *Loop) Post(event func()) {
 	}
 	l.events = append(l.events, event)
 	if len(l.events) == 1 {
+		l.awake.Store(true)
 		select {
 		case l.wake <- struct{}{}:
 		default:
 		}
 	}
 }
+
+// Wake has the loop take a step.
+func (l *Loop) Wake() { l.Post(func() {}) }
 
 // Await is Post for a caller that waits.
 func (l *Loop) Await(event func()) {
@@ -72,6 +77,9 @@ func (l *Loop) Later(call func()) { l.later = append(l.later, call) }
 
 // Busy returns how long the loop has been at work.
 func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
+
+// HasWork reports whether the loop is at work, or has been woken.
+func (l *Loop) HasWork() bool { return l.awake.Load() }
 
 // Run takes events until the context ends. After each batch of them it calls flush, which returns when it is next due.
 func (l *Loop) Run(ctx context.Context, flush func() time.Duration) {
@@ -102,11 +110,13 @@ func (l *Loop) Run(ctx context.Context, flush func() time.Duration) {
 			timerAt = due
 			timer.Reset(due - now)
 		}
+		l.awake.Store(false)
 		select {
 		case <-l.wake:
 		case <-timer.C:
 		case <-ctx.Done():
 		}
+		l.awake.Store(true)
 	}
 
 	l.mu.Lock()

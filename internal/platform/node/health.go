@@ -36,6 +36,7 @@ func serveHealth(env *Env, server *rpc.Server, started time.Time) {
 			Rules:       compat.Rules.Span,
 			Wire:        compat.Wire.Span,
 			UptimeMs:    time.Since(started).Milliseconds(),
+			WaitedMs:    server.Report().Waited.Milliseconds(),
 			MemoryBytes: memory[0].Value.Uint64() - memory[1].Value.Uint64(),
 		}
 		reply.DiskBytes, reply.FreeBytes = env.disk()

@@ -2,4 +2,4 @@
 
 package node
 
-func useHugePages(int) {}
+func useHugePages(_, _ int) {}

@@ -48,7 +48,7 @@ func checksum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.Chec
 
 // openLabel makes sure that the folder is this node's, and returns the newer of its roster and the cluster file's.
 func (e *Env) openLabel() (protocol.Roster, error) {
-	roster := protocol.Roster{Version: e.Cluster.Version, Nodes: e.Cluster.Nodes}
+	roster := *protocol.RosterOf(e.Cluster)
 	found, err := e.readLabel()
 	switch want := e.label(roster); {
 	case err != nil || found == nil:

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/uptime"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -55,16 +56,17 @@ func (l *Lag) Watch(ctx context.Context, env *Env, has func(*protocol.Head) bool
 	var asked time.Time
 	for rest := firstLook; ; rest = min(2*rest, lookEvery) {
 		heard := l.heard.Load()
-		if since := time.Since(asked); since >= askEndEvery || since >= lookEvery && (heard == nil || heard.Before(asked)) {
+		unanswered := heard == nil || heard.Before(asked)
+		if since := time.Since(asked); since >= askEndEvery-lookEvery/2 || since >= lookEvery && unanswered {
 			asked = time.Now()
-			askEnd(env, asked, answers)
+			askEnd(env, asked, !unanswered, answers)
 		}
 		unmet = slices.DeleteFunc(unmet, func(end savedEnd) bool { return !isRecent(&end.asked) })
 		for ; len(unmet) > 0 && ctx.Err() == nil && has(unmet[0].head); unmet = unmet[1:] {
 			l.met.Store(new(unmet[0].asked))
 		}
 		if l.NotReady() == "" {
-			rest = lookEvery
+			rest = wait.UntilBeat(calmLookEvery)
 		}
 		select {
 		case end := <-answers:
@@ -79,18 +81,24 @@ func (l *Lag) Watch(ctx context.Context, env *Env, has func(*protocol.Head) bool
 	}
 }
 
-// askEnd asks each sequencer once, and renews the node's lease.
+// askEnd asks a relay if the last question was answered, and else each sequencer once. The answer renews the node's lease.
 // Network.Latest would keep trying, and so would all hosts together throughout an election.
-func askEnd(env *Env, now time.Time, answers chan<- savedEnd) {
+func askEnd(env *Env, now time.Time, wasAnswered bool, answers chan<- savedEnd) {
 	leaseEnd := uptime.Now() + protocol.Lease
+	take := func(head *protocol.Head) {
+		env.extendLease(head.Roster, leaseEnd)
+		select {
+		case answers <- savedEnd{head, now}:
+		default:
+		}
+	}
+	if wasAnswered && env.askThroughRelay(now, take) {
+		return
+	}
 	for _, m := range env.Network.WithRole(cluster.Sequencer) {
 		protocol.Latest.Go(m.Peer, &protocol.None{}, func(head *protocol.Head, err error) {
 			if err == nil {
-				env.extendLease(head.Roster, leaseEnd)
-				select {
-				case answers <- savedEnd{head, now}:
-				default:
-				}
+				take(head)
 			}
 		})
 	}

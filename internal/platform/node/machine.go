@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/procfs"
+
+	"weft.dev/weft/internal/platform/workers"
 )
 
 // registerMachineMetrics exports how the machine's cores are spent. A virtual machine whose time
@@ -15,17 +17,39 @@ func registerMachineMetrics(env *Env) {
 	total := prometheus.NewDesc("weft_machine_cpu_seconds_total", "The time of all the machine's cores: busy, idle or stolen.", nil, nil)
 	stolen := prometheus.NewDesc("weft_machine_stolen_seconds_total", "The time for which the machine's cores had work, but the hypervisor ran something else.", nil, nil)
 	env.OnScrape(func(metrics chan<- prometheus.Metric) {
-		proc, err := procfs.NewDefaultFS()
-		if err != nil {
-			return // only Linux tells
+		if t := readMachineTime(); t.all > 0 {
+			metrics <- prometheus.MustNewConstMetric(total, prometheus.CounterValue, t.all)
+			metrics <- prometheus.MustNewConstMetric(stolen, prometheus.CounterValue, t.stolen)
 		}
-		stat, err := proc.Stat()
-		if err != nil {
-			return
-		}
-		cpu := stat.CPUTotal // the time of its own guests is part of User and Nice
-		seconds := cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-		metrics <- prometheus.MustNewConstMetric(total, prometheus.CounterValue, seconds)
-		metrics <- prometheus.MustNewConstMetric(stolen, prometheus.CounterValue, cpu.Steal)
 	})
+}
+
+// A machineTime is the seconds of all the machine's cores so far, and parts of those.
+type machineTime struct{ all, stolen, idle, own float64 }
+
+// readMachineTime returns zeros if the system does not tell, as only Linux does.
+func readMachineTime() machineTime {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return machineTime{}
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return machineTime{}
+	}
+	cpu := stat.CPUTotal // the time of its own guests is part of User and Nice
+	all := cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	return machineTime{all: all, stolen: cpu.Steal, idle: cpu.Idle + cpu.Iowait, own: workers.CPUTime().Seconds()}
+}
+
+var bytesWritten = prometheus.NewDesc("weft_node_written_bytes_total", "Bytes that the process has written to disks.", nil, nil)
+
+func collectBytesWritten(metrics chan<- prometheus.Metric) {
+	self, err := procfs.Self()
+	if err != nil {
+		return // only Linux tells
+	}
+	if io, err := self.IO(); err == nil {
+		metrics <- prometheus.MustNewConstMetric(bytesWritten, prometheus.CounterValue, float64(io.WriteBytes))
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -36,11 +37,15 @@ type Env struct {
 	Network *peers.Network
 	Log     *slog.Logger
 	Metrics promauto.Factory // names start with weft_
+	TagSeed uint64           // for entry.Key.Tag. All nodes of a network have the same, and no client knows it
+	// Imported is the shared part of the import, if the network has one and the node needs it. Roles read it through Genesis.
+	Imported *genesis.Part
 
 	memoPath   string
 	clockError func() time.Duration
 	roster     rosterKeeper
 	lease      rosterLease
+	passed     passedHeads
 	wrongGroup error                 // the cluster file and the certificate disagree on a host's group; overrides trouble and state
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state
@@ -51,6 +56,7 @@ type Env struct {
 	describers []func(*protocol.HealthReply)
 	drain      func(context.Context)
 	registry   *prometheus.Registry
+	loops      serialLoops
 }
 
 // Wall returns what the node's wall clock shows at a moment, as the time since 1970. Durations never depend on it.

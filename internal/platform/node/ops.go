@@ -23,6 +23,8 @@ import (
 func registerMetrics(env *Env, registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registerMachineMetrics(env)
+	env.OnScrape(collectBytesWritten)
+	env.OnScrape(env.loops.collect)
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job."},
 		func() float64 {
 			if env.NotReady() != "" {

@@ -17,6 +17,9 @@ const (
 	// proofFile holds the newest proof that the node had a moment ago.
 	proofFile      = "reached"
 	saveProofEvery = time.Second
+	// A machine's hosts take turns to save theirs, so that about savingHosts do in each saveProofEvery. None skips more than mostSavingTurns.
+	savingHosts     = 8
+	mostSavingTurns = 10
 	// A node whose proof has not moved for stuckAfter shows it to the sequencers, and again every showAgainAfter.
 	stuckAfter     = 1500 * time.Millisecond
 	showAgainAfter = time.Second
@@ -24,6 +27,8 @@ const (
 	// Latest gives up after 5 s, unless it waits for this node's own disk.
 	leaderOverdue = 6 * time.Second
 	lookEvery     = 250 * time.Millisecond
+	// calmLookEvery replaces lookEvery while all is well. A quiet host wakes that often anyway.
+	calmLookEvery = 2 * lookEvery
 )
 
 // Testify answers protocol.AskProof with a proof.
@@ -57,8 +62,12 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	})
 	tasks.Go(func() { e.showProof(ctx) })
 	tasks.Go(func() {
+		turns := 1
+		if e.Self.Role == cluster.Host {
+			turns = min(max(hostsBeside(e.Self, e.Cluster)/savingHosts, 1), mostSavingTurns)
+		}
 		for more := true; more; {
-			more = wait.For(ctx, saveProofEvery)
+			more = wait.For(ctx, wait.UntilBeat(time.Duration(turns)*saveProofEvery))
 			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
 			if p := e.Network.Reached(); p.Position > saved.Position && e.SaveNote(proofFile, p) == nil {
 				saved = p
@@ -72,11 +81,14 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 func (e *Env) showProof(ctx context.Context) {
 	var last protocol.Proof
 	var movedAt, shownAt time.Time
-	for began, more := time.Now(), true; more; more = wait.For(ctx, lookEvery) {
+	for began, more, rest := time.Now(), true, lookEvery; more; more = wait.For(ctx, wait.UntilBeat(rest)) {
 		p := e.Network.Reached()
 		due := time.Since(movedAt) > stuckAfter && time.Since(shownAt) > showAgainAfter
 		if p != last {
 			last, movedAt, due = p, time.Now(), time.Since(began) < stuckAfter
+		}
+		if rest = lookEvery; time.Since(began) > stuckAfter && time.Since(movedAt) < stuckAfter-calmLookEvery {
+			rest = calmLookEvery
 		}
 		if !due || p.Seq == 0 {
 			continue

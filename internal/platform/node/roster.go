@@ -73,7 +73,7 @@ func (e *Env) learn(r *protocol.Roster, firstHand bool) error {
 	// A file that was edited by hand may have given another list the log's version. Only the log itself, or its leader, settles such a tie.
 	corrects := firstHand && r.Version == next.Version && r.Version > 0 && r.Log != 0 && r.Nodes != nil && hashNames(r.Nodes) != hashNames(next.Nodes)
 	if r.Version > next.Version || corrects {
-		next.Version, next.Nodes = r.Version, r.Nodes
+		next.Version, next.Nodes, next.RemovedGroups = r.Version, r.Nodes, r.RemovedGroups
 		e.Log.Info("the list of nodes has changed", "version", r.Version, "nodes", len(r.Nodes))
 	} else if next.Log == k.current.Log && !isNewer(&next, &k.current) {
 		return nil
@@ -229,11 +229,18 @@ func (e *Env) watchRoster(ctx context.Context) {
 // crossCheckRoster keeps a second question open, at each of the other sources in turn. The source that watchRoster
 // stays with may have stopped following the log, and would then say "no news" for ever.
 func (e *Env) crossCheckRoster(ctx context.Context) {
-	for turn := 0; wait.For(ctx, crossCheckPause); turn++ {
+	for turn, pause := 0, crossCheckPause; wait.For(ctx, pause); turn++ {
 		e.roster.mu.Lock()
 		settled := e.roster.heard && e.roster.current.Log != 0
 		e.roster.mu.Unlock()
-		if sources := e.rosterSources(); settled && len(sources) > 1 {
+		sources := e.rosterSources()
+		if e.passed.areRecent() { // one of these hears the leader
+			sources, _ = e.Network.RelaysByRole()
+		}
+		if pause = crossCheckPause; settled && len(sources) <= 1 {
+			pause = wait.UntilBeat(calmLookEvery)
+		}
+		if settled && len(sources) > 1 {
 			// From the end of the list, where the sequencers are.
 			_ = e.askRoster(ctx, sources[len(sources)-1-turn%(len(sources)-1)], 0)
 		}
@@ -244,7 +251,7 @@ func (e *Env) crossCheckRoster(ctx context.Context) {
 // It asks the relays, history, and one group's hosts. Those that clients reach have no say in who is a member.
 // It gives each newer roster to learn, without the log's name, and returns when the context ends.
 func (e *Env) SeekRoster(ctx context.Context, learn func(*protocol.Roster)) {
-	for turn, readyAt := 0, time.Now(); wait.For(ctx, seekEvery); {
+	for turn, readyAt := 0, time.Now(); wait.For(ctx, wait.UntilBeat(seekEvery)); {
 		if e.NotReady() == "" {
 			readyAt = time.Now()
 		}

@@ -55,7 +55,7 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	if self.Role == cluster.History { // no transaction waits for it
 		yieldCores()
 	}
-	paceCollector(self.Role)
+	PaceCollector(self.Role)
 	go shrinkWhenQuiet(ctx)
 	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
 	keys := certs.Beside(clusterFile)
@@ -98,6 +98,10 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	if err != nil {
 		return err
 	}
+	tagSeed, err := certs.SharedSeed(c.Certs)
+	if err != nil {
+		return err
+	}
 	if err := makeFolder(c.FS, c.Dir); err != nil {
 		return err
 	}
@@ -119,6 +123,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	registry := prometheus.NewRegistry()
 	env := &Env{
 		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo,
+		TagSeed: tagSeed,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
 		Metrics: promauto.With(registry), registry: registry,
@@ -209,6 +214,9 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r, false) }) })
 	}
 	serveRoster(e)
+	if e.Self.Role == cluster.Relay {
+		e.passHeads()
+	}
 	e.keepProof(member, &servers)
 	servers.Go(func() { e.keepLabel(member) })
 	servers.Go(func() { serve(member) })

@@ -19,6 +19,8 @@ const (
 	collectEvery = 2 * time.Second
 	// The runtime treats a smaller heap as this large.
 	leastHeapBytes = 4 << 20
+	// A quiet host's heap grows by less than this after its start.
+	quietHeapBytes = 16 << 20
 
 	// A node is quiet if it allocates less than quietBytes in quietAfter.
 	quietAfter = 5 * time.Second
@@ -29,27 +31,29 @@ const (
 var mostGarbageBytes = map[cluster.Role]float64{
 	cluster.Sequencer: 512 << 20,
 	cluster.Relay:     256 << 20,
-	cluster.Host:      256 << 20,
+	cluster.Host:      384 << 20,
 	cluster.History:   512 << 20,
 	cluster.Gateway:   768 << 20,
 	cluster.Lane:      768 << 20,
 }
 
 // memoryGoalBytes is what a role tries to keep Go's memory within, by collecting more often as it gets near.
-// With its relay's cache, which is not Go's, a sequencer then stays within 2 GiB, and a host with its store's within 1 GiB.
+// With its relay's cache, which is not Go's, a sequencer then stays within 2 GiB, and a host with its store's within 1.25 GiB.
 // Setting GOMEMLIMIT replaces it.
-var memoryGoalBytes = map[cluster.Role]float64{cluster.Sequencer: 1500 << 20, cluster.Host: 640 << 20}
+var memoryGoalBytes = map[cluster.Role]float64{cluster.Sequencer: 1500 << 20, cluster.Host: 896 << 20}
 
-// paceCollector lets garbage grow with the rate at which it is made. No fixed
+// PaceCollector lets garbage grow with the rate at which it is made. No fixed
 // GOGC suits both a busy node with a small heap, which would collect every few
 // milliseconds, and a thousand idle hosts. Setting GOGC turns this off.
-func paceCollector(role cluster.Role) {
+func PaceCollector(role cluster.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	if role != cluster.Host { // a machine may have a hundred small hosts
-		useHugePages(2 * int(mostGarbageBytes[role]))
+	smallBytes := 0
+	if role == cluster.Host { // a machine may have a hundred small hosts
+		smallBytes = quietHeapBytes
 	}
+	useHugePages(smallBytes, 2*int(mostGarbageBytes[role]))
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var garbage, allocated float64
 	last, goal := time.Now(), memoryGoalBytes[role]
@@ -105,16 +109,24 @@ func afterEachCollection(f func()) {
 
 // shareCores limits a host, which may share its machine with many others. Every core that
 // it may use costs memory and wakes to look for work, so only a busy host gets more than a small share.
+// Other roles are limited only while their machine is crowded.
 func shareCores(ctx context.Context, self cluster.Node, file *cluster.File) {
+	if least, ok := leastCrowdedCores[self.Role]; ok {
+		go WatchCrowding(ctx, func(c Crowding) { workers.Limit(c.coresFor(least, runtime.GOMAXPROCS(0), workers.Cores())) })
+	}
 	if self.Role != cluster.Host {
 		return
 	}
-	hosts := 0
+	workers.Govern(ctx, max(2, 4*runtime.GOMAXPROCS(0)/hostsBeside(self, file)))
+	afterEachCollection(workers.Review)
+}
+
+// hostsBeside returns how many hosts run on a node's machine, the node included.
+func hostsBeside(self cluster.Node, file *cluster.File) (hosts int) {
 	for _, n := range file.WithRole(cluster.Host) {
 		if n.Machine() == self.Machine() {
 			hosts++
 		}
 	}
-	workers.Govern(ctx, max(2, 4*runtime.GOMAXPROCS(0)/hosts))
-	afterEachCollection(workers.Review)
+	return hosts
 }

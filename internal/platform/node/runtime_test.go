@@ -30,7 +30,7 @@ func TestAJumpOfTheLiveHeapDoesNotMultiplyTheGarbage(t *testing.T) {
 		metrics.Read(samples)
 		return samples[0].Value.Uint64()
 	}
-	paceCollector(cluster.Gateway)
+	PaceCollector(cluster.Gateway)
 	for read("/gc/gogc:percent") < 3000 {
 		garbage = make([]byte, 1<<20)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -16,6 +17,12 @@ const Patience = 15 * time.Millisecond
 
 // maxDelays is how often a member that is alive but slow gets its patience renewed.
 const maxDelays = 3
+
+// lost is how long a member has to be silent to be passed over without a hedge.
+const lost = 3 * detector.Timeout / 2
+
+// A member that takes longer than slowRefusal to say that it is not ready has been waiting for something, as any other would.
+const slowRefusal = 500 * time.Millisecond
 
 // longestPause bounds the wait between rounds when every member fails.
 const longestPause = 100 * time.Millisecond
@@ -144,27 +151,39 @@ func (q *question[Request, Reply]) followList() {
 
 // mayOvertake reports whether to ask another member as well as one that has used up its patience.
 func (q *question[Request, Reply]) mayOvertake(m *Member) bool {
-	switch lost := slack.stretch(lost); {
-	case m.Peer.HeardWithin(q.patience): // it is probably waiting, as the next would, for the same entry
-		return q.delays >= maxDelays && (m.Demoted() || hedges.spend())
-	case m.Demoted() || !m.Peer.HeardWithin(lost) && time.Duration(q.delays+1)*q.patience >= lost:
+	var state detector.State
+	var silence, lostAfter time.Duration
+	m.network.health.step(func(t *detector.Table, now time.Duration) {
+		state, silence, lostAfter = t.State(now, &m.row), t.Silence(now, &m.row), t.Stretch(now, lost)
+	})
+	isWorse := state == detector.Down
+	if state == detector.Lagging { // if all lag, to ask them all would only add to their load
+		next := q.pick()
+		isWorse = next < 0 || q.members[next].State() == detector.Healthy
+	}
+	switch waited := time.Duration(q.delays+1) * q.patience; {
+	case silence < q.patience: // it is probably waiting, as the next would, for the same entry
+		return q.delays >= maxDelays && (isWorse || hedges.spend())
+	case isWorse || min(silence, waited) >= lostAfter:
 		return true
 	}
 	return hedges.spend()
 }
 
+// pick returns the first of the healthiest members that have yet to be asked in this round, or -1.
 func (q *question[Request, Reply]) pick() int {
-	demoted := -1
+	best, bestState := -1, detector.Down
 	for i, m := range q.members {
-		switch {
-		case (q.open|q.failed|q.gone)&(1<<i) != 0:
-		case !m.Demoted():
+		if (q.open|q.failed|q.gone)&(1<<i) != 0 {
+			continue
+		}
+		if state := m.State(); state == detector.Healthy {
 			return i
-		case demoted < 0:
-			demoted = i
+		} else if best < 0 || state < bestState {
+			best, bestState = i, state
 		}
 	}
-	return demoted
+	return best
 }
 
 func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, reply *Reply, err error) {
@@ -183,10 +202,10 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, r
 	}
 	switch code {
 	case 0:
-		q.members[i].failing.Store(false)
+		q.members[i].served()
 		for j, m := range q.members {
 			if earlier&q.open&(1<<j) != 0 {
-				m.demote() // it had a head start and still lost
+				m.network.health.step(func(t *detector.Table, now time.Duration) { t.Overtaken(now, &m.row) })
 			}
 		}
 		fallthrough
@@ -196,9 +215,15 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, r
 	case rpc.Pruned:
 		q.pruned = err
 	default:
-		q.members[i].demote()
-		// One that took long to say so has been waiting for something, as any other would.
-		q.members[i].failing.Store(rpc.CodeOf(err) != rpc.NotReady || now()-sent < int64(demotion/2))
+		m, waitedInVain := q.members[i], code == rpc.NotReady && time.Duration(now()-sent) >= slowRefusal
+		m.network.health.step(func(t *detector.Table, now time.Duration) {
+			if waitedInVain {
+				t.Served(&m.row)
+				t.Overtaken(now, &m.row)
+			} else {
+				t.Failed(now, &m.row)
+			}
+		})
 	}
 	q.failed, q.failure = q.failed|1<<i, err
 	q.mu.Unlock()

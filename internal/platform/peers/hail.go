@@ -2,7 +2,6 @@ package peers
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -12,26 +11,19 @@ import (
 
 const (
 	hailEvery = 250 * time.Millisecond
-	// HailLasts is how long a hail, or its answer, shows that a link works.
+	// HailLasts is how long a hail shows that a link works.
 	HailLasts = 6 * hailEvery
 )
 
 // Hail keeps telling each sequencer that this gateway reaches it, until the context ends.
 func (n *Network) Hail(ctx context.Context) {
-	answeredAt := map[string]*atomic.Pointer[time.Time]{}
 	for range wait.Every(ctx, hailEvery) {
 		for _, m := range n.WithRole(cluster.Sequencer) {
-			if answeredAt[m.Name] == nil {
-				answeredAt[m.Name] = new(atomic.Pointer[time.Time])
-			}
-			last := answeredAt[m.Name]
-			at := last.Load()
+			_, answered := m.Report()
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, HailLasts)
 				defer cancel()
-				if _, err := protocol.Hail.Call(ctx, m.Peer, &protocol.HailRequest{Answered: at != nil && time.Since(*at) < HailLasts}); err == nil {
-					last.Store(new(time.Now()))
-				}
+				_, _ = protocol.Hail.Call(ctx, m.Peer, &protocol.HailRequest{Answered: answered}) // the table of health notes the answer
 			}()
 		}
 	}

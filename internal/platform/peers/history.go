@@ -66,7 +66,15 @@ func ReadThrough(ctx context.Context, node *Member, blocks protocol.ReadThroughR
 // Pruned reports whether a position is known to be so old that history is the place to ask.
 func (n *Network) Pruned(p entry.Position) bool { return p != 0 && uint64(p) <= n.pruned.Load() }
 
-// NotePruned records that relays or hosts no longer have a position.
+// NoteInHistory is NotePruned for a position of a block that history has given in place of the relays. That counts only beyond the retention.
+// A sequencer's relay keeps less, and hosts must go on answering for the rest, also while history is away.
+func (n *Network) NoteInHistory(block uint64, p entry.Position) {
+	if !n.retains(block, n.heads.newestBlock()) {
+		n.NotePruned(p)
+	}
+}
+
+// NotePruned records that hosts no longer have a position.
 func (n *Network) NotePruned(p entry.Position) {
 	for old := n.pruned.Load(); len(n.History()) > 0 && old < uint64(p) && !n.pruned.CompareAndSwap(old, uint64(p)); {
 		old = n.pruned.Load()
@@ -93,7 +101,8 @@ func (n *Network) FindVia(seq uint64, hash common.Hash, via func(old bool, ask L
 			return AskHistory(ctx, n, protocol.Find, request)
 		})
 		if err == nil && len(found.Entries) > 0 {
-			n.NotePruned(found.Entries[len(found.Entries)-1].Position)
+			last := found.Entries[len(found.Entries)-1]
+			n.NoteInHistory(last.Block, last.Position)
 		}
 	}
 	if err != nil {
@@ -169,8 +178,17 @@ func (n *Network) sealedOutcome(ctx context.Context, p entry.Position, done func
 	go func() { done(AskHistory(ctx, n, protocol.Await, &protocol.AwaitRequest{Position: p})) }()
 }
 
+// GoReads is Go for several reads of one group.
+func (n *Network) GoReads(ctx context.Context, g entry.Group, request *protocol.ReadsRequest, done func(*protocol.ReadsReply, error)) {
+	Go(ctx, n.Hosts(g), protocol.Reads, request, Patience, done)
+}
+
 // GoRead is Go for a group's values at a position, which may be one that only its archive hosts still have.
 func (n *Network) GoRead(ctx context.Context, g entry.Group, request *protocol.ReadRequest, done func(*protocol.ReadReply, error)) {
+	if n.WasRemovedSince(g, request.At) {
+		done(nil, rpc.Errorf(rpc.Pruned, "position %d is pruned: group %d, which had that state, has been removed", request.At, g))
+		return
+	}
 	Go(ctx, n.Hosts(g), protocol.Read, request, Patience, func(reply *protocol.ReadReply, err error) {
 		// Go does not wait long for an archive host once another has said "pruned", but here it is the only one that can answer.
 		if archives := n.directory.Load().archives[g]; rpc.CodeOf(err) == rpc.Pruned && len(archives) > 0 {

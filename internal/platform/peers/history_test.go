@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
@@ -51,6 +52,41 @@ func TestAHashIsUnknownOnlyIfHistorySaysSo(t *testing.T) {
 		}
 		if _, err := n.Locate(t.Context(), 0, common.Hash{1}); rpc.CodeOf(err) != c.code {
 			t.Errorf("%s: Locate gives %v", name, err)
+		}
+	}
+}
+
+// Bug 375. A sequencer's relay may keep far less than the retention.
+func TestHostsGiveWhatTheyRetainAlthoughARelayHasPrunedIt(t *testing.T) {
+	const head = 100_000
+	for block, isRetained := range map[uint64]bool{head - 3000: true, 10: false} {
+		authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: 1, RetentionSeconds: 600}
+		place := entry.Place{Position: 7, Block: block, Groups: []entry.Group{0}}
+		for _, role := range []cluster.Role{cluster.Sequencer, cluster.History, cluster.Host} {
+			server := new(rpc.Server)
+			protocol.Find.Handle(server, func(context.Context, *protocol.FindRequest) (*protocol.EntriesReply, error) {
+				if role == cluster.History {
+					return &protocol.EntriesReply{Entries: []*entry.Entry{{Place: place}}}, nil
+				}
+				return &protocol.EntriesReply{PrunedThrough: block}, nil
+			})
+			protocol.Await.Handle(server, func(context.Context, *protocol.AwaitRequest) (*entry.Outcome, error) {
+				if role != cluster.Host {
+					return nil, rpc.Errorf(rpc.Pruned, "history has a gap")
+				}
+				return &entry.Outcome{Position: place.Position}, nil
+			})
+			addr, _ := authority.Serve(server, string(role), role)
+			file.Nodes = append(file.Nodes, cluster.Node{Name: string(role), Role: role, Addr: addr})
+		}
+		n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+		t.Cleanup(n.Close)
+		n.heads.remember(protocol.Head{Seq: 1, Block: head})
+		if found, err := n.Find(t.Context(), 0, common.Hash{1}); len(found) != 1 {
+			t.Fatal(found, err)
+		}
+		if _, err := n.Outcome(t.Context(), &place); (err == nil) != isRetained {
+			t.Errorf("the outcome of block %d: %v", block, err)
 		}
 	}
 }

@@ -38,7 +38,10 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 		i := max(slices.Index(sequencers, guess), 0)
 		reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
 		switch rpc.CodeOf(err) {
-		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
+		case 0:
+			n.NoteLeader(sequencers[i].Name)
+			return reply, ambiguous, nil
+		case rpc.Invalid, rpc.Denied, rpc.Outdated:
 			return reply, ambiguous, err
 		case rpc.NotLeader:
 		default:
@@ -116,6 +119,16 @@ const (
 	headGap   = 800 * time.Microsecond
 	headCalls = 32
 )
+
+// newestBlock returns 0 if no head is known.
+func (h *heads) newestBlock() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.known) == 0 {
+		return 0
+	}
+	return h.known[len(h.known)-1].Block
+}
 
 func (h *heads) remember(head protocol.Head) {
 	h.mu.Lock()

@@ -7,6 +7,7 @@ type list struct {
 	network *Network
 	kind    listKind
 	group   entry.Group
+	last    *Member
 	asOf    *directory
 }
 
@@ -30,7 +31,7 @@ func listOf(members []*Member) list {
 	// The nodes may have changed since the caller got the list.
 	for _, d := range [...]*directory{n.directory.Load(), n.previous.Load()} {
 		for kind := range listKinds {
-			l := list{n, kind, members[0].Group, d}
+			l := list{n, kind, members[0].Group, members[len(members)-1], d}
 			if listed := l.members(); len(listed) == len(members) && &listed[0] == &members[0] {
 				return l
 			}
@@ -46,7 +47,7 @@ func (l *list) members() []*Member {
 	case archivesOfGroup:
 		return l.asOf.archives[l.group]
 	case allRelays:
-		return l.asOf.relays
+		return l.asOf.relaysEndingIn(l.last)
 	}
 	return l.asOf.history
 }

@@ -3,8 +3,8 @@
 package peers
 
 import (
-	"context"
 	"crypto/tls"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,33 +15,26 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/platform/wait"
 )
-
-// demotion is how long a node that failed or was overtaken is asked last.
-const demotion = time.Second
 
 // A Member is another node, with what this one has learned of its health.
 type Member struct {
 	cluster.Node
-	Peer         *rpc.Peer
-	network      *Network
-	forTool      bool         // the caller is an operator's tool, and no node
-	sought       atomic.Bool  // it is being asked whether it leads
-	demotedUntil atomic.Int64 // on the clock of now
-	failing      atomic.Bool  // its last answer was an error
+	Peer    *rpc.Peer
+	network *Network
+	forTool bool         // the caller is an operator's tool, and no node
+	sought  atomic.Bool  // it is being asked whether it leads
+	row     detector.Row // see health
+
+	witnesses witnessCalls
 }
 
 var started = time.Now().Add(-time.Hour)
 
 // now is monotonic, so that a jump of the wall clock changes nothing.
 func now() int64 { return int64(time.Since(started)) }
-
-// Demoted reports whether the member has lately failed or been slow, and so is asked last.
-func (m *Member) Demoted() bool { return now() < m.demotedUntil.Load() }
-
-func (m *Member) demote() { m.demotedUntil.Store(now() + int64(demotion)) }
 
 // endsTool reports whether an error tells a tool that it is the wrong release. A node keeps asking
 // instead, as its calls may have run, and says that it is not ready until it is replaced.
@@ -54,33 +47,36 @@ type Network struct {
 	tls     *tls.Config
 	delay   time.Duration
 	genesis uint64 // see rpc.Terms
+	retains func(block, head uint64) bool
 
-	update       sync.Mutex
-	directory    atomic.Pointer[directory]
-	previous     atomic.Pointer[directory] // see listOf
-	placement    atomic.Pointer[placement.Map]
-	leader       atomic.Pointer[Member]
-	lastSubmit   atomic.Pointer[chan struct{}] // closes when that request has left
-	heads        heads
-	furthest     furthest
-	roster       rosterLink
-	covered      atomic.Uint64 // see Cover
-	healthChecks healthChecks
-	stallChecks  healthChecks
-	backlogs     backlogs
-	code         codeUploads
-	log          atomic.Uint64
-	pruned       atomic.Uint64 // see Pruned
+	update     sync.Mutex
+	directory  atomic.Pointer[directory]
+	previous   atomic.Pointer[directory] // see listOf
+	placement  atomic.Pointer[placement.Map]
+	leader     atomic.Pointer[Member]
+	lastLeader atomic.Pointer[Member]        // known to have led, where leader is only a guess; nil if none is
+	lastSubmit atomic.Pointer[chan struct{}] // closes when that request has left
+	heads      heads
+	furthest   furthest
+	roster     rosterLink
+	covered    atomic.Uint64 // see Cover
+	health     health
+	backlogs   backlogs
+	code       codeUploads
+	log        atomic.Uint64
+	pruned     atomic.Uint64 // see Pruned
 }
 
 type directory struct {
-	all      []*Member
-	byName   map[string]*Member
-	roles    map[cluster.Role][]*Member
-	groups   map[entry.Group][]*Member
-	archives map[entry.Group][]*Member
-	relays   []*Member
-	history  []*Member
+	all       []*Member
+	byName    map[string]*Member
+	roles     map[cluster.Role][]*Member
+	groups    map[entry.Group][]*Member
+	numbers   []entry.Group // of groups
+	archives  map[entry.Group][]*Member
+	relays    []*Member
+	reordered map[*Member][]*Member // relays, with another sequencer last
+	history   []*Member
 }
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
@@ -94,8 +90,7 @@ func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
 }
 
 func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool) *Network {
-	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
-	n.stallChecks.groups = map[entry.Group]*healthCheck{}
+	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), retains: file.Retains}
 	if strict {
 		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
 	}
@@ -115,7 +110,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
 			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
-			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
+			m.Peer.Log, m.Peer.Delay, m.Peer.Observer = &n.log, n.delay, (*observer)(m)
 			m.Peer.SetTerms(n.Terms(node))
 			if node.Role == cluster.Sequencer || node.Role == cluster.Relay {
 				m.Peer.Proof = &n.furthest.encoded
@@ -138,8 +133,13 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		d.archives[g] = prefer(archives, 0, zone)
 		d.groups[g] = slices.Concat(prefer(slices.DeleteFunc(hosts, func(m *Member) bool { return m.Archive }), 0, zone), d.archives[g])
 	}
+	d.numbers = slices.Sorted(maps.Keys(d.groups))
 	spread := int(xxhash.Sum64String(n.self) >> 33)
 	d.relays = slices.Concat(prefer(d.roles[cluster.Relay], spread, zone), prefer(d.roles[cluster.Sequencer], spread, zone))
+	d.reordered = map[*Member][]*Member{}
+	for i := len(d.roles[cluster.Relay]); i < len(d.relays)-1; i++ {
+		d.reordered[d.relays[i]] = slices.Concat(d.relays[:i], d.relays[i+1:], d.relays[i:i+1])
+	}
 	d.history = prefer(d.roles[cluster.History], spread, zone)
 	n.previous.Store(old)
 	n.directory.Store(d)
@@ -194,27 +194,51 @@ func (n *Network) WithRole(role cluster.Role) []*Member { return n.directory.Loa
 // Hosts returns a group's hosts, with its archive hosts last.
 func (n *Network) Hosts(g entry.Group) []*Member { return n.directory.Load().groups[g] }
 
-// Groups is one more than the highest group's number.
-func (n *Network) Groups() int { return len(n.directory.Load().groups) }
+// Groups returns, in order, the groups that have hosts. They must not be changed.
+func (n *Network) Groups() []entry.Group { return n.directory.Load().numbers }
+
+// IsRemoved reports whether a group has neither hosts nor addresses. All its entries had been pruned when its hosts left.
+// A group that is only newer than this node's list of nodes may seem so too, until Latest has returned.
+func (n *Network) IsRemoved(g entry.Group) bool {
+	return len(n.Hosts(g)) == 0 && n.Placement().HostedUntil(g) != entry.Forever
+}
+
+// WasRemovedSince reports whether a group hosted addresses at a position or later, and has been removed. That position is then pruned.
+func (n *Network) WasRemovedSince(g entry.Group, p entry.Position) bool {
+	return n.IsRemoved(g) && p < n.Placement().HostedUntil(g)
+}
 
 // Relays returns the relays and then the sequencers, each of which is one too.
-func (n *Network) Relays() []*Member { return n.directory.Load().relays }
+// The last known leader comes last, so that its work does not grow with the network.
+func (n *Network) Relays() []*Member { return n.directory.Load().relaysEndingIn(n.lastLeader.Load()) }
+
+// RelaysByRole divides Relays in two.
+func (n *Network) RelaysByRole() (standalone, sequencers []*Member) {
+	all := n.Relays()
+	if i := slices.IndexFunc(all, func(m *Member) bool { return m.Role == cluster.Sequencer }); i >= 0 {
+		return all[:i], all[i:]
+	}
+	return all, nil
+}
+
+// relaysEndingIn gives the usual order unless last is one of the sequencers.
+func (d *directory) relaysEndingIn(last *Member) []*Member {
+	if relays, ok := d.reordered[last]; ok {
+		return relays
+	}
+	return d.relays
+}
+
+// NoteLeader tells Relays which sequencer leads. An empty name tells nothing. A tool asks too little to matter, and keeps its order.
+func (n *Network) NoteLeader(name string) {
+	if name != "" && n.self != string(cluster.Operator) {
+		n.lastLeader.Store(n.Member(name))
+	}
+}
 
 // Others returns members without this node.
 func (n *Network) Others(members []*Member) []*Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m *Member) bool { return m.Name == n.self })
-}
-
-// KeepWarm stays connected to the host of each group that is asked first, until the
-// context ends, so that a burst of traffic does not begin with hundreds of handshakes.
-func (n *Network) KeepWarm(ctx context.Context) {
-	for rest := time.Second; ctx.Err() == nil; rest = min(2*rest, 30*time.Second) {
-		for _, hosts := range n.directory.Load().groups {
-			hosts[0].Peer.Ping(func(error) {})
-			time.Sleep(2 * time.Millisecond)
-		}
-		wait.For(ctx, rest)
-	}
 }
 
 // Close ends all connections.

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -18,14 +19,14 @@ import (
 const OutcomeOverdue = time.Second
 
 // Outcome returns the outcome of a saved entry, with its logs. It needs no particular group:
-// if the lead is suspected, stalled or overdue the other participants are asked, and if they are, another host recomputes it.
+// if the lead is down or overdue the other participants are asked, and if they are, another host recomputes it.
 func (n *Network) Outcome(ctx context.Context, place *entry.Place) (*entry.Outcome, error) {
 	return rpc.Wait(ctx, func(done func(*entry.Outcome, error)) { n.GoOutcome(ctx, place, done) })
 }
 
 // GoOutcome is Outcome with a callback, which must not block.
 func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*entry.Outcome, error)) {
-	if n.Pruned(place.Position) {
+	if n.Pruned(place.Position) || n.WasRemovedSince(place.Groups[0], place.Position) {
 		n.sealedOutcome(ctx, place.Position, done)
 		return
 	}
@@ -33,8 +34,8 @@ func (n *Network) GoOutcome(ctx context.Context, place *entry.Place, done func(*
 	s.served = s.began
 	s.ctx = &flagged{Context: ctx, over: &s.over}
 	s.request.Position = place.Position
-	leadsStart := pingTimeout / 2
-	if n.KnownSuspected(place.Groups[0]) || n.KnownStalled(place.Groups[0]) { // or each link of a chain would wait for it again
+	leadsStart := detector.Timeout / 2
+	if n.IsDown(place.Groups[0]) { // or each link of a chain would wait for it again
 		leadsStart = 0
 	}
 	widening := time.AfterFunc(leadsStart, s.widen)
@@ -139,16 +140,22 @@ func (b *backlogs) served(g entry.Group, before, known time.Time) time.Time {
 	return known
 }
 
-// widen asks more groups as others come to be suspected, stalled or overdue. To do so sooner would only spread a busy group's work.
+// widen asks more groups as others come to be down or overdue. To do so sooner would only spread a busy group's work.
 func (s *search) widen() {
 	n, groups := s.network, s.place.Groups
 	s.served = n.backlogs.served(groups[0], s.began, s.served)
+	again := detector.Timeout
 	alive := func(g entry.Group) bool {
 		overdue := OutcomeOverdue
 		if g != groups[0] { // it was asked only after the lead
 			overdue *= 2
 		}
-		return time.Since(s.served) < overdue && !n.GroupSuspected(g) && !n.GroupStalled(g)
+		if time.Since(s.served) >= overdue {
+			return false
+		}
+		down, within := n.Watch(g)
+		again = min(again, within)
+		return !down
 	}
 	switch {
 	case s.ctx.Err() != nil:
@@ -160,14 +167,14 @@ func (s *search) widen() {
 		s.askBystanders(n.bystanders(s.place))
 		return
 	}
-	time.AfterFunc(pingTimeout, s.widen)
+	time.AfterFunc(again, s.widen)
 }
 
-// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those come to be suspected.
+// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those are down.
 func (s *search) askBystanders(bystanders []entry.Group) {
 	n, groups := s.network, s.place.Groups
 	request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Suspected: groups[:min(len(groups), 1+maxGroupsAsked)]}
-	Go(s.ctx, n.Participants(bystanders), protocol.Await, request, 10*pingTimeout, func(outcome *entry.Outcome, err error) {
+	Go(s.ctx, n.Participants(bystanders), protocol.Await, request, 10*detector.Timeout, func(outcome *entry.Outcome, err error) {
 		if err == nil {
 			s.end(outcome, nil)
 		}
@@ -178,27 +185,30 @@ func (s *search) askBystanders(bystanders []entry.Group) {
 	}
 	var check func()
 	check = func() {
-		switch {
-		case s.ctx.Err() != nil:
-		case !n.allSuspected(bystanders[:maxGroupsAsked]):
-			time.AfterFunc(OutcomeOverdue, check)
-		default:
+		if s.ctx.Err() != nil {
+			return
+		}
+		if down, again := n.watchAll(bystanders[:maxGroupsAsked]); down {
 			s.askBystanders(bystanders[maxGroupsAsked:])
+		} else {
+			time.AfterFunc(again, check)
 		}
 	}
-	headStart := pingTimeout
-	if n.KnownSuspected(bystanders[0]) { // or each entry of a search would wait for them again
+	headStart := detector.Timeout
+	if n.IsDown(bystanders[0]) { // or each entry of a search would wait for them again
 		headStart = 0
 	}
 	time.AfterFunc(headStart, check)
 }
 
-// allSuspected pings the groups together. One after another, silent ones would take as long as a suspicion lasts.
-func (n *Network) allSuspected(groups []entry.Group) bool {
-	for _, g := range groups[1:] {
-		go n.GroupSuspected(g)
+// watchAll is Watch for several groups together. It reports whether all are down.
+func (n *Network) watchAll(groups []entry.Group) (allDown bool, again time.Duration) {
+	allDown, again = true, detector.Timeout
+	for _, g := range groups {
+		down, within := n.Watch(g)
+		allDown, again = allDown && down, min(again, within)
 	}
-	return !slices.ContainsFunc(groups, func(g entry.Group) bool { return !n.GroupSuspected(g) })
+	return allDown, again
 }
 
 const maxGroupsAsked = 4
@@ -224,8 +234,10 @@ func (n *Network) Participants(groups []entry.Group) []*Member {
 // bystanders returns the groups that widen has not asked. They begin after the entry's first, so
 // that a suspected group's entries meet at one host and share their inputs.
 func (n *Network) bystanders(place *entry.Place) (groups []entry.Group) {
-	for i := 1; i < n.Groups(); i++ {
-		if g := entry.Group((int(place.Groups[0]) + i) % n.Groups()); !place.Involves(g) {
+	all := n.Groups()
+	first, _ := slices.BinarySearch(all, place.Groups[0])
+	for i := range all {
+		if g := all[(first+i)%len(all)]; !place.Involves(g) {
 			groups = append(groups, g)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 	"weft.dev/weft/lab/known"
@@ -69,9 +70,6 @@ func hungLead(t *testing.T) (*cluster.File, string, *tls.Config) {
 		protocol.Await.Handle(server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
 			return &entry.Outcome{Position: request.Position}, behave(ctx)
 		})
-		protocol.Stall.Handle(server, func(context.Context, *protocol.None) (*protocol.StallReply, error) {
-			return new(protocol.StallReply), nil
-		})
 		node.Addr, _ = authority.Serve(server, node.Name, node.Role)
 		file.Nodes = append(file.Nodes, node)
 	}
@@ -89,7 +87,7 @@ func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
 				began := time.Now()
 				if _, err := n.Outcome(t.Context(), &entry.Place{Position: 1, Groups: groups}); err != nil {
 					t.Fatal(err)
-				} else if time.Since(began) < pingTimeout/2 {
+				} else if time.Since(began) < detector.Timeout/2 {
 					return
 				}
 			}

@@ -46,13 +46,14 @@ func (n *Network) UpdateRoster(ctx context.Context) error {
 	return (*n.roster.learn.Load())(roster)
 }
 
-// submitPiece says which roster this node goes by, and brings that up to date for as long as the leader finds it behind.
+// submitPiece says how fast this node works and which roster it goes by, and brings the roster up to date for as long as the leader finds it behind.
 func (n *Network) submitPiece(ctx context.Context, piece *protocol.SubmitRequest, sent func()) (_ *protocol.SubmitReply, ambiguous bool, _ error) {
 	if n.roster.learn.Load() == nil {
 		return askLeader(ctx, n, protocol.Submit, piece, sent)
 	}
 	for {
 		request := *piece
+		request.WaitedMs = uint32(n.OwnWait().Milliseconds())
 		if request.Trust = (&protocol.Trust{Roster: n.Revision()}); piece.Trust != nil {
 			request.Trust.Vouchers = piece.Trust.Vouchers
 		}

@@ -9,15 +9,12 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
 
-const (
-	stalledMs = 60_000
-	atWork    = 0
-	oldHost   = -1 // it lacks the method
-)
+const stalledMs = 60_000
 
 // slowLead returns a network of two groups. The hosts of the first give no outcome, and say that they have waited for so long.
 func slowLead(t *testing.T, waitedMs ...int64) *Network {
@@ -30,10 +27,8 @@ func slowLead(t *testing.T, waitedMs ...int64) *Network {
 			}
 			return &entry.Outcome{Position: request.Position}, ctx.Err()
 		})
-		if node.Group == 0 && waitedMs[i] != oldHost {
-			protocol.Stall.Handle(server, func(context.Context, *protocol.None) (*protocol.StallReply, error) {
-				return &protocol.StallReply{WaitedMs: waitedMs[i]}, nil
-			})
+		if node.Group == 0 {
+			server.SetReporter(func() detector.Report { return detector.Report{Waited: time.Duration(waitedMs[i]) * time.Millisecond} })
 		}
 		listed := node
 		listed.Addr, _ = authority.Serve(server, node.Name, node.Role)
@@ -52,7 +47,7 @@ func TestNoOutcomeWaitsUntilAStalledLeadIsOverdue(t *testing.T) {
 				began := time.Now()
 				if _, err := n.Outcome(t.Context(), &entry.Place{Position: 1, Groups: groups}); err != nil {
 					t.Fatal(err)
-				} else if time.Since(began) < OutcomeOverdue && !n.KnownSuspected(0) {
+				} else if time.Since(began) < OutcomeOverdue && saysThatItIsStalled(n.Hosts(0)[0]) {
 					return
 				}
 			}
@@ -61,28 +56,8 @@ func TestNoOutcomeWaitsUntilAStalledLeadIsOverdue(t *testing.T) {
 	}
 }
 
-// A host that is slow to answer counts as out, so each case has many tries.
-func TestAGroupIsStalledOnlyIfNoHostSaysThatItWorks(t *testing.T) {
-	for name, c := range map[string]struct {
-		waitedMs []int64
-		want     bool
-	}{
-		"all work":              {[]int64{atWork, atWork}, false},
-		"one works":             {[]int64{stalledMs, atWork, stalledMs}, false},
-		"a short wait":          {[]int64{stalledAfter.Milliseconds() - 1}, false},
-		"an older release":      {[]int64{oldHost, oldHost}, false},
-		"all that can tell are": {[]int64{stalledMs, oldHost, stalledMs}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := slowLead(t, c.waitedMs...)
-			for try, inARow := 0, 0; inARow < 5; try++ {
-				if inARow++; stalled(n.Hosts(0)) != c.want {
-					inARow = 0
-				}
-				if try == 500 {
-					t.Fatalf("stalled is not %v", c.want)
-				}
-			}
-		})
-	}
+// saysThatItIsStalled tells a host that was passed over for its report from one whose ping came late.
+func saysThatItIsStalled(m *Member) bool {
+	report, recent := m.Report()
+	return recent && report.Waited == stalledMs*time.Millisecond
 }

@@ -36,7 +36,7 @@ func (n *Network) GoSubmit(ctx context.Context, request *protocol.SubmitRequest,
 func (n *Network) submit(ctx context.Context, request *protocol.SubmitRequest, sent func()) (whole *protocol.SubmitReply, ambiguous bool, err error) {
 	pieces := request.Pieces()
 	for i, piece := range pieces {
-		reply, unanswered, err := n.submitPiece(ctx, piece, func() {
+		reply, unanswered, err := n.submitPiece(ctx, piece.Pack().Compress(), func() {
 			if i == len(pieces)-1 {
 				sent()
 			}

@@ -40,12 +40,17 @@ type outbox struct {
 	batched atomic.Bool
 	writer  atomic.Int32
 	warns   bool // the connection calls beforeWait
+	records joiner
 
-	mu     sync.Mutex
-	conn   net.Conn
-	frames *[]byte       // nil if there are none
-	busy   bool          // a write is due or under way, or one has failed
-	due    time.Duration // the earliest time for the next write, on the clock of uptime
+	mu       sync.Mutex
+	reporter *Server // at a server's end, once the caller has greeted it
+	reported bool    // frames has a report
+	conn     net.Conn
+	frames   *[]byte       // nil if there are none
+	busy     bool          // a write is due or under way, or one has failed
+	due      time.Duration // the earliest time for the next write, on the clock of uptime
+	queued   bool          // the flusher has it, and has yet to begin the write
+	before   []func()      // to call before that write. Empty unless it is queued
 }
 
 func (o *outbox) put(id uint64, tag byte, body msgp.Marshaler) error {
@@ -62,6 +67,10 @@ func (o *outbox) put(id uint64, tag byte, body msgp.Marshaler) error {
 	if start > room {
 		return errBacklog
 	}
+	if o.reporter != nil && !o.reported {
+		*o.frames, o.reported = appendReport(*o.frames, o.reporter.Report()), true
+		start = len(*o.frames)
+	}
 	b := binary.BigEndian.AppendUint64(append(*o.frames, 0, 0, 0, 0), id)
 	b, err := body.MarshalMsg(append(b, tag))
 	if err != nil {
@@ -77,11 +86,19 @@ func (o *outbox) put(id uint64, tag byte, body msgp.Marshaler) error {
 	return nil
 }
 
+// reportOn has the frames that follow carry a server's report.
+func (o *outbox) reportOn(s *Server) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.reporter = s
+}
+
 // under returns what goes under the TLS of the connection that will be attached.
 func (o *outbox) under(conn net.Conn, delay time.Duration) net.Conn {
 	var socket net.Conn
 	socket, o.warns = plain(conn, func() { o.beforeWait(conn) })
-	return delayed(socket, delay)
+	o.records.Conn = delayed(socket, delay)
+	return &o.records
 }
 
 // attach lets the frames leave. A write that fails closes the connection.
@@ -94,27 +111,59 @@ func (o *outbox) attach(conn net.Conn) {
 
 // schedule sees to it that the frames will be written. The lock is held.
 func (o *outbox) schedule() {
-	if o.busy || o.conn == nil || o.frames == nil {
-		return
-	}
-	if o.busy = true; o.batched.Load() {
+	switch {
+	case o.busy || o.conn == nil || o.frames == nil:
+	case o.batched.Load():
+		o.busy = true
 		workers.Go(func() { o.write(o.take(), byWorker) })
-	} else {
-		o.due = max(o.due, uptime())
-		flusher.add(o)
+	default:
+		o.queue()
 	}
+}
+
+// queue gives an outbox that is not busy to the flusher. The lock is held.
+func (o *outbox) queue() {
+	o.busy, o.queued, o.due = true, true, max(o.due, uptime())
+	flusher.add(o)
+}
+
+// callBeforeWrite returns false if the next write has no time yet, as while the connection is being made or has no room.
+func (o *outbox) callBeforeWrite(f func()) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.busy && o.conn != nil {
+		o.queue()
+	}
+	if o.queued {
+		o.before = append(o.before, f)
+	}
+	return o.queued
+}
+
+// prepare is take for an outbox that is due. If it returns nil, there is nothing to write after all.
+func (o *outbox) prepare() *[]byte {
+	o.mu.Lock()
+	before := o.before
+	o.queued, o.before = false, nil
+	o.mu.Unlock()
+	for _, f := range before {
+		f()
+	}
+	return o.take()
 }
 
 func (o *outbox) take() (frames *[]byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	frames, o.frames = o.frames, nil
+	frames, o.frames, o.reported = o.frames, nil, false
+	o.busy = frames != nil
 	return frames
 }
 
 // write reports whether the caller is still the flusher.
 func (o *outbox) write(frames *[]byte, writer int32) (keptFlusher bool) {
 	o.writer.Store(writer)
+	o.records.expected.Store(int64(len(*frames)))
 	_, err := o.conn.Write(*frames)
 	keptFlusher = o.writer.Swap(byNobody) == byFlusher
 	if err != nil {
@@ -189,10 +238,19 @@ func (q *flushQueue) run() {
 			awoke = uptime()
 			continue
 		}
-		behind := now-max(o.due, awoke) > flushInterval/4
-		if frames := o.take(); behind || !o.warns || len(*frames) > smallWriteBytes {
+		if isBehind := now-max(o.due, awoke) > flushInterval/4; isBehind || !o.warns {
+			workers.Go(func() {
+				if frames := o.prepare(); frames != nil {
+					o.write(frames, byWorker)
+				}
+			})
+			continue
+		}
+		switch frames := o.prepare(); {
+		case frames == nil:
+		case len(*frames) > smallWriteBytes:
 			workers.Go(func() { o.write(frames, byWorker) })
-		} else if !o.write(frames, byFlusher) {
+		case !o.write(frames, byFlusher):
 			return
 		}
 	}

@@ -16,17 +16,18 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
 	dialTimeout = 2 * time.Second
 	redialAfter = 50 * time.Millisecond
-	// connectGrace keeps a handshake from passing for silence, which would only cause more handshakes.
-	connectGrace = 60 * time.Millisecond
 	// A connection with open calls is pinged when quiet for one interval and
 	// dropped after several: TCP alone takes minutes to get over a partition.
 	pingInterval   = time.Second
 	quietIntervals = 3
+	// askingInterval is how often Notify asks for a reply.
+	askingInterval = 10 * time.Millisecond
 	// An unused connection is closed, so that their number follows the traffic.
 	idleIntervals = 60
 	maxOpenCalls  = 1 << 18
@@ -40,13 +41,15 @@ type Peer struct {
 	Proof *atomic.Pointer[[]byte]
 	// Delay is a simulated time in flight, and must be the server's too. Set it before the first call.
 	Delay time.Duration
+	// Observer may be set before the first call.
+	Observer Observer
 
 	addr  string
 	tls   *tls.Config
 	hello hello
 
-	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
-	rejectedAt        atomic.Int64
+	rejectedAt atomic.Int64 // on the clock of uptime
+	nextAsking atomic.Int64 // likewise. See Notify
 
 	mu       sync.Mutex
 	link     *link
@@ -94,24 +97,20 @@ var started = time.Now().Add(-time.Hour)
 
 func uptime() time.Duration { return time.Since(started) }
 
-// AnsweredWithin reports whether the peer has answered anything lately.
-func (p *Peer) AnsweredWithin(d time.Duration) bool {
-	return uptime()-time.Duration(p.heardAt.Load()) < d
-}
-
-// DialedWithin reports whether the connection is that new.
-func (p *Peer) DialedWithin(d time.Duration) bool {
-	return uptime()-time.Duration(p.dialedAt.Load()) < d
-}
-
-// HeardWithin reports whether the peer has answered anything lately, or has hardly had the chance.
-func (p *Peer) HeardWithin(d time.Duration) bool {
-	return p.AnsweredWithin(d) || p.heardAt.Load() == 0 && p.DialedWithin(d+connectGrace)
-}
-
 // Ping calls done when the peer has answered a call that costs it nothing.
 func (p *Peer) Ping(done func(error)) {
 	p.call(pingMethod, text(""), func(_ []byte, err error) { done(err) })
+}
+
+// BeforeWrite has f called on another goroutine, at the last moment at which its calls leave as soon as one that is made now.
+// That is within about a millisecond, whatever becomes of the connection. f must not block.
+func (p *Peer) BeforeWrite(f func()) {
+	p.mu.Lock()
+	l := p.link
+	p.mu.Unlock()
+	if l == nil || !l.out.callBeforeWrite(f) {
+		workers.Go(f)
+	}
 }
 
 func (p *Peer) call(method byte, request msgp.Marshaler, done func([]byte, error)) {
@@ -140,7 +139,9 @@ func (p *Peer) send(method byte, request msgp.Marshaler, done func([]byte, error
 		ctx, cancel := context.WithCancel(context.Background())
 		p.link = &link{out: new(outbox), open: map[uint64]func([]byte, error){}, cancel: cancel}
 		_ = p.link.out.put(noReply, helloTag, p.hello) // an empty outbox has room
-		p.dialedAt.Store(int64(uptime()))
+		if p.Observer != nil {
+			p.Observer.Dialing()
+		}
 		go p.run(ctx, p.link)
 	}
 	calls[method].Add(1)
@@ -191,8 +192,6 @@ func (p *Peer) tellLog(l *link) error {
 // run owns a link from its dial to the failure of its last open call.
 func (p *Peer) run(ctx context.Context, l *link) {
 	err := p.converse(ctx, l)
-	p.heardAt.Store(0)
-	p.dialedAt.Store(0)
 	l.cancel()
 	p.mu.Lock()
 	if p.link == l {
@@ -260,7 +259,12 @@ func (p *Peer) converse(ctx context.Context, l *link) error {
 			}
 			return
 		}
-		p.heardAt.Store(int64(uptime()))
+		if tag == reportTag {
+			if p.Observer != nil {
+				p.Observer.Heard(parseReport(id, body))
+			}
+			return
+		}
 		p.mu.Lock()
 		done := l.open[id]
 		delete(l.open, id)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -165,6 +166,16 @@ func (m *Method[Request, Reply]) Go(p *Peer, request *Request, done func(*Reply,
 // It keeps its order among the peer's other calls.
 func (m *Method[Request, Reply]) Send(p *Peer, request *Request) error {
 	return p.send(m.id, any(request).(msgp.Marshaler), nil)
+}
+
+// Notify is Send, but asks for a reply now and then, so that a dead connection is noticed.
+func (m *Method[Request, Reply]) Notify(p *Peer, request *Request) {
+	if now := uptime(); now >= time.Duration(p.nextAsking.Load()) {
+		p.nextAsking.Store(int64(now + askingInterval))
+		m.Go(p, request, func(*Reply, error) {})
+	} else {
+		_ = m.Send(p, request) // nobody waits for it
+	}
 }
 
 // Call makes a call and waits for its reply.

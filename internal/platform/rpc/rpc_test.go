@@ -153,23 +153,44 @@ func (c cuttable) Write(b []byte) (int, error) {
 	return c.Writer.Write(b)
 }
 
-func TestPartitionIsNoticedAndHeals(t *testing.T) {
-	f := start(t)
+// cuttablePeer returns a peer whose connections go through a cuttable, and their number so far.
+func (f *fixture) cuttablePeer(cut *atomic.Bool) (*rpc.Peer, *atomic.Int64) {
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		t.Fatal(err)
+		f.t.Fatal(err)
 	}
-	defer proxy.Close()
-	var cut atomic.Bool
+	f.t.Cleanup(func() { proxy.Close() })
+	connections := new(atomic.Int64)
 	go func() {
 		for near, err := proxy.Accept(); err == nil; near, err = proxy.Accept() {
 			if far, err := net.Dial("tcp", f.addr); err == nil {
-				go io.Copy(cuttable{far, &cut}, near)
+				connections.Add(1)
+				go io.Copy(cuttable{far, cut}, near)
 				go io.Copy(near, far)
 			}
 		}
 	}()
-	p := f.peer(proxy.Addr().String())
+	return f.peer(proxy.Addr().String()), connections
+}
+
+func TestNotificationsAloneNoticeAPartition(t *testing.T) {
+	var cut atomic.Bool
+	f := start(t)
+	p, connections := f.cuttablePeer(&cut)
+	echo.Notify(p, new(blob))
+	f.expect(0, echo, p, "before")
+	cut.Store(true)
+	for began := time.Now(); connections.Load() == 1; time.Sleep(time.Millisecond) {
+		if echo.Notify(p, new(blob)); time.Since(began) > time.Minute {
+			t.Fatal("the peer keeps a connection that is dead")
+		}
+	}
+}
+
+func TestPartitionIsNoticedAndHeals(t *testing.T) {
+	var cut atomic.Bool
+	f := start(t)
+	p, _ := f.cuttablePeer(&cut)
 	f.expect(0, echo, p, "before")
 	cut.Store(true)
 	f.expect(rpc.Unreachable, echo, p, "during")

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/detector"
 )
 
 const (
@@ -41,6 +44,7 @@ type Server struct {
 	ShowsProgress atomic.Bool
 
 	handlers    [256]atomic.Pointer[handler]
+	reporter    atomic.Pointer[func() detector.Report]
 	connections atomic.Int64
 	working     atomic.Int64
 }
@@ -100,6 +104,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, in *arrival, out *ou
 		if !greeted {
 			greeted, c.hello = true, parseHello(method, body)
 			if incompatible = checkHellos(c.hello, ownHello(s.Terms)); incompatible == nil {
+				c.out.reportOn(s)
 				return
 			}
 		}
@@ -136,6 +141,15 @@ func CallerName(ctx context.Context) string { return callerOf(ctx).name }
 // CallerRole tells a handler the role in its caller's certificate.
 func CallerRole(ctx context.Context) cluster.Role { return callerOf(ctx).role }
 
+// DescribeCaller says who a handler's caller is, for a log. Operators differ only in their certificates' serial numbers, and their addresses.
+func DescribeCaller(ctx context.Context) string {
+	c := callerOf(ctx)
+	if c.role != cluster.Operator {
+		return c.name
+	}
+	return fmt.Sprintf("operator %d at %v", c.serial, c.in.RemoteAddr())
+}
+
 // CallerProof returns what the caller's Peer.Proof held when it made its latest call. In an inline handler, that is this one.
 func CallerProof(ctx context.Context) []byte {
 	if proof := callerOf(ctx).proof.Load(); proof != nil {
@@ -152,7 +166,7 @@ func OperatorSerial(ctx context.Context) uint64 {
 	return serial
 }
 
-// handshake returns the caller's certificate, if that has one name and one role.
+// handshake returns the caller's certificate, if that has one name, and one role that its signer may give.
 func handshake(ctx context.Context, conn *tls.Conn) (_ *x509.Certificate, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -161,6 +175,9 @@ func handshake(ctx context.Context, conn *tls.Conn) (_ *x509.Certificate, ok boo
 	}
 	chains := conn.ConnectionState().VerifiedChains
 	if len(chains) == 0 || len(chains[0][0].Subject.OrganizationalUnit) != 1 || len(chains[0][0].DNSNames) != 1 {
+		return nil, false
+	}
+	if byMachine := len(chains[0]) > 2; byMachine && !certs.MachineMaySign(cluster.Role(chains[0][0].Subject.OrganizationalUnit[0])) {
 		return nil, false
 	}
 	return chains[0][0], true

@@ -10,7 +10,7 @@ import (
 )
 
 // A frame is a body's length (4 bytes), a call's id (8), a tag (1) and the body.
-// A request's tag is its method; a reply's is 0 or an error's Code.
+// A request's tag is its method; a reply's is 0 or an error's Code. Each write of replies begins with a report: see appendReport.
 const (
 	headerBytes = 13
 	// Larger buffers are not kept, so that a quiet connection stays small.
@@ -18,6 +18,7 @@ const (
 	pingMethod      = 0
 	logMethod       = 255 // its body names the log of the calls that follow
 	helloTag        = 254 // the first frame, each way
+	reportTag       = 253 // only from a server
 	noReply         = 0   // the id of a call that nobody waits for
 )
 

@@ -80,8 +80,16 @@ type sourceError struct{ error }
 //
 // dir appears only once the copy has passed database.Verify. If one fails, its source is told, and the next is tried.
 func Fetch(ctx context.Context, env *node.Env, sources []*peers.Member, dir string, progress func(Progress)) error {
+	return FetchWith(ctx, env, sources, dir, progress, nil)
+}
+
+// A Verifier reads a copy through, as database.Verify does.
+type Verifier func(ctx context.Context, disk vfs.FS, dir string) error
+
+// FetchWith is Fetch for a folder that has other files beside the database. Without a verifier it is Fetch.
+func FetchWith(ctx context.Context, env *node.Env, sources []*peers.Member, dir string, progress func(Progress), verify Verifier) error {
 	defer env.SetProgress(0)
-	r := &receiver{fs: env.FS, dir: dir + partSuffix, report: func(p Progress) {
+	r := &receiver{fs: env.FS, verify: verify, dir: dir + partSuffix, report: func(p Progress) {
 		env.SetProgress(float64(p.Done) / float64(max(p.Total, 1)))
 		if progress != nil {
 			progress(p)
@@ -115,9 +123,11 @@ func Fetch(ctx context.Context, env *node.Env, sources []*peers.Member, dir stri
 func Abandon(env *node.Env, dir string) error { return env.FS.RemoveAll(dir + partSuffix) }
 
 type receiver struct {
-	fs     vfs.FS
-	dir    string
-	report func(Progress)
+	fs      vfs.FS
+	dir     string
+	report  func(Progress)
+	verify  Verifier
+	checked *database.Checked // of the files in dir
 
 	mu       sync.Mutex
 	progress Progress
@@ -129,19 +139,17 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 	peer := source.Peer.Apart()
 	defer peer.Close()
 	if p == nil {
-		ctx, cancel := context.WithTimeout(ctx, takeTimeout)
-		defer cancel()
-		snapshot, err := protocol.TakeSnapshot.Call(ctx, peer, &protocol.None{})
-		if err != nil {
+		var err error
+		if p, err = take(ctx, peer, source.Name); err != nil {
 			return sourceError{err}
 		}
-		p = &plan{Source: source.Name, Snapshot: *snapshot}
-		if err := r.savePlan(p); err != nil {
+		if err := r.begin(p); err != nil {
 			release(ctx, peer, p) // nobody can resume it, and the source offers only a few at once
 			return err
 		}
 	}
-	if err := r.copyFiles(ctx, peer, p); err != nil {
+	r.checked, r.began, r.moved = new(database.Checked), time.Now(), 0
+	if err := r.copyInRounds(ctx, peer, p); err != nil {
 		if failure, ok := errors.AsType[sourceError](err); ok && rpc.CodeOf(failure.error) == rpc.Failed && ctx.Err() == nil {
 			doubt(ctx, peer, p) // it can't read its own file
 		}
@@ -161,6 +169,22 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 	return SyncFolder(r.fs, r.fs.PathDir(dir))
 }
 
+// take has a source make a snapshot.
+func take(ctx context.Context, peer *rpc.Peer, source string) (*plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, takeTimeout)
+	defer cancel()
+	snapshot, err := protocol.TakeSnapshot.Call(ctx, peer, &protocol.None{})
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{Source: source, Snapshot: *snapshot}
+	if slices.ContainsFunc(p.Files, func(f protocol.SnapshotFile) bool { return !plain(f.Name) }) {
+		release(ctx, peer, p)
+		return nil, fmt.Errorf("%s offers a file outside its snapshot", source)
+	}
+	return p, nil
+}
+
 // release tells the source that a snapshot is no longer needed. If that is not heard, its lease ends.
 func release(ctx context.Context, peer *rpc.Peer, p *plan) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -172,7 +196,11 @@ func release(ctx context.Context, peer *rpc.Peer, p *plan) {
 func (r *receiver) check(ctx context.Context, peer *rpc.Peer, p *plan) error {
 	r.progress.Checking = true
 	r.report(r.progress)
-	err := database.Verify(ctx, r.fs, r.dir)
+	verify := r.verify
+	if verify == nil {
+		verify = r.checked.Verify
+	}
+	err := verify(ctx, r.fs, r.dir)
 	if !errors.Is(err, database.ErrDamaged) {
 		return err
 	}
@@ -206,28 +234,34 @@ func (r *receiver) loadPlan() (p plan) {
 	return p
 }
 
-func (r *receiver) savePlan(p *plan) error {
-	if slices.ContainsFunc(p.Files, func(f protocol.SnapshotFile) bool { return !plain(f.Name) }) {
-		return sourceError{fmt.Errorf("%s offers a file outside its snapshot", p.Source)}
-	}
+// begin makes the folder anew, with only a plan in it.
+func (r *receiver) begin(p *plan) error {
 	if err := errors.Join(r.fs.RemoveAll(r.dir), r.fs.MkdirAll(r.dir, 0o755), SyncFolder(r.fs, r.fs.PathDir(r.dir))); err != nil {
 		return err
 	}
+	return r.writePlan(p)
+}
+
+func (r *receiver) writePlan(p *plan) error {
 	p.Sum = p.sum()
 	return WriteFile(r.fs, r.path(planName), func(w io.Writer) error { return json.NewEncoder(w).Encode(p) })
 }
 
-func (r *receiver) copyFiles(ctx context.Context, peer *rpc.Peer, p *plan) error {
-	r.progress, r.began, r.moved = Progress{Source: p.Source}, time.Now(), 0
-	var missing []protocol.SnapshotFile
+// missing returns the plan's files that the folder lacks, and counts the others as progress.
+func (r *receiver) missing(p *plan) (missing []protocol.SnapshotFile) {
+	r.progress = Progress{Source: p.Source}
 	for _, f := range p.Files {
 		r.progress.Total += f.Bytes
 		if info, err := r.fs.Stat(r.path(f.Name)); err == nil && info.Size() == f.Bytes {
 			r.progress.Done += f.Bytes
-		} else {
+		} else if !isOrigin(f) {
 			missing = append(missing, f)
 		}
 	}
+	return missing
+}
+
+func (r *receiver) copyFiles(ctx context.Context, peer *rpc.Peer, id uint64, missing []protocol.SnapshotFile) error {
 	// Largest first, so that the streams end together.
 	slices.SortFunc(missing, func(a, b protocol.SnapshotFile) int { return int(b.Bytes - a.Bytes) })
 	queue := make(chan protocol.SnapshotFile, len(missing))
@@ -241,8 +275,11 @@ func (r *receiver) copyFiles(ctx context.Context, peer *rpc.Peer, p *plan) error
 			link := peer.Apart()
 			defer link.Close()
 			for f := range queue {
-				if err := WriteFile(r.fs, r.path(f.Name), func(w io.Writer) error { return r.copyFile(ctx, link, p.ID, f, w) }); err != nil {
+				if err := WriteFile(r.fs, r.path(f.Name), func(w io.Writer) error { return r.copyFile(ctx, link, id, f, w) }); err != nil {
 					return err
+				}
+				if r.verify == nil {
+					r.checked.Check(ctx, r.fs, r.path(f.Name))
 				}
 			}
 			return nil

@@ -6,7 +6,12 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/platform/database"
 )
+
+// writeBackBytes has the disk write a large file while it arrives. One sync of it all would leave the link idle, and hold up others' syncs.
+const writeBackBytes = 1 << 20
 
 // WriteFile makes a file that, under its name, is always whole. The name is
 // durable once its folder has been synced.
@@ -15,6 +20,7 @@ func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes, NoSyncOnClose: true})
 	if err = write(file); err == nil {
 		err = file.Sync()
 	}
@@ -25,13 +31,7 @@ func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
 }
 
 // SyncFolder makes a folder's list of names durable.
-func SyncFolder(fs vfs.FS, dir string) error {
-	folder, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
-}
+func SyncFolder(fs vfs.FS, dir string) error { return database.SyncFolder(fs, dir) }
 
 // plain reports whether a name stays within its folder.
 func plain(name string) bool { return filepath.IsLocal(name) && filepath.Base(name) == name }

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,12 +53,7 @@ func newScene(t *testing.T) *scene {
 	s.sources = s.Dial("host-0-0").Hosts(0)[1:]
 	for _, m := range s.sources {
 		s.Start(m.Name, s.serve)
-		for { // until it serves
-			if _, err := protocol.DropSnapshot.Call(t.Context(), m.Peer, &protocol.SnapshotID{}); err == nil {
-				break
-			}
-			time.Sleep(time.Millisecond)
-		}
+		awaitServing(t, m)
 	}
 	return s
 }

@@ -4,4 +4,5 @@ package uptime
 
 import "golang.org/x/sys/unix"
 
-const clock = unix.CLOCK_MONOTONIC // which counts sleep on macOS
+// readClock reads a clock that counts sleep on macOS.
+func readClock(now *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, now) }

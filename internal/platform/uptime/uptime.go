@@ -11,7 +11,7 @@ import (
 // Now returns the time since the machine started.
 func Now() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(clock, &now); err != nil {
+	if err := readClock(&now); err != nil {
 		panic("uptime: " + err.Error()) // every supported system has this clock
 	}
 	return time.Duration(now.Nano())

@@ -19,22 +19,32 @@ func For(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// Signal leaves a signal in a channel with room for one, unless one waits there already.
+func Signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
 // phase keeps the processes of one machine from all waking at once.
 var phase = rand.N(time.Hour)
+
+// UntilBeat returns how long Every would wait now, which is from half of the interval to one and a half.
+func UntilBeat(interval time.Duration) time.Duration {
+	soonest := time.Duration(time.Now().UnixNano()) + phase + interval/2
+	return interval/2 + interval - soonest%interval
+}
 
 // Every yields once in each interval until the context ends, but never within half an interval of the loop's last turn.
 //
 // All of a process's loops keep the same beat, so those whose intervals are multiples of each other
 // share their wake-ups. In an otherwise idle process, each timer that fires costs about five switches of threads.
 func Every(ctx context.Context, interval time.Duration) iter.Seq[time.Time] {
-	untilBeat := func() time.Duration {
-		soonest := time.Duration(time.Now().UnixNano()) + phase + interval/2
-		return interval/2 + interval - soonest%interval
-	}
 	return func(yield func(time.Time) bool) {
-		timer := time.NewTimer(untilBeat())
+		timer := time.NewTimer(UntilBeat(interval))
 		defer timer.Stop()
-		for ; ; timer.Reset(untilBeat()) {
+		for ; ; timer.Reset(UntilBeat(interval)) {
 			select {
 			case now := <-timer.C:
 				if !yield(now) {

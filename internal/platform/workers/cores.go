@@ -1,6 +1,7 @@
 package workers
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -77,7 +78,7 @@ var process struct {
 func Govern(ctx context.Context, share int) {
 	p := &process
 	p.Lock()
-	p.most, p.reviewed, p.used = runtime.GOMAXPROCS(0), time.Now(), cpuTime()
+	p.most, p.reviewed, p.used = runtime.GOMAXPROCS(0), time.Now(), CPUTime()
 	p.share, p.needed = min(share, p.most), min(share, p.most)
 	use(p.wanted())
 	p.Unlock()
@@ -86,6 +87,23 @@ func Govern(ctx context.Context, share int) {
 			Review()
 		}
 	}()
+}
+
+// Cores returns GOMAXPROCS as it was before Govern or Limit. Whatever is sized once goes by that.
+func Cores() int {
+	process.Lock()
+	defer process.Unlock()
+	return cmp.Or(process.most, runtime.GOMAXPROCS(0))
+}
+
+// Limit sets GOMAXPROCS, in a process that does not call Govern.
+func Limit(cores int) {
+	process.Lock()
+	defer process.Unlock()
+	if now := runtime.GOMAXPROCS(0); cores != now {
+		process.most = cmp.Or(process.most, now)
+		runtime.GOMAXPROCS(cores)
+	}
 }
 
 // Review looks at the load, unless that was done a moment ago. Called whenever
@@ -97,7 +115,7 @@ func Review() {
 	}
 	defer p.Unlock()
 	if elapsed := time.Since(p.reviewed); p.cores > 0 && elapsed >= soonestReview {
-		used := cpuTime()
+		used := CPUTime()
 		p.observe(used-p.used, elapsed)
 		p.reviewed, p.used = p.reviewed.Add(elapsed), used
 		use(p.wanted())
@@ -128,7 +146,8 @@ func use(cores int) {
 	}
 }
 
-func cpuTime() time.Duration {
+// CPUTime returns how much the process has used.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -19,11 +19,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
 
-// blobFiles returns the contents of an archive's blob files, by path, and the size of all its tables and blob files.
+// blobFiles returns the contents of an archive's blob files, by path, and the size of all its segments, tables and blob files.
 func blobFiles(t *testing.T, disk vfs.FS) (blobs map[string][]byte, size int) {
 	names, err := disk.List("a")
 	must(t, err)
@@ -39,7 +40,7 @@ func blobFiles(t *testing.T, disk vfs.FS) (blobs map[string][]byte, size int) {
 		must(t, f.Close())
 		if strings.HasSuffix(name, ".blob") {
 			blobs["a/"+name] = data
-		} else if !strings.HasSuffix(name, ".sst") {
+		} else if !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "batches-") {
 			continue
 		}
 		size += len(data)
@@ -65,7 +66,7 @@ func outliveCode(t *testing.T, fault string) {
 	disk, log, random := vfs.NewMem(), logtest.New(file, 1), rand.NewChaCha8([32]byte{})
 	start := func() *logstore.Archive {
 		a, err := logstore.Open(logstore.Options{
-			Dir: "a", Retention: 4 * time.Second, Nonces: file.GenesisNonces(), Log: slog.New(slog.DiscardHandler),
+			Dir: "a", Retention: 4 * time.Second, Genesis: genesis.Listed(file), Log: slog.New(slog.DiscardHandler),
 			Damaged: func(error) { reported.Store(true) },
 			FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileReadAt && op.Path == unreadable && op.Offset <= sector {

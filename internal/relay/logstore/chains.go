@@ -23,15 +23,12 @@ import (
 // A Runner returns an entry's outcome, or nil if the library lacks some code. An error ends the pruning.
 type Runner func(work *entry.Work, library func(common.Hash) ([]byte, bool)) (*entry.Outcome, error)
 
-// addCrossings adds what is about to be pruned and is needed by entries that stay, up to a block, whose settlements state no inputs.
+// addCrossings adds what is about to be pruned and is needed by entries that stay, up to a block and a position, whose settlements state no inputs.
 // It reads those entries as they were written, since a spared copy may not outlive this pruning.
-func (v *View) addCrossings(c *closure, lastBlock uint64) {
+func (v *View) addCrossings(c *closure, lastBlock uint64, last entry.Position) {
 	heir := v.Eras[1]
-	for p := heir.First; p <= v.Head.Position && v.failure == nil; p++ {
-		if note := v.SettlementAt(p); note != nil && len(note.Inputs) > 0 {
-			continue
-		}
-		e := v.entry(v.Eras[v.eraOf(p)].table(entries).position(p))
+	for p := range v.without(heir.First, last, func(f fate) bool { return f.hasInputs }) {
+		e := v.entry(p)
 		if e.Block > lastBlock {
 			return
 		}

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"path"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer/order/logtest"
@@ -79,11 +80,13 @@ func TestADamagedArchiveGivesNoWrongAnswer(t *testing.T) {
 
 	names, err := sample.List("a")
 	must(t, err)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !slices.Contains([]string{".sst", ".blob", ".seg", ".idx"}, path.Ext(name))
+	})
 	slices.Sort(names)
-	for seed := range uint64(16) {
+	for seed := range uint64(len(names)) {
 		random, disk := rand.New(rand.NewPCG(seed, 0)), sample.CrashClone(vfs.CrashCloneCfg{})
-		name := names[int(seed)%len(names)]
+		name := names[seed]
 		f, err := disk.OpenReadWrite("a/"+name, vfs.WriteCategoryUnspecified)
 		must(t, err)
 		info, err := f.Stat()
@@ -99,7 +102,7 @@ func TestADamagedArchiveGivesNoWrongAnswer(t *testing.T) {
 		must(t, f.Close())
 
 		damaged, err := logstore.Open(logstore.Options{
-			FS: disk, Dir: "a", Retention: retention, Nonces: file.GenesisNonces(), Log: slog.New(slog.DiscardHandler), Damaged: func(error) {},
+			FS: disk, Dir: "a", Retention: retention, Genesis: genesis.Listed(file), Log: slog.New(slog.DiscardHandler), Damaged: func(error) {},
 		})
 		if database.IsDamage(err) {
 			continue

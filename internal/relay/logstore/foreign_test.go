@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/stored"
 )
 
@@ -18,21 +19,19 @@ import (
 func TestAnotherKeysValueIsDamage(t *testing.T) {
 	hash, first := crypto.Keccak256Hash([]byte("one")), era{Seq: 1, First: 1}
 	otherEntry, _ := (&entry.Entry{Place: entry.Place{Position: 2}}).MarshalMsg(stored.Begin(nil))
-	otherBatch, _ := (&entry.Batch{Seq: 2}).MarshalMsg(stored.Begin(pack(nil, 0)))
 	for name, c := range map[string]struct {
 		key, value []byte
 		read       func(*View)
 	}{
 		"code":  {lasting.table(code).bytes(hash[:]), []byte("two"), func(v *View) { v.Code(hash) }},
-		"entry": {first.table(entries).position(1), otherEntry, func(v *View) { _, _ = v.Entry(1) }},
-		"batch": {first.table(batches).number(1), otherBatch, func(v *View) { _, _ = v.Batches(0) }},
+		"entry": {first.table(spared).position(1), otherEntry, func(v *View) { _, _ = v.Entry(1) }},
 	} {
 		var damage error
 		a, err := Open(Options{FS: vfs.NewMem(), Dir: "log", Log: slog.Default(), Damaged: func(err error) { damage = err }})
 		if err != nil {
 			t.Fatal(err)
 		}
-		a.head.Seq, a.head.Position = 1, 1
+		a.head.Seq, a.head.Position, a.layout.Spared = 1, 1, 1
 		_ = a.db.Set(c.key, c.value, pebble.NoSync)
 		if err := a.Read(func(v *View) error { c.read(v); return nil }); err == nil || damage == nil {
 			t.Errorf("%s: the read gives %v, and the damage is %v", name, err, damage)
@@ -49,9 +48,10 @@ func TestAnEntryOfAnotherShapeIsReportedAndIsNoDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer a.Close()
-	const emptyArray = 0x90
-	a.head.Seq, a.head.Position = 1, 1
-	_ = a.db.Set(era{Seq: 1, First: 1}.table(entries).position(1), []byte{emptyArray}, pebble.NoSync)
+	b := (&entry.Batch{Seq: 1, Block: 1, Last: 1, Entries: []*entry.Entry{{}}}).Pack()
+	if err := a.Append([]*Batch{NewBatch(b, packing.Compress(nil, []byte("another shape")))}); err != nil {
+		t.Fatal(err)
+	}
 	err = a.Read(func(v *View) error { _, _ = v.Entry(1); return nil })
 	if !errors.Is(err, compat.ErrUnknown) || !errors.Is(unknown, compat.ErrUnknown) || damage != nil {
 		t.Errorf("the read gives %v, the node is told %v, and the damage is %v", err, unknown, damage)

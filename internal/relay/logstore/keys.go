@@ -12,34 +12,30 @@ import (
 // A key is an era's first block, a table, and what that table is sorted by.
 type key []byte
 
-// The tables of an era. Batches, entries, placements and the head begin with their version: see package stored.
-// The other values have had one layout in every version, so another layout needs another table.
+// The tables of an era. Segments, entries, settlements, placements and the head begin with their version: see package stored.
+// The other values have had one layout in every version, so another layout needs another table. version1.go has the letters that are retired.
 const (
-	batches        = 'a' // Seq → number of entries, the batch without them
-	blocks         = 'b' // number → time, first and last position, ancestry
-	entries        = 'e' // position → entry
-	groups         = 'g' // group, the last of some positions → those positions
-	hashes         = 'h' // the start of a hash, position
-	spared         = 'k' // position → an entry that a stopped group needs; only in the oldest era
-	located        = 'l' // the hash of a block or of a system transaction → the block's number, or 0 and a position in it
-	sparedVerdicts = 'n' // as verdicts, for those of the spared entries whose own era is gone
-	senders        = 's' // sender, nonce, position
-	verdicts       = 'v' // position → verdict, gas used, blocks from the era's start to the settlement, its checksums, source, answerer and inputs
+	blocks        = 'b' // number → time, first and last position, ancestry
+	frames        = 'f' // Seq → frame
+	spared        = 'k' // position → an entry that a stopped group needs; only in the oldest era
+	located       = 'l' // the hash of a block or of a system transaction → the block's number, or 0 and a position in it
+	segments      = 'm' // the first Seq → the first position, the salt, the extent
+	sparedMembers = 'o' // group, the position of one of its spared entries whose own era is gone
+	framesByEnd   = 'p' // the last position of a batch that has entries → frame
+	sparedSettled = 'q' // position → the settlement of a spared entry whose own era is gone
 )
 
 // The tables that outlive eras. They sort last, so that no file of new writes spans old eras.
 const (
 	metadata   = 'A' // the head and the layout
 	code       = 'C' // hash → code
+	links      = 'H' // Seq → the batch's hash, for the newest keptHashes batches
 	nonces     = 'N' // sender → its count as of the oldest era
 	placements = 'P' // position → placement
 	tenures    = 'T' // the Seq of a leader's first batch → its Tenure
 )
 
-const (
-	prefixBytes = 8 + 1
-	hashBytes   = 8 // enough to make a wrong candidate rare
-)
+const prefixBytes = 8 + 1
 
 var (
 	lasting   = era{Block: math.MaxUint64}
@@ -64,13 +60,8 @@ func (k key) lastNumber() uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) 
 // lastPosition returns the position that the key ends in.
 func (k key) lastPosition() entry.Position { return entry.Position(k.lastNumber()) }
 
-// member parses a key of the groups table.
+// member parses a key of sparedMembers.
 func (k key) member() entry.Group { return entry.Group(binary.BigEndian.Uint16(k[prefixBytes:])) }
-
-// attempt parses a key of the senders table.
-func (k key) attempt() (sender common.Address, nonce uint64, p entry.Position) {
-	return common.Address(k[prefixBytes:]), binary.BigEndian.Uint64(k[prefixBytes+common.AddressLength:]), k.lastPosition()
-}
 
 // end returns the first key after all that start with k[:n].
 func (k key) end(n int) key {

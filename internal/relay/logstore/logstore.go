@@ -1,23 +1,26 @@
 // Package logstore keeps the stamped log on disk, with the indexes that relays
 // answer from: by position, group, block, hash and sender.
 //
-// The log is cut into eras, and every key starts with its era. So new writes
-// never overlap old files, and pruning an era is one range deletion. Code, placements,
-// each sender's nonce and what stopped groups need to restart outlive their era.
+// Batches are appended to segment files as they came, compressed, and are never written again. A segment's index
+// of groups, hashes, senders and settlements is in memory while the segment grows, and is then sealed into a file.
+//
+// A small Pebble database, the catalog, says how far the segments reach and where each batch is. It has no key for an entry.
+// The log is cut into eras, and every key starts with its era, so pruning an era is one range deletion and the removal of
+// its segments. Code, placements, each sender's nonce and what stopped groups need to restart outlive their era, in the catalog.
 //
 // There is no write-ahead log: the log is one already. A crash loses what Flush
 // has not covered, and leaves a whole prefix of the batches.
 //
-// One goroutine may Write, another Flush and Prune, and any number Read.
+// One goroutine may Append, one may Prune, and any number may Seal, Flush and Read.
 package logstore
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -25,27 +28,27 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/database"
-	"weft.dev/weft/internal/platform/format"
 )
 
-// erasPerRetention sets both the disk's excess over the retention and the
-// number of places in which a hash or a sender has to be looked up.
+// erasPerRetention sets the disk's excess over the retention.
 const erasPerRetention = 8
 
 // Options say where an archive lives and what it keeps.
 type Options struct {
 	FS        vfs.FS
 	Dir       string
-	Retention time.Duration // 0 keeps everything
-	Nonces    map[common.Address]uint64
+	Retention time.Duration  // 0 keeps everything
+	Genesis   genesis.Shared // needed only to count a sender's transactions
 	Log       *slog.Logger
+	// GenesisBlock is the cluster file's. The first era is named 0 all the same, since nothing before it has been pruned.
+	GenesisBlock uint64
 	// Damaged is told, from any goroutine, that some of the files are damaged. Reads of those parts fail.
 	Damaged func(error)
 	// Unknown, if set, is told of a record that is intact but of another version: compat.ErrUnknown. Its read fails too.
@@ -57,11 +60,22 @@ type Archive struct {
 	options    Options
 	db         *pebble.DB
 	placements []entry.Placement
+	saver      *saver
+	cache      *batchCache
+	pages      pageCache
+	sealing    sync.Mutex
 
-	mu     sync.RWMutex // makes these change together with the database
-	head   protocol.Head
-	layout layout
-	sieves sieves
+	// These belong to the goroutine that appends.
+	open           *segment // nil if the next batch begins a segment
+	segmentEntries entry.Position
+
+	mu       sync.RWMutex // makes these change together with the catalog
+	head     protocol.Head
+	layout   layout
+	segments []*segment    // of the layout's eras, oldest first; the slice is replaced, never changed
+	growing  *segment      // the only one of them that may still grow, or nil
+	views    *atomic.Int64 // how many are in use, of those taken since the last pruning
+	prunings []*pruning    // whose files are not deleted yet, oldest first
 }
 
 // A layout says what is where. Its slices and maps are replaced, never changed.
@@ -100,10 +114,10 @@ func Open(options Options) (*Archive, error) {
 	if err := Inspect(options.FS, options.Dir); err != nil {
 		return nil, err
 	}
-	tuning := database.Options(options.FS, options.Log, options.Damaged)
-	tuning.CacheSize, tuning.MemTableSize = 128<<20, 32<<20 // memtables count against the cache
+	disk := &saver{FS: options.FS, dir: options.Dir, failed: make(chan struct{})}
+	tuning := database.Options(disk, options.Log, options.Damaged)
+	tuning.CacheSize, tuning.MemTableSize = 64<<20, 16<<20 // memtables count against the cache
 	separateValues(tuning)
-	tuning.Levels[0].BlockSize = 16 << 10
 	// A damaged archive stays in use, though a compaction may fail for ever. Its writes must not wait for that.
 	tuning.L0StopWritesThreshold = math.MaxInt32
 	db, err := database.Open(options.Dir, compat.Archive, tuning)
@@ -111,18 +125,23 @@ func Open(options Options) (*Archive, error) {
 		return nil, err
 	}
 	a := newArchive(options, db)
-	if err := a.load(); err != nil {
-		return nil, errors.Join(err, db.Close())
+	a.saver = disk
+	for _, step := range []func() error{a.load, a.recoverSegments, a.migrate} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, a.Close())
+		}
 	}
-	a.sieves.from = a.head.Position + 1
 	return a, nil
 }
 
 func newArchive(options Options, db *pebble.DB) *Archive {
-	return &Archive{options: options, db: db, layout: layout{Eras: []era{{Seq: 1, First: 1}}}}
+	return &Archive{
+		options: options, db: db, cache: newBatchCache(), segmentEntries: segmentEntries,
+		layout: layout{Eras: []era{{Seq: 1, First: 1}}}, views: new(atomic.Int64),
+	}
 }
 
-// separateValues has entries and code written once, to blob files, so that compactions move only their keys.
+// separateValues has code and spared entries written once, to blob files, so that compactions move only their keys.
 func separateValues(tuning *pebble.Options) {
 	// A compaction whose keys point into too many blob files merges those. If one can't be read it would fail
 	// for ever, and what was pruned would stay on the disk. So after such a failure none are merged.
@@ -162,8 +181,11 @@ func (a *Archive) load() error {
 			}
 		}
 		if b, ok := v.get(layoutKey); ok {
-			return compat.UnknownShape(json.Unmarshal(b, &a.layout))
+			if err := json.Unmarshal(b, &a.layout); err != nil {
+				return compat.UnknownShape(err)
+			}
 		}
+		a.segments = v.loadSegments(a.layout.Eras)
 		return nil
 	})
 }
@@ -192,35 +214,17 @@ func (a *Archive) Spared() entry.Position {
 	return a.layout.Spared
 }
 
-// Flush makes all that has been written survive a crash, and returns its Seq.
-// On a full disk it waits for room, or the end of the context.
-func (a *Archive) Flush(ctx context.Context) (uint64, error) {
-	seq := a.Head().Seq
-	flushed, err := a.db.AsyncFlush()
-	if err != nil {
-		return 0, err
-	}
-	select {
-	case <-flushed:
-		return seq, nil
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
-}
-
-// Checkpoint makes dir, which must not exist, an archive of its own that holds all that has been written.
-func (a *Archive) Checkpoint(dir string) error {
-	if err := a.db.Flush(); err != nil { // there is no write-ahead log to copy
-		return err
-	}
-	if err := a.db.Checkpoint(dir); err != nil {
-		return err
-	}
-	return format.Copy(a.options.FS, a.options.Dir, dir)
-}
-
-// DB returns the database, for measuring or checking it whole.
-func (a *Archive) DB() *pebble.DB { return a.db }
-
 // Close ends the use of the archive, without flushing it.
-func (a *Archive) Close() error { return a.db.Close() }
+func (a *Archive) Close() error {
+	err := a.db.Close()
+	a.saver.close()
+	all := slices.Clone(a.segments)
+	for _, p := range a.prunings {
+		all = append(all, p.segments...)
+	}
+	for _, s := range all {
+		s.data.close()
+		s.table.close()
+	}
+	return err
+}

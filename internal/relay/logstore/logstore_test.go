@@ -1,11 +1,12 @@
 package logstore_test
 
 import (
+	"errors"
 	"log/slog"
 	"math"
 	"reflect"
+	"runtime"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/workers"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
@@ -26,11 +29,12 @@ var file = &cluster.File{Groups: groups, Genesis: map[common.Address]cluster.Acc
 
 func open(t testing.TB, fs vfs.FS, dir string, retention time.Duration) *logstore.Archive {
 	a, err := logstore.Open(logstore.Options{
-		FS: fs, Dir: dir, Retention: retention, Nonces: file.GenesisNonces(), Log: slog.Default(),
+		FS: fs, Dir: dir, Retention: retention, Genesis: genesis.Listed(file), Log: slog.Default(),
 		Damaged: func(err error) { t.Error(err) },
 	})
 	must(t, err)
 	t.Cleanup(func() { must(t, a.Close()) })
+	a.SetSegmentEntries(40) // so that an era has several segments
 	return a
 }
 
@@ -60,7 +64,7 @@ func grow(t *testing.T, log *logtest.Log, a *logstore.Archive, batches int) {
 	for i := range batches {
 		log.Grow(i % 7)
 		if i%4 == 0 || i == batches-1 {
-			must(t, a.Write(log.Batches[a.Head().Seq:]))
+			must(t, errors.Join(a.Write(log.Batches[a.Head().Seq:]), a.Seal()))
 		}
 		for a.Due(math.MaxUint64) {
 			must(t, a.Prune(nil))
@@ -236,40 +240,39 @@ func TestAJumpOfTheClockNeitherHastensNorStopsPruning(t *testing.T) {
 	}
 }
 
-// BenchmarkWrite reports the CPU time for an entry at 25,000 a second of log time,
-// with flushes, compactions and pruning. Run it with -benchtime 40000x or more.
+// BenchmarkWrite reports the CPU time for an entry at 100,000 a second of log time, with compression,
+// sealing, flushes and pruning. Run it with -benchtime 20000x or more.
 func BenchmarkWrite(b *testing.B) {
-	log, a := logtest.New(&cluster.File{Groups: 400}, 1), open(b, vfs.Default, b.TempDir(), 20*time.Second)
+	log := logtest.New(&cluster.File{Groups: 400}, 1)
 	log.Senders, log.Contracts, log.StepMs = 1e6, 60000, 1
+	a, err := logstore.Open(logstore.Options{FS: vfs.Default, Dir: b.TempDir(), Retention: 8 * time.Second, Log: quiet, Damaged: func(err error) { b.Error(err) }})
+	must(b, err)
+	defer a.Close()
 	encoded := make([][]byte, b.N) // so that the collector need not look at it
 	for i := range encoded {
-		encoded[i], _ = log.Grow(25).MarshalMsg(nil)
+		encoded[i] = log.Grow(100).Pack().Bytes()
 	}
 	entries := float64(len(log.Entries))
-	run := func(use func([]*entry.Batch)) (cpu float64) {
-		var before, after syscall.Rusage
-		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
-		for chunk := range slices.Chunk(encoded, 100) {
-			batches := make([]*entry.Batch, len(chunk))
-			for i := range chunk {
-				batches[i] = new(entry.Batch)
-				_, _ = batches[i].UnmarshalMsg(chunk[i])
-			}
-			use(batches)
-		}
-		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
-		return float64(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
-	}
-	decoding := run(func([]*entry.Batch) {})
+	runtime.GC()
+	before, appending := workers.CPUTime(), time.Duration(0)
 	b.ResetTimer()
-	total := run(func(batches []*entry.Batch) {
-		must(b, a.Write(batches))
-		for a.Due(math.MaxUint64) {
+	for chunk := range slices.Chunk(encoded, 100) {
+		batches := make([]*logstore.Batch, len(chunk))
+		for i := range chunk {
+			packed, err := entry.ParseBatch(chunk[i])
+			must(b, err)
+			batches[i] = logstore.NewBatch(packed, nil)
+		}
+		began := time.Now()
+		must(b, a.Append(batches))
+		appending += time.Since(began)
+		for must(b, a.Seal()); a.Due(math.MaxUint64); {
 			must(b, a.Prune(nil))
 		}
-	})
-	sum := a.DB().Metrics().Total()
-	b.ReportMetric((total-decoding)/entries/1000, "cpu-µs/entry")
-	b.ReportMetric(float64(sum.TableBytesFlushed+sum.TableBytesCompacted)/entries, "written-B/entry")
-	b.ReportMetric(float64(a.DB().Metrics().DiskSpaceUsage())/1e6, "disk-MB")
+	}
+	_, err = a.Flush(b.Context())
+	must(b, err)
+	b.ReportMetric(float64(workers.CPUTime()-before)/entries/1000, "cpu-µs/entry")
+	b.ReportMetric(float64(appending)/entries/1000, "loop-µs/entry")
+	b.ReportMetric(float64(a.DiskBytes())/1e6, "disk-MB")
 }

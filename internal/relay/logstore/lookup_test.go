@@ -17,6 +17,7 @@ func TestAnOldNonceIsFoundWithoutWalkingOverTheLaterOnes(t *testing.T) {
 	t.Parallel()
 	log, a := logtest.New(file, 1), open(t, vfs.NewMem(), "a", 160*time.Second)
 	log.Senders = 1
+	a.SetSegmentEntries(1000) // so that the sender's attempts fill several pages of a table
 	grow(t, log, a, 5500)
 	sender := logtest.Address(0)
 	_, pruned := a.Pruned()

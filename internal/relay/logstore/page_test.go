@@ -9,7 +9,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
@@ -34,17 +33,23 @@ func TestPagesEndWhateverMakesEntriesLarge(t *testing.T) {
 				e.Place = entry.Place{Position: p, Block: 1, Groups: []entry.Group{0}}
 				must(t, a.Write([]*entry.Batch{{Seq: uint64(p), Block: 1, Last: p, Entries: []*entry.Entry{&e}}}))
 			}
-			follow, tail := new(protocol.FollowReply), new(protocol.TailReply)
+			var follow []*entry.Entry
+			var tail []*entry.Batch
 			must(t, a.Read(func(v *logstore.View) (err error) {
-				if follow.Entries, _, err = v.Follow(0, 0); err == nil {
-					tail.Batches, err = v.Batches(0)
+				if follow, _, err = v.Follow(0, 0); err == nil {
+					tail, err = v.Batches(0)
 				}
 				return err
 			}))
-			forHost, _ := follow.MarshalMsg(nil)
-			forRelay, _ := tail.MarshalMsg(nil)
-			if most := limits.PageBytes + large.Msgsize(); len(follow.Entries) == 0 || len(tail.Batches) == 0 || max(len(forHost), len(forRelay)) > most {
-				t.Errorf("a page of %d entries has %d bytes, and one of %d batches %d", len(follow.Entries), len(forHost), len(tail.Batches), len(forRelay))
+			var forHost, forRelay []byte // before compression
+			for _, e := range follow {
+				forHost, _ = e.MarshalMsg(forHost)
+			}
+			for _, b := range tail {
+				forRelay, _ = b.MarshalMsg(forRelay)
+			}
+			if most := limits.PageBytes + large.Msgsize(); len(follow) == 0 || len(tail) == 0 || max(len(forHost), len(forRelay)) > most {
+				t.Errorf("a page of %d entries has %d bytes, and one of %d batches %d", len(follow), len(forHost), len(tail), len(forRelay))
 			}
 		})
 	}

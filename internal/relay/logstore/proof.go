@@ -5,11 +5,31 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// Proof names the batch with a Seq, without reading its entries.
+// keptHashes is how many batches' hashes outlive pruning, so that a host which comes back can be told from one of a fork's other side
+// without history. They take about 250 MB, and cover 19 days of an idle log, or four hours of 1,000 batches a second.
+const keptHashes = 1 << 24
+
+// keepHash adds a batch's hash to those that outlive pruning, and now and then drops the oldest.
+func (w *writer) keepHash(b *entry.Batch) {
+	w.set(lasting.table(links).number(b.Seq), pack(nil, b.Hash))
+	if b.Seq > keptHashes && b.Seq%(keptHashes/64) == 0 {
+		_ = w.batch.DeleteRange(lasting.table(links), lasting.table(links).number(b.Seq-keptHashes), nil) // only an indexed batch can fail
+	}
+}
+
+// Hash returns that of a batch which the archive has, or has pruned among the newest keptHashes.
+func (v *View) Hash(seq uint64) (hash uint64, ok bool) {
+	value, ok := v.get(lasting.table(links).number(seq))
+	if ok {
+		unpack(value, &hash)
+	}
+	return hash, ok
+}
+
+// Proof names the batch with a Seq.
 func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	if oldest := v.Eras[0].Seq; seq < oldest {
 		return protocol.Proof{}, pruned("batch", seq, oldest)
@@ -17,14 +37,10 @@ func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	if seq > v.Head.Seq {
 		return protocol.Proof{}, rpc.Errorf(rpc.NotReady, "the archive ends at batch %d", v.Head.Seq)
 	}
-	var count uint64
-	var b entry.Batch
-	in := v.Eras[v.find(func(e era) bool { return e.Seq > seq })]
-	if value, ok := v.need(in.table(batches).number(seq)); ok {
-		v.fail(stored.Batch(unpack(value, &count), &b))
-		v.expect(b.Seq == seq, "batch", seq)
+	if b := v.batch(seq); b != nil {
+		return protocol.ProofOf(&b.Header), nil
 	}
-	return protocol.ProofOf(&b), v.failure
+	return protocol.Proof{}, v.failure
 }
 
 // Tenure returns that of a batch which the archive has, or has pruned; or 0 if it is not known.

@@ -2,6 +2,9 @@ package logstore
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -74,6 +77,9 @@ func (a *Archive) PruneAlone(durable []entry.Position, run Runner) error {
 }
 
 func (a *Archive) prune(durable []entry.Position, run Runner) error {
+	if err := a.Seal(); err != nil {
+		return err
+	}
 	var kept layout
 	w := &writer{batch: a.db.NewBatch(), era: lasting}
 	defer w.batch.Close()
@@ -98,25 +104,28 @@ func (a *Archive) prune(durable []entry.Position, run Runner) error {
 	if err := w.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	a.layout = kept
+	n := slices.IndexFunc(a.segments, func(s *segment) bool { return s.era != a.layout.Eras[0] }) // the next era has a batch
+	a.prunings = append(slices.Clip(a.prunings), &pruning{a.segments[:n], a.views})
+	a.layout, a.segments, a.views = kept, slices.Clone(a.segments[n:]), new(atomic.Int64)
 	return nil
 }
 
 // voids returns the void positions of the oldest era, and the block in which the last of its attempts was settled.
 func (v *View) voids() (void map[entry.Position]bool, settledAt uint64, _ error) {
-	void, next := map[entry.Position]bool{}, v.Eras[0].First
-	for k, value := range v.ascend(v.Eras[0].table(verdicts), prefixBytes) {
-		if k.lastPosition() != next {
-			break
+	void, next := map[entry.Position]bool{}, v.Eras[1].First
+	first, latest := v.Eras[0].First, uint64(0)
+	isSettled := make([]bool, next-first)
+	v.fates(first, next-1, func(p entry.Position, f fate) {
+		if isSettled[p-first], latest = true, max(latest, f.seq); f.verdict == entry.Void {
+			void[p] = true
 		}
-		var verdict, gasUsed, later uint64
-		if unpack(value, &verdict, &gasUsed, &later); entry.Verdict(verdict) == entry.Void {
-			void[next] = true
-		}
-		next, settledAt = next+1, max(settledAt, v.Eras[0].Block+later)
+	})
+	if i := slices.Index(isSettled, false); i >= 0 {
+		return nil, 0, fmt.Errorf("the attempt at position %d is not settled", first+entry.Position(i))
 	}
-	if next < v.Eras[1].First {
-		return nil, 0, fmt.Errorf("the attempt at position %d is not settled", next)
+	if latest > 0 {
+		f, _ := v.frame(latest)
+		settledAt = f.block
 	}
 	if settledAt+v.archive.retention()/2 > v.Head.Block {
 		return nil, 0, fmt.Errorf("an attempt before position %d was settled only lately", next)
@@ -124,26 +133,35 @@ func (v *View) voids() (void map[entry.Position]bool, settledAt uint64, _ error)
 	return void, settledAt, nil
 }
 
-// foldSenders adds the oldest era's attempts to their senders' counts.
+// oldestIndexes returns those of the oldest era, which has been sealed.
+func (v *View) oldestIndexes() (all []*sealedIndex) {
+	n := slices.IndexFunc(v.segments, func(s *segment) bool { return s.era != v.Eras[0] })
+	for x := range v.indexes(slices.All(v.segments[:n])) {
+		all = append(all, x.(*sealedIndex))
+	}
+	return all
+}
+
+// foldSenders adds the oldest era's attempts to their senders' counts. It takes the senders by their first byte, so that few counts are in a map at once.
 func (v *View) foldSenders(w *writer, void map[entry.Position]bool) {
-	var current common.Address
-	var c count
-	store := func() {
-		if c.pending > 0 {
-			w.value = pack(w.value[:0], c.nonce, c.pending)
-			w.set(w.table(nonces).address(current), w.value)
+	indexes, counts := v.oldestIndexes(), map[common.Address]count{}
+	for first := range 256 {
+		clear(counts)
+		for _, x := range indexes {
+			v.fail(x.senders.ascend([]byte{byte(first)}, []byte{byte(first)}, func(row []byte) bool {
+				sender, a := x.attempt(row)
+				c := counts[sender]
+				if c.pending = max(c.pending, a.untried); !void[a.position] {
+					c.nonce = max(c.nonce, a.nonce+1)
+				}
+				counts[sender] = c
+				return true
+			}))
+		}
+		for _, sender := range slices.SortedFunc(maps.Keys(counts), common.Address.Cmp) {
+			old, c := v.count(sender), counts[sender]
+			w.value = pack(w.value[:0], max(old.nonce, c.nonce), max(old.pending, c.pending))
+			w.set(w.table(nonces).address(sender), w.value)
 		}
 	}
-	for k := range v.ascend(v.Eras[0].table(senders), prefixBytes) {
-		sender, nonce, p := k.attempt()
-		if sender != current || c.pending == 0 {
-			store()
-			current, c = sender, v.count(sender)
-		}
-		c.pending = max(c.pending, nonce+1)
-		if !void[p] {
-			c.nonce = max(c.nonce, nonce+1)
-		}
-	}
-	store()
 }

@@ -15,8 +15,12 @@ func (a *Archive) Seed(l *ledger.Ledger) error {
 	w := &writer{batch: a.db.NewBatch(), era: lasting}
 	defer w.batch.Close()
 	setCount := func(sender common.Address) {
-		next := l.Nonces[sender]
-		w.set(w.table(nonces).address(sender), pack(nil, next, next+uint64(len(l.Unfinished[sender]))))
+		next, untried := l.Nonces[sender], l.Nonces[sender]
+		if unfinished := l.Unfinished[sender]; len(unfinished) > 0 {
+			next = max(next, unfinished[0].Nonce) // the ledger lacks imported nonces
+			untried = unfinished[len(unfinished)-1].NextNonce(sender)
+		}
+		w.set(w.table(nonces).address(sender), pack(nil, next, untried))
 	}
 	for sender, next := range l.Nonces {
 		if next != protocol.ContractNonce {
@@ -36,6 +40,7 @@ func (a *Archive) Seed(l *ledger.Ledger) error {
 	for _, t := range l.Tenures {
 		w.set(w.table(tenures).number(t.Seq), pack(nil, t.ID))
 	}
+	w.set(w.table(links).number(l.Head.Seq), pack(nil, l.Head.Proof().Hash)) // a host that follows before the next batch has this one as its proof
 	w.value, _ = l.Head.MarshalMsg(stored.Begin(w.value[:0]))
 	w.set(headKey, w.value)
 	next := era{Block: l.Head.Block + 1, Seq: l.Head.Seq + 1, First: l.Head.Position + 1}

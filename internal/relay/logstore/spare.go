@@ -40,18 +40,16 @@ func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64, run 
 				break
 			}
 			if p < heir.First {
-				w.set(heir.table(groups).group(g).position(p), pack(nil, uint64(p)))
+				w.set(heir.table(sparedMembers).group(g).position(p), nil)
 			}
 			c.addRoot(p)
 		}
 	}
-	for p := heir.First; p <= last; p++ {
-		if verdict, _ := v.verdict(v.Eras[v.eraOf(p)], p); verdict == 0 {
-			c.addRoot(p)
-		}
+	for p := range v.without(heir.First, last, func(fate) bool { return true }) {
+		c.addRoot(p)
 	}
 	if run != nil {
-		v.addCrossings(c, reach)
+		v.addCrossings(c, reach, last)
 	}
 	if len(c.todo) > 0 {
 		kept.Spared = c.todo[0]
@@ -77,13 +75,19 @@ func (v *View) spare(w *writer, durable []entry.Position, settledAt uint64, run 
 func (v *View) dropped(durable []entry.Position) map[entry.Group]entry.Position {
 	dropped := map[entry.Group]entry.Position{}
 	maps.Copy(dropped, v.Dropped)
-	for k, steps := range v.ascend(v.Eras[0].table(groups), prefixBytes) {
-		g := k.member()
-		for p := range walk(steps) {
-			if int(g) >= len(durable) || p <= durable[g] {
-				dropped[g] = max(dropped[g], p)
-			}
+	drop := func(g entry.Group, p entry.Position) {
+		if int(g) >= len(durable) || p <= durable[g] {
+			dropped[g] = max(dropped[g], p)
 		}
+	}
+	for k := range v.ascend(v.Eras[0].table(sparedMembers), prefixBytes) {
+		drop(k.member(), k.lastPosition())
+	}
+	for _, x := range v.oldestIndexes() {
+		v.fail(x.groups.ascend(nil, nil, func(row []byte) bool {
+			drop(x.member(row))
+			return true
+		}))
 	}
 	return dropped
 }
@@ -126,8 +130,8 @@ func (v *View) copyClosure(c *closure, w *writer, stopBefore entry.Position) (en
 
 // copyEntry commits as it goes: nobody looks at the copies until their era is the oldest.
 func (v *View) copyEntry(w *writer, e *entry.Entry) error {
-	if value, ok := v.settled(e.Position); ok && e.Position < w.era.First {
-		w.set(w.table(sparedVerdicts).position(e.Position), value)
+	if note := v.Settlement(e.Position); note != nil && e.Position < w.era.First {
+		w.set(w.table(sparedSettled).position(e.Position), append(stored.Begin(nil), note...))
 	}
 	w.value, _ = e.MarshalMsg(stored.Begin(w.value[:0]))
 	w.set(w.table(spared).position(e.Position), w.value)

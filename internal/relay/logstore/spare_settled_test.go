@@ -51,7 +51,7 @@ func TestSparedEntriesKeepTheirSettlements(t *testing.T) {
 			}
 			if e, err := v.Entry(original.Position); err == nil {
 				kept++
-				note := v.Settlement(e)
+				note := v.SettlementAt(e.Position)
 				if note == nil || note.Verdict != log.Verdicts[e.Position] || stated[e.Position] != (len(note.Inputs) > 0) {
 					t.Fatalf("position %d has the settlement %+v", e.Position, note)
 				}
@@ -67,7 +67,7 @@ func TestSparedEntriesKeepTheirSettlements(t *testing.T) {
 		graph, entries := schedule.New(dead, durable), follow(t, v, dead, durable)
 		for _, e := range entries {
 			task := graph.Hold(e, nil)
-			if note := v.Settlement(e); note != nil {
+			if note := v.SettlementAt(e.Position); note != nil {
 				graph.Settle(note)
 			}
 			graph.Start(task)
@@ -86,7 +86,7 @@ func TestSparedEntriesKeepTheirSettlements(t *testing.T) {
 				if graph.Lacks(need) {
 					e, err := v.Entry(need.Position)
 					must(t, err)
-					graph.Recompute(e, v.Settlement(e), nil)
+					graph.Recompute(e, v.SettlementAt(e.Position), nil)
 				}
 			}
 			busy = len(ready)+len(needs) > 0

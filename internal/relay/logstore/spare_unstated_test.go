@@ -63,7 +63,7 @@ func TestAChainOfCreationsIsSparedForAGroupThatStops(t *testing.T) {
 	}
 	must(t, a.Read(func(v *logstore.View) error {
 		for e := follow(t, v, dead, stopsAt-1)[0]; e.Claims[0].Writer != 0; {
-			if _, stated := e.UnpackInputs(v.Settlement(e).Inputs); stated {
+			if _, stated := e.UnpackInputs(v.SettlementAt(e.Position).Inputs); stated {
 				break
 			}
 			writer, err := v.Entry(e.Claims[0].Writer)

@@ -158,7 +158,7 @@ func (pool busyPool) restart(t *testing.T, v *logstore.View, durable entry.Posit
 	graph := schedule.New(pool.dead, durable)
 	for _, e := range own {
 		task := graph.Hold(e, nil)
-		if note := v.Settlement(e); note != nil {
+		if note := v.SettlementAt(e.Position); note != nil {
 			graph.Settle(note)
 		}
 		graph.Start(task)
@@ -184,7 +184,7 @@ func (pool busyPool) restart(t *testing.T, v *logstore.View, durable entry.Posit
 			if err != nil {
 				t.Fatalf("the group can't run its entry at %d: it goes back through %d entries, and needs one that is gone: %v", own[0].Position, recomputed, err)
 			}
-			graph.Recompute(e, v.Settlement(e), nil)
+			graph.Recompute(e, v.SettlementAt(e.Position), nil)
 			recomputed++
 		}
 		if len(ready)+len(needs) == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/rpc"
@@ -21,18 +22,22 @@ type View struct {
 	layout
 	Head protocol.Head
 
-	archive *Archive
-	sieves  sieves
-	points  *pebble.Iterator
-	visited int   // keys, by scans
-	failure error // of the disk; it outranks any answer
+	archive    *Archive
+	segments   []*segment
+	points     *pebble.Iterator
+	lastBatch  *entry.PackedBatch // of the entry that was read last
+	batchBytes int                // of the batches in which it has read entries
+	visited    int                // keys and attempts, by scans
+	failure    error              // of the disk; it outranks any answer
 }
 
 // Read lends a view to the function. If it returns an error, whatever the function found is void.
 func (a *Archive) Read(read func(*View) error) (err error) {
 	a.mu.RLock()
 	points, err := a.db.NewIter(nil)
-	v := &View{layout: a.layout, Head: a.head, archive: a, sieves: a.sieves, points: points}
+	v := &View{layout: a.layout, Head: a.head, archive: a, segments: a.segments, points: points}
+	a.views.Add(1)
+	defer a.views.Add(-1)
 	a.mu.RUnlock()
 	if err != nil {
 		return err
@@ -44,8 +49,15 @@ func (a *Archive) Read(read func(*View) error) (err error) {
 	return read(v)
 }
 
+func isDamage(err error) bool {
+	return errors.Is(err, database.ErrDamaged) || database.IsCorruption(err)
+}
+
 func (v *View) fail(err error) {
-	if err != nil && database.IsCorruption(err) { // Pebble itself reports none in blob files
+	if err == nil {
+		return
+	}
+	if isDamage(err) { // Pebble itself reports none in blob files
 		v.archive.options.Damaged(err)
 	}
 	if tell := v.archive.options.Unknown; tell != nil && errors.Is(err, compat.ErrUnknown) {
@@ -71,11 +83,28 @@ func (v *View) get(k key) ([]byte, bool) {
 // need is get for a key that the head and the layout vouch for.
 func (v *View) need(k key) ([]byte, bool) {
 	value, ok := v.get(k)
-	if !ok && v.failure == nil {
-		v.failure = fmt.Errorf("the archive has lost key %x", []byte(k))
-		v.archive.options.Damaged(v.failure)
+	if !ok {
+		v.lacks(k)
 	}
 	return value, ok
+}
+
+// needFrom is need for the first key of k's table from k on.
+func (v *View) needFrom(k key) ([]byte, bool) {
+	if v.failure == nil && v.points.SeekGE(k) && bytes.HasPrefix(v.points.Key(), k[:prefixBytes]) {
+		value, err := v.points.ValueAndErr()
+		v.fail(err)
+		return value, err == nil
+	}
+	v.fail(v.points.Error())
+	v.lacks(k)
+	return nil, false
+}
+
+func (v *View) lacks(k key) {
+	if v.failure == nil {
+		v.fail(fmt.Errorf("%w: the archive has lost key %x", database.ErrDamaged, []byte(k)))
+	}
 }
 
 // expect fails the view unless a value has proved to be that of its key.
@@ -88,8 +117,7 @@ func (v *View) expect(isItsOwn bool, what string, number uint64) {
 // misplaced reports another key's value, such as a blob file of the same name and size from another archive gives.
 func (v *View) misplaced(what string, name any) {
 	if v.failure == nil {
-		v.failure = fmt.Errorf("the archive has something else in the place of %s %v", what, name)
-		v.archive.options.Damaged(v.failure)
+		v.fail(fmt.Errorf("%w: the archive has something else in the place of %s %v", database.ErrDamaged, what, name))
 	}
 }
 

@@ -1,10 +1,9 @@
 package logstore
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,32 +15,19 @@ import (
 	"weft.dev/weft/internal/model/stored"
 )
 
-// Advance returns the head of a log that has grown by a batch.
-func Advance(head protocol.Head, b *entry.Batch) protocol.Head {
-	if b.Block != head.Block {
-		head.Sealed = head.Position
-	}
-	if b.Rules != head.Rules {
-		head.Rules, head.RulesFrom = b.Rules, head.Position+1
-	}
-	head.Seq, head.Position, head.Block, head.Time, head.Ancestry = b.Seq, b.Last, b.Block, b.Time, b.Ancestry
-	head.Hash, head.Tenure = b.Hash, b.Tenure
-	for _, e := range b.Entries {
-		if _, ok := e.Placement(); ok {
-			head.Placements++
-		}
-	}
-	return head
-}
-
-// Write adds the batches that follow the head. Many at once cost less.
-func (a *Archive) Write(log []*entry.Batch) error {
+// Append adds the batches that follow the head. Many at once cost less. It waits for the disk only if that is far behind.
+// If it fails with database.IsFull it may have added the first batches, and may be called again with the rest.
+func (a *Archive) Append(log []*Batch) error {
+	compressAhead(log)
 	for len(log) > 0 {
 		n := 1
-		for n < len(log) && log[n].Block == log[0].Block {
+		for n < len(log) && log[n].Header.Block == log[0].Header.Block {
 			n++
 		}
-		if err := a.writeBlock(log[:n]); err != nil {
+		if err := a.saver.makeRoom(); err != nil {
+			return err
+		}
+		if err := a.appendBlock(log[:n]); err != nil {
 			return err
 		}
 		log = log[n:]
@@ -49,60 +35,38 @@ func (a *Archive) Write(log []*entry.Batch) error {
 	return nil
 }
 
-// writeBlock adds batches of one block. It writes each table in order, which
-// spares the memtable most of its searching.
-func (a *Archive) writeBlock(log []*entry.Batch) error {
+// appendBlock adds batches of one block.
+func (a *Archive) appendBlock(log []*Batch) error {
 	a.mu.RLock()
-	head, layout := a.head, a.layout
+	before, layout := a.head, a.layout
 	a.mu.RUnlock()
-	size := 0 // a batch that grows by doubling leaves several times its size in garbage
-	for _, b := range log {
-		size += BatchSize(b) * 3 / 4
-	}
-	w := &writer{batch: a.db.NewBatchWithSize(size), era: layout.Eras[len(layout.Eras)-1]}
+	w := &writer{batch: a.db.NewBatch(), era: layout.Eras[len(layout.Eras)-1]}
 	defer w.batch.Close()
-	begins := a.beginsEra(w.era, head, log[0])
+	head, first := before, &log[0].Header
+	begins := a.beginsEra(w.era, head, first)
 	if begins {
-		w.era = era{Block: log[0].Block, Seq: log[0].Seq, First: head.Position + 1}
+		w.era = era{Block: first.Block, Seq: first.Seq, First: head.Position + 1}
 		layout.Eras = append(slices.Clip(layout.Eras), w.era)
 	}
-	if log[0].Block != head.Block {
-		w.indexBlock(log[0])
+	if first.Block != head.Block {
+		w.indexBlock(first)
 	}
-	var all []*entry.Entry
-	for _, b := range log {
-		if b.Seq != head.Seq+1 || b.Last != head.Position+entry.Position(len(b.Entries)) {
+	for _, packed := range log {
+		b := &packed.Header
+		if b.Seq != head.Seq+1 || b.Last != head.Position+entry.Position(len(packed.Entries)) {
 			return fmt.Errorf("batch %d, ending at position %d, does not follow batch %d, ending at %d", b.Seq, b.Last, head.Seq, head.Position)
 		}
 		if err := head.CheckNext(b); err != nil {
 			return err
 		}
-		if b.Tenure != head.Tenure {
-			w.set(lasting.table(tenures).number(b.Seq), pack(nil, b.Tenure))
-		}
-		head, all = Advance(head, b), append(all, b.Entries...)
-		w.header(b)
+		w.keepLasting(&head, packed.PackedBatch)
+		head = Advance(head, packed.PackedBatch)
+		w.indexVoids(&layout, &head, packed.PackedBatch)
 	}
 	w.set(w.table(blocks).number(head.Block), append(pack(nil, head.Time, uint64(head.Sealed+1), uint64(head.Position)), head.Ancestry...))
-	for _, e := range all {
-		w.value, _ = e.MarshalMsg(stored.Begin(w.value[:0]))
-		w.set(w.table(entries).position(e.Position), w.value)
-		if p, ok := e.Placement(); ok {
-			w.value, _ = p.MarshalMsg(stored.Begin(w.value[:0]))
-			w.set(lasting.table(placements).position(e.Position), w.value)
-		}
-	}
-	w.indexGroups(all)
-	attempts := slices.DeleteFunc(all, (*entry.Entry).IsStep)
-	w.indexAttempts(attempts)
-	for _, b := range log {
-		w.settle(&layout, &head, b)
-		for _, c := range b.Code {
-			w.set(lasting.table(code).bytes(crypto.Keccak256(c)), c)
-		}
-	}
 	w.value, _ = head.MarshalMsg(stored.Begin(w.value[:0]))
 	w.set(headKey, w.value)
+	a.addFrames(w, before.Position+1, log) // only now that nothing can refuse them
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -111,19 +75,49 @@ func (a *Archive) writeBlock(log []*entry.Batch) error {
 		layout.Eras = append(slices.Clip(layout.Eras), w.era)
 		w.setLayout(layout)
 	}
-	if err := w.batch.Commit(pebble.NoSync); err != nil {
+	if err := a.commitFrames(w); err != nil {
 		return err
 	}
 	a.head, a.layout = head, layout
-	for _, e := range attempts {
-		a.sieves.add(e, layout.Eras[0].First)
-	}
 	return nil
 }
 
 func (a *Archive) beginsEra(current era, head protocol.Head, next *entry.Batch) bool {
 	length := max(a.retention()/erasPerRetention, entry.BlocksPerSecond)
-	return a.options.Retention > 0 && next.Block > head.Block && next.Block >= current.Block+length
+	return a.options.Retention > 0 && next.Block > head.Block && next.Block >= max(current.Block, a.options.GenesisBlock)+length
+}
+
+// addFrames puts batches of the writer's era, whose entries begin at a position, in the open segment or in a new one. commitFrames must follow.
+func (a *Archive) addFrames(w *writer, first entry.Position, log []*Batch) {
+	if s := a.open; s == nil || s.era != w.era || s.size().bytes >= segmentBytes || first-s.first >= a.segmentEntries {
+		a.open = a.newSegment(w.era, log[0].Header.Seq, first, rand.Uint64())
+		a.open.index = newOpenIndex(a.open.seq, first)
+		a.saver.begin(a.open)
+	}
+	for _, b := range log {
+		a.open.index.(*openIndex).add(b.PackedBatch)
+	}
+	for _, b := range log { // a pass of its own, so that compressAhead has had time
+		compressed := b.Compressed()
+		offset := a.open.add(compressed)
+		a.saver.grew(frameHeaderBytes + len(compressed))
+		w.value = pack(w.value[:0], b.Header.Seq, offset, uint64(len(compressed)), b.Header.Block)
+		if w.set(w.table(frames).number(b.Header.Seq), w.value); len(b.Entries) > 0 {
+			w.set(w.table(framesByEnd).position(b.Header.Last), w.value)
+		}
+	}
+	w.setSegment(a.open, a.open.size())
+}
+
+// commitFrames shows readers what addFrames has added. The lock is held.
+func (a *Archive) commitFrames(w *writer) error {
+	if err := w.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	if n := len(a.segments); n == 0 || a.segments[n-1] != a.open {
+		a.segments, a.growing = append(slices.Clip(a.segments), a.open), a.open
+	}
+	return nil
 }
 
 // A writer fills one Pebble batch.
@@ -145,11 +139,20 @@ func (w *writer) setLayout(l layout) {
 	w.set(layoutKey, value)
 }
 
-func (w *writer) header(b *entry.Batch) {
-	header := *b
-	header.Entries = nil
-	w.value, _ = header.MarshalMsg(stored.Begin(pack(w.value[:0], uint64(len(b.Entries)))))
-	w.set(w.table(batches).number(b.Seq), w.value)
+// keepLasting writes what outlives the era of a batch that follows a head.
+func (w *writer) keepLasting(head *protocol.Head, packed *entry.PackedBatch) {
+	b := &packed.Header
+	if b.Tenure != head.Tenure {
+		w.set(lasting.table(tenures).number(b.Seq), pack(nil, b.Tenure))
+	}
+	w.keepHash(b)
+	for p := range PlacementsOf(packed) {
+		w.value, _ = p.MarshalMsg(stored.Begin(w.value[:0]))
+		w.set(lasting.table(placements).position(p.Since), w.value)
+	}
+	for _, c := range b.Code {
+		w.set(lasting.table(code).bytes(crypto.Keccak256(c)), c)
+	}
 }
 
 func (w *writer) indexBlock(first *entry.Batch) {
@@ -158,54 +161,18 @@ func (w *writer) indexBlock(first *entry.Batch) {
 	}
 }
 
-func (w *writer) indexGroups(all []*entry.Entry) {
-	type run struct {
-		last  entry.Position
-		steps []byte
-	}
-	runs := map[entry.Group]*run{}
-	for _, e := range all {
-		for _, g := range e.Groups {
-			r := runs[g]
-			if r == nil {
-				r = &run{}
-				runs[g] = r
-			}
-			r.last, r.steps = e.Position, pack(r.steps, uint64(e.Position-r.last))
-		}
-	}
-	for _, g := range slices.Sorted(maps.Keys(runs)) {
-		w.set(w.table(groups).group(g).position(runs[g].last), runs[g].steps)
-	}
-}
-
-// indexAttempts reorders its argument.
-func (w *writer) indexAttempts(all []*entry.Entry) {
-	slices.SortFunc(all, func(a, b *entry.Entry) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
-	for _, e := range all {
-		w.set(w.table(hashes).bytes(e.Hash[:hashBytes]).position(e.Position), nil)
-	}
-	slices.SortFunc(all, func(a, b *entry.Entry) int { return bytes.Compare(a.Sender[:], b.Sender[:]) })
-	for _, e := range all {
-		w.set(w.table(senders).address(e.Sender).number(e.Nonce).position(e.Position), nil)
-	}
-}
-
-// settle files each verdict in the era of its entry.
-func (w *writer) settle(l *layout, head *protocol.Head, b *entry.Batch) {
+// indexVoids files the system transaction of each void in the era of its entry.
+func (w *writer) indexVoids(l *layout, head *protocol.Head, b *entry.PackedBatch) {
 	for _, s := range b.Settled {
-		if i := l.eraOf(s.Position); i >= 0 {
-			w.value = pack(w.value[:0], uint64(s.Verdict), s.GasUsed, b.Block-l.Eras[i].Block)
-			w.value = pack(w.value, s.Receipt, s.Writes, uint64(s.Source), uint64(s.Answerer))
-			w.value = append(w.value, s.Inputs...)
-			w.set(l.Eras[i].tableIn(w.key[:], verdicts).position(s.Position), w.value)
-			if s.Verdict == entry.Void {
-				rules := head.Rules
-				if s.Position < head.RulesFrom { // it was ordered before the switch
-					rules--
-				}
-				w.set(l.Eras[i].tableIn(w.key[:], located).bytes(entry.Voided(rules, s.Position).Hash.Bytes()), pack(nil, 0, uint64(s.Position)))
-			}
+		if s.Verdict() != entry.Void {
+			continue
+		}
+		p, rules := s.Position(), head.Rules
+		if p < head.RulesFrom { // it was ordered before the switch
+			rules--
+		}
+		if i := l.eraOf(p); i >= 0 {
+			w.set(l.Eras[i].tableIn(w.key[:], located).bytes(entry.Voided(rules, p).Hash.Bytes()), pack(nil, 0, uint64(p)))
 		}
 	}
 }

@@ -21,7 +21,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -40,6 +39,8 @@ type Config struct {
 	Memo *Memo
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
+	// ZoneOf, if set, returns a member's zone. It affects only the records' routes.
+	ZoneOf func(id uint64) string
 
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -69,6 +70,7 @@ type Write struct {
 // data: the caller fills that in on the way, and then calls SnapshotSent.
 type Message struct {
 	From, To uint64
+	For      []uint64 // if set, the nodes that Raft is for: To passes it on to those besides itself. Raft.To means nothing
 	Raft     *pb.Message
 	Survey   *protocol.Survey
 	Report   *protocol.Report
@@ -119,15 +121,20 @@ type Node struct {
 
 	// votersSince is the last record applied that changed the voters, or that may have: a snapshot can hide a change that was undone.
 	votersSince uint64
-	unchanged   span // what the sender of the last snapshot knew of that
 
 	continuity continuity
+	fence      fence
 	slowLinks  slowLinks
+	routes     routes
+	catchUp    catchUp
+
+	resigningUntil int // a tick
 }
 
 // New starts a node from what its disk holds. A stored snapshot is the first Record.
 func New(config Config, stored Stored) (*Node, error) {
 	n := &Node{Config: config, memory: raft.NewMemoryStorage(), offers: map[uint64]offer{}, known: map[uint64]bool{}, members: &protocol.Membership{Voters: config.Seeds}}
+	n.catchUp.followers = map[uint64]*heldAppends{}
 	if err := n.remember(stored); err != nil {
 		return nil, fmt.Errorf("load the Raft log: %w", err)
 	}
@@ -138,7 +145,7 @@ func New(config Config, stored Stored) (*Node, error) {
 		HeartbeatTick:             heartbeatTicks,
 		ElectionTick:              quorumTicks,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             limits.PieceBytes,
+		MaxSizePerMsg:             appendBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          16 << 20,
@@ -164,9 +171,8 @@ func (n *Node) Tick() {
 	n.tickRecovery()
 	if n.recovery.surveyed {
 		n.tickElection()
-	}
-	if n.recovery.done && n.ticks%surveyTicks == 0 {
-		n.seekVouchers()
+		n.tickRoutes()
+		n.tickCatchUp()
 	}
 }
 
@@ -177,10 +183,10 @@ func (n *Node) Step(m Message) {
 		n.answer(m.From, m.Survey)
 	case m.Report != nil:
 		n.hear(m.From, m.Report)
-	case m.Raft != nil && n.admit(m.Raft):
-		n.hearUnchanged(m.Raft)
+	case m.Raft != nil && n.carry(m) && n.admit(m.Raft):
 		_ = n.raft.Step(m.Raft) // it refuses only replies from former members
 		n.noteContact(m.Raft)
+		n.hearEstablished(m.Raft)
 	}
 }
 
@@ -189,6 +195,7 @@ func (n *Node) Propose(data []byte) (protocol.LogEnd, error) {
 	if !n.Leading() || n.raft.Propose(data) != nil {
 		return protocol.LogEnd{}, ErrNotLeading
 	}
+	n.catchUp.proposedBytes += len(data) + entryOverheadBytes
 	return n.last(), nil
 }
 

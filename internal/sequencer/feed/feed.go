@@ -1,144 +1,170 @@
 // Package feed tells gateways and lanes what has just been written.
 //
-// Updates keep their caches current. Those are a hint: they are not replicated, and a reader that falls behind skips what it has
-// missed. The sequencer stamps every claim with its real writer all the same, and Outputs says exactly what such a writer left.
+// Updates keep their caches current. Those are a hint: a reader that falls behind skips what it has missed.
+// The sequencer stamps every claim with its real writer all the same, and Outputs says exactly what such a writer left.
+//
+// Every sequencer has a feed, with one page for each batch, so a reader can change between them. To add a batch only notes where
+// its parts are. The first reader of a page encodes it, and the others get the same bytes. So a sequencer that has no readers pays almost nothing.
 package feed
 
 import (
+	"bytes"
+	"slices"
+	"sort"
 	"sync"
-
-	"github.com/ethereum/go-ethereum/common"
+	"unsafe"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
 )
 
 const (
-	// These last two seconds at 50,000 transactions a second, which is as long as a witness does, and take 110 MiB.
-	keptUpdates  = 1 << 20
-	keptEntries  = 1 << 17
-	chunkUpdates = 1 << 12
-	// A reader that is further behind than pageUpdates skips the rest.
-	pageUpdates = 1 << 17
+	// A page is kept for keptBlocks, which is longer than a witness lasts, unless all pages would hold more than keptBytes.
+	keptBlocks = 25
+	keptBytes  = 384 << 20
+	// A reader that is further behind than pages of readBytes skips the rest. Their updates are about a seventh of that.
+	readBytes = 16 << 20
 )
 
-// A Feed holds the latest updates. It is safe for concurrent use, and its zero value is empty.
+// A Feed holds the latest batches. It is safe for concurrent use, and its zero value is empty.
 type Feed struct {
-	mu         sync.RWMutex
-	first, seq uint64                                            // the batches that it has been given without a gap
-	updates    [keptUpdates / chunkUpdates]*[chunkUpdates]update // a ring, which takes its memory as it fills
-	count      uint64                                            // of all updates so far
-	entries    []placed                                          // by position, modulo keptEntries
-	grown      chan struct{}
+	mu    sync.Mutex
+	pages step.FIFO[*page] // of consecutive batches
+	bytes int              // that the pages hold
+	found *page            // by the last find, or nil. The next usually wants the same
+	grown chan struct{}
+
+	finishers map[string]*finisher // by name
+	block     uint64               // of the last request of any
 }
 
-type update struct {
-	key      entry.Key
-	news     entry.News
-	value    common.Hash
-	position entry.Position
+// A page is a batch, with the hints that came in its requests.
+type page struct {
+	batch                *entry.PackedBatch
+	last                 entry.Position // the batch's
+	written              []written
+	misleading, reserved []entry.Key
+	bytes                int
+
+	results []result // for each of the batch's entries. They alone change, under the feed's lock
+	encoding
 }
 
-type placed struct {
-	position entry.Position
-	claims   entry.Claims // until its outputs have been told
-	verdict  entry.Verdict
-	delayed  bool   // see protocol.Output
-	from, to uint64 // the numbers of the updates that have its outputs
+// written is what an entry has left in its keys.
+type written struct {
+	entry   entry.PackedEntry
+	outputs []byte
 }
 
-// Add takes a proposal, and what the rules made of it.
-func (f *Feed) Add(proposal *protocol.Proposal, batch *entry.Batch, isHot func(entry.Key) bool) {
+type result struct {
+	verdict          entry.Verdict // 0 until the entry is settled
+	delayed          bool          // see protocol.Output
+	finisher         *finisher     // or nil
+	told             bool          // a page has its outputs
+	outputs          []byte        // as its settlement in the log has them
+	gasUsed, receipt uint64        // likewise
+}
+
+// Add takes a record's requests, and the batch that the rules made of them. It keeps the batch, and nothing of the requests.
+func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch) (conflicts []Conflict) {
+	p := &page{batch: batch, last: batch.Header.Last, results: make([]result, len(batch.Entries)), written: make([]written, 0, len(batch.Settled))}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.first == 0 || batch.Seq != f.seq+1 {
-		f.first, f.count, f.entries = batch.Seq, 0, make([]placed, keptEntries)
+	if batch.Header.Seq != f.seq()+1 {
+		f.pages, f.bytes = step.FIFO[*page]{}, 0
 	}
-	f.seq = batch.Seq
-	for _, request := range proposal.Requests {
-		for _, key := range request.Misleading {
-			f.push(update{key: key, news: entry.Misleading})
-		}
-		for _, key := range request.Reserved {
-			f.push(update{key: key, news: entry.Reserved})
-		}
-		for _, position := range request.Delayed {
-			if p := &f.entries[position%keptEntries]; p.position == position {
-				p.delayed = true
-			}
+	f.pages.Push(p)
+	f.found = nil
+	for _, packed := range batch.Settled {
+		note, err := packed.UnpackNote()
+		if e, r := f.find(note.Position); r != nil && err == nil {
+			r.verdict, r.outputs, r.gasUsed, r.receipt = note.Verdict, note.Outputs, note.GasUsed, note.Receipt
+			p.tell(e, r, note.Outputs)
 		}
 	}
-	for _, e := range batch.Entries {
-		f.addEntry(e, isHot)
+	for _, request := range requests {
+		f.addHints(p, request)
+		conflicts = f.appendConflicts(conflicts, request)
 	}
-	for i := range batch.Settled {
-		f.addSettlement(&batch.Settled[i])
-	}
-	for _, request := range proposal.Requests {
-		for i := range request.Settled {
-			if note := &request.Settled[i]; note.Verdict == entry.Void {
-				f.addLateOutputs(note)
-			}
-		}
-	}
+	f.forget(p)
+	f.found = nil
 	if f.grown != nil {
 		close(f.grown)
 		f.grown = nil
 	}
+	return conflicts
 }
 
-func (f *Feed) update(n uint64) *update {
-	return &f.updates[n%keptUpdates/chunkUpdates][n%chunkUpdates]
-}
-
-func (f *Feed) push(u update) {
-	if chunk := &f.updates[f.count%keptUpdates/chunkUpdates]; *chunk == nil {
-		*chunk = new([chunkUpdates]update)
+func (p *page) tell(e entry.PackedEntry, r *result, outputs []byte) {
+	if len(outputs) > 0 {
+		p.written, r.told = append(p.written, written{e, outputs}), true
 	}
-	*f.update(f.count) = u
-	f.count++
 }
 
-func (f *Feed) addEntry(e *entry.Entry, isHot func(entry.Key) bool) {
-	f.entries[e.Position%keptEntries] = placed{position: e.Position, claims: e.Claims}
-	for i := range e.Claims {
-		switch c := &e.Claims[i]; {
-		case !c.Write:
-		case isHot(c.Key):
-			f.push(update{key: c.Key, news: entry.ClaimedHot, position: e.Position})
-		default:
-			f.push(update{key: c.Key, news: entry.Claimed, position: e.Position})
+func (f *Feed) addHints(p *page, request *protocol.SubmitRequest) {
+	p.misleading, p.reserved = append(p.misleading, request.Misleading...), append(p.reserved, request.Reserved...)
+	for _, position := range request.Delayed {
+		if _, r := f.find(position); r != nil {
+			r.delayed = true
 		}
 	}
-	f.push(update{key: protocol.TransactionKey(e.Hash), news: entry.Claimed, position: e.Position})
-	f.push(update{protocol.SenderKey(e.Sender), entry.Written, protocol.NonceValue(e.Nonce + 1), e.Position})
-}
-
-func (f *Feed) addSettlement(note *entry.Settlement) {
-	p := &f.entries[note.Position%keptEntries]
-	if p.position != note.Position {
-		return
-	}
-	p.from = f.count
-	f.addOutputs(p, note)
-	p.to, p.verdict = f.count, note.Verdict
-}
-
-func (f *Feed) addOutputs(p *placed, note *entry.Settlement) {
-	for i, value := range entry.Unpack(note.Outputs, len(p.claims)) {
-		f.push(update{p.claims[i].Key, entry.Written, value, note.Position})
-	}
-	if len(note.Outputs) > 0 || note.Verdict != entry.Void {
-		p.claims = nil
+	// The log makes an attempt void along with its sender's previous attempt, and so without outputs. Readers would wait for those
+	// for ever, so they get the word of the attempt's finisher. That is not in the log, so Outputs does not use it.
+	for i := range request.Settled {
+		if note := &request.Settled[i]; note.Verdict == entry.Void {
+			if e, r := f.find(note.Position); r != nil && r.verdict == entry.Void && !r.told {
+				p.tell(e, r, bytes.Clone(note.Outputs))
+				p.bytes += len(note.Outputs)
+			}
+		}
 	}
 }
 
-// addLateOutputs takes a node's word on an attempt that the log has made void already, along with its sender's
-// previous one. Readers would otherwise wait for its writes for ever. It is not in the log, so Outputs does not repeat it.
-func (f *Feed) addLateOutputs(note *entry.Settlement) {
-	if p := &f.entries[note.Position%keptEntries]; p.position == note.Position && p.verdict == entry.Void {
-		f.addOutputs(p, note)
+// forget counts the newest page, and drops the pages that are then too old or too many.
+func (f *Feed) forget(newest *page) {
+	const perElement = int(unsafe.Sizeof(written{}) + unsafe.Sizeof(result{}))
+	b := newest.batch
+	newest.bytes += int(unsafe.Sizeof(*newest)+unsafe.Sizeof(*b)) + len(b.Bytes()) + perElement*(len(b.Entries)+len(b.Settled))
+	newest.bytes += int(unsafe.Sizeof(entry.Key{})) * (len(newest.misleading) + len(newest.reserved))
+	f.bytes += newest.bytes
+	for f.pages.Len() > 1 && (f.bytes > keptBytes || f.pages.Peek().batch.Header.Block+keptBlocks < b.Header.Block) {
+		f.bytes -= f.pages.Pop().bytes
 	}
+}
+
+// IsEmpty reports whether no batch has been added yet.
+func (f *Feed) IsEmpty() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.pages.Len() == 0
+}
+
+// seq returns that of the last batch, or 0.
+func (f *Feed) seq() uint64 {
+	if f.pages.Len() == 0 {
+		return 0
+	}
+	return f.pages.Peek().batch.Header.Seq + uint64(f.pages.Len()) - 1
+}
+
+func (p *page) has(position entry.Position) bool {
+	return position <= p.last && p.last-position < entry.Position(len(p.results))
+}
+
+// find returns an entry and its result, or nil if it is not kept.
+func (f *Feed) find(position entry.Position) (entry.PackedEntry, *result) {
+	if f.found == nil || !f.found.has(position) {
+		pages := f.pages.All()
+		n := sort.Search(len(pages), func(i int) bool { return pages[i].last >= position })
+		if n == len(pages) || !pages[n].has(position) {
+			return nil, nil
+		}
+		f.found = pages[n]
+	}
+	p := f.found
+	i := len(p.results) - 1 - int(p.last-position)
+	return p.batch.Entries[i], &p.results[i]
 }
 
 // Grown returns a channel that the next Add closes.
@@ -151,50 +177,39 @@ func (f *Feed) Grown() <-chan struct{} {
 	return f.grown
 }
 
-// Read returns the updates after the request's cursor.
+// Read returns the updates of the batches after the request's.
 func (f *Feed) Read(request *protocol.UpdatesRequest) *protocol.UpdatesReply {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	reply := &protocol.UpdatesReply{Next: protocol.Cursor{Feed: f.first, Updates: f.count}}
-	if request.After.Feed == 0 { // what is kept may be very old
-		return reply
+	pages, seq := f.after(request.After)
+	if len(pages) == 1 {
+		return &protocol.UpdatesReply{Updates: pages[0].updates(request.Seed), Seq: seq}
 	}
-	from := f.count - min(f.count, pageUpdates)
-	if request.After.Feed == f.first {
-		from = max(from, request.After.Updates)
+	parts := make([][]byte, len(pages))
+	for i, p := range pages {
+		parts[i] = p.updates(request.Seed)
 	}
-	for n := from; n < f.count; n++ {
-		u := f.update(n)
-		reply.Updates = (&entry.Update{Tag: u.key.Tag(request.Seed), Position: u.position, News: u.news, Value: u.value}).Append(reply.Updates)
-	}
-	return reply
+	return &protocol.UpdatesReply{Updates: slices.Concat(parts...), Seq: seq}
 }
 
-// Outputs looks each source up in its entry's settlement.
-func (f *Feed) Outputs(request *protocol.OutputsRequest) *protocol.OutputsReply {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	reply := &protocol.OutputsReply{Outputs: make([]protocol.Output, len(request.Sources))}
-	for i := 0; f.first != 0 && i < len(request.Sources); i++ {
-		reply.Outputs[i] = f.output(&request.Sources[i])
+func (f *Feed) after(seq uint64) (_ []*page, last uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	pages := f.pages.All()
+	first := len(pages)
+	for size := 0; seq != 0 && first > 0 && pages[first-1].batch.Header.Seq > seq && size < readBytes; size += pages[first].bytes {
+		first--
 	}
-	return reply
+	return slices.Clone(pages[first:]), f.seq()
 }
 
-func (f *Feed) output(source *protocol.Source) protocol.Output {
-	p := &f.entries[source.Position%keptEntries]
-	switch {
-	case p.position != source.Position || p.verdict != 0 && f.count-p.from > keptUpdates:
-		return protocol.Output{}
-	case p.verdict == 0:
-		return protocol.Output{Pending: true, Delayed: p.delayed}
-	case source.Key.Kind == entry.Logs:
-		return protocol.Output{Verdict: p.verdict}
+func (f *Feed) resultOf(position entry.Position) (entry.PackedEntry, result) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	e, r := f.find(position)
+	if r == nil {
+		return nil, result{}
 	}
-	for n := p.from; n < p.to; n++ {
-		if u := f.update(n); u.key == source.Key {
-			return protocol.Output{Verdict: p.verdict, Value: u.value}
-		}
+	if e.Position() != position {
+		panic("feed: the entries of a batch do not have consecutive positions")
 	}
-	return protocol.Output{}
+	return e, *r
 }

@@ -17,20 +17,21 @@ const seed = 7
 // A leader is the log's real rules with a feed.
 type leader struct {
 	*testing.T
-	rules *order.Machine
-	feed  *Feed
+	rules  *order.Machine
+	feed   *Feed
+	wallMs int64
 }
 
 func newLeader(t *testing.T) *leader {
-	l := &leader{t, order.New(&cluster.File{ChainID: cluster.DevChainID, Groups: 2}), new(Feed)}
+	l := &leader{t, order.New(&cluster.File{ChainID: cluster.DevChainID, Groups: 2}), new(Feed), 1_000_000}
 	l.apply()
 	return l
 }
 
 func (l *leader) apply(requests ...*protocol.SubmitRequest) *entry.Batch {
-	proposal := &protocol.Proposal{Requests: requests}
+	proposal := &protocol.Proposal{WallMs: l.wallMs, Requests: requests}
 	batch, _ := l.rules.Apply(proposal)
-	l.feed.Add(proposal, batch, l.rules.IsHot)
+	l.feed.Add(proposal.Requests, batch.Pack())
 	return batch
 }
 
@@ -39,7 +40,7 @@ func (l *leader) follow() func() *protocol.UpdatesReply {
 	request := &protocol.UpdatesRequest{Seed: seed}
 	next := func() *protocol.UpdatesReply {
 		reply := l.feed.Read(request)
-		request.After = reply.Next
+		request.After = reply.Seq
 		return reply
 	}
 	if first := next(); len(first.Updates) > 0 {
@@ -50,9 +51,14 @@ func (l *leader) follow() func() *protocol.UpdatesReply {
 
 func (l *leader) expect(page *protocol.UpdatesReply, want ...entry.Update) {
 	l.Helper()
-	if got := slices.Collect(entry.Updates(page.Updates)); !slices.Equal(got, want) {
+	if got := ofKeys(page); !slices.Equal(got, want) {
 		l.Fatalf("got %+v\nwant %+v", got, want)
 	}
+}
+
+// ofKeys returns a page's updates, without the numbers of blocks.
+func ofKeys(page *protocol.UpdatesReply) []entry.Update {
+	return slices.DeleteFunc(slices.Collect(entry.Updates(page.Updates)), func(u entry.Update) bool { return u.News == entry.InBlock })
 }
 
 func slot(n int) entry.Key {
@@ -82,7 +88,7 @@ func left(k entry.Key, p entry.Position, value common.Hash) entry.Update {
 }
 
 func ordered(hash common.Hash, p entry.Position) entry.Update {
-	return claimed(protocol.TransactionKey(hash), p)
+	return entry.Update{Tag: new(protocol.TransactionKey(hash)).Tag(seed), Position: p, News: entry.Ordered}
 }
 
 func hasSent(sender byte, p entry.Position) entry.Update {
@@ -95,7 +101,7 @@ func TestEveryReaderHearsOfEachEntryOnce(t *testing.T) {
 	// c repeats a's transaction, and so makes no entry.
 	l.apply(attempt("a", 1, slot(1)), attempt("c", 1, slot(1)), attempt("b", 2, slot(2), slot(3)))
 	for _, next := range readers {
-		l.expect(next(), claimed(slot(1), 1), ordered(common.Hash{1}, 1), hasSent(1, 1), claimed(slot(2), 2), claimed(slot(3), 2), ordered(common.Hash{2}, 2), hasSent(2, 2))
+		l.expect(next(), hasSent(1, 1), ordered(common.Hash{1}, 1), claimed(slot(1), 1), hasSent(2, 2), ordered(common.Hash{2}, 2), claimed(slot(2), 2), claimed(slot(3), 2))
 		l.expect(next())
 	}
 }
@@ -115,9 +121,6 @@ func TestValuesFollowClaims(t *testing.T) {
 	// Those who wait for a void entry's keys get the values that it left alone.
 	l.apply(settlement("a", entries[1], entry.Void, read, six))
 	l.expect(next(), left(slot(3), 2, six))
-	if slices.ContainsFunc(l.feed.entries, func(p placed) bool { return p.claims != nil }) {
-		t.Error("it still keeps the claims of a settled entry")
-	}
 }
 
 func TestEachAttemptTellsItsHashAndItsSendersNextNonce(t *testing.T) {
@@ -128,23 +131,44 @@ func TestEachAttemptTellsItsHashAndItsSendersNextNonce(t *testing.T) {
 		request.Submissions[0].Attempt.Nonce, request.Submissions[0].Attempt.Hash = nonce, common.Hash{2, byte(nonce)}
 		l.apply(request)
 		p := entry.Position(nonce + 1)
-		l.expect(next(), ordered(common.Hash{2, byte(nonce)}, p), left(protocol.SenderKey(common.Address{2}), p, protocol.NonceValue(nonce+1)))
+		l.expect(next(), left(protocol.SenderKey(common.Address{2}), p, protocol.NonceValue(nonce+1)), ordered(common.Hash{2, byte(nonce)}, p))
 	}
 }
 
-func TestReadersHearWhichKeysAreHotOrMisleading(t *testing.T) {
+func TestReadersHearTheHintsAndTheBlock(t *testing.T) {
 	l := newLeader(t)
-	sender := byte(1)
-	for ; !l.rules.IsHot(slot(1)); sender++ {
-		l.apply(attempt("a", sender, slot(1)))
+	next, request := l.follow(), attempt("a", 1, slot(1))
+	request.Misleading, request.Reserved = []entry.Key{slot(2)}, []entry.Key{slot(3)}
+	block := l.apply(request).Block
+	misleading, reserved := claimed(slot(2), 0), claimed(slot(3), 0)
+	misleading.News, reserved.News = entry.Misleading, entry.Reserved
+	want := []entry.Update{misleading, reserved, {Tag: block, News: entry.InBlock}, hasSent(1, 1), ordered(common.Hash{1}, 1), claimed(slot(1), 1)}
+	if got := slices.Collect(entry.Updates(next().Updates)); !slices.Equal(got, want) {
+		t.Errorf("got %+v\nwant %+v", got, want)
 	}
+}
+
+func TestReadersShareAPageUnlessTheirSeedsDiffer(t *testing.T) {
+	l := newLeader(t)
+	a, b := l.follow(), l.follow()
+	batch := l.apply(attempt("a", 1, slot(1)))
+	if &a().Updates[0] != &b().Updates[0] {
+		t.Error("the page was encoded twice")
+	}
+	other := l.feed.Read(&protocol.UpdatesRequest{Seed: seed + 1, After: batch.Seq - 1})
+	if got := ofKeys(other)[2].Tag; got != new(slot(1)).Tag(seed+1) {
+		t.Errorf("a reader with another seed got the tag %x", got)
+	}
+}
+
+func TestAReaderGoesOnAtAnotherSequencer(t *testing.T) {
+	l, follower := newLeader(t), new(Feed)
 	next := l.follow()
-	request := attempt("a", sender, slot(1), slot(2))
-	request.Misleading = []entry.Key{slot(3)}
-	p := l.apply(request).Last
-	hot, misleading := claimed(slot(1), p), claimed(slot(3), 0)
-	hot.News, misleading.News = entry.ClaimedHot, entry.Misleading
-	l.expect(next(), misleading, hot, claimed(slot(2), p), ordered(common.Hash{sender}, p), hasSent(sender, p))
+	follower.Add(nil, l.apply(attempt("a", 1, slot(1))).Pack())
+	next()
+	follower.Add(nil, l.apply(attempt("a", 2, slot(2))).Pack())
+	l.feed = follower
+	l.expect(next(), hasSent(2, 2), ordered(common.Hash{2}, 2), claimed(slot(2), 2))
 }
 
 func (l *leader) expectOutput(p entry.Position, k entry.Key, want protocol.Output) {
@@ -174,27 +198,50 @@ func TestAnOutputIsThatOfTheNamedEntry(t *testing.T) {
 
 	l.expectOutput(1, slot(0), unknown) // which it only reads
 	l.expectOutput(2, slot(2), unknown)
-	l.expectOutput(1+keptEntries, slot(1), unknown)
+	l.expectOutput(0, slot(1), unknown)
+	l.expectOutput(entry.Forever, slot(1), unknown)
 }
 
 func TestASettlementWithoutValuesTellsOnlyTheVerdict(t *testing.T) {
 	l := newLeader(t)
 	e := l.apply(attempt("a", 1, slot(1))).Entries[0]
-	request := settlement("a", e, entry.Void, common.Hash{}, common.Hash{})
+	request := settlement("a", e, entry.Committed, common.Hash{}, common.Hash{})
 	request.Settled[0].Outputs = nil
 	l.apply(request)
 	l.expectOutput(1, slot(1), protocol.Output{})
-	l.expectOutput(1, protocol.SenderKey(e.Sender), protocol.Output{Verdict: entry.Void})
+	l.expectOutput(1, protocol.SenderKey(e.Sender), protocol.Output{Verdict: entry.Committed})
 }
 
-func TestAnOutputThatHasBeenOverwrittenIsUnknown(t *testing.T) {
+func TestVoidEntriesWithoutOutputsPassOnTheirInputs(t *testing.T) {
 	l := newLeader(t)
-	e := l.apply(attempt("a", 1, slot(1))).Entries[0]
-	l.apply(settlement("a", e, entry.Committed, common.Hash{}, common.Hash{5}))
-	l.apply(&protocol.SubmitRequest{Gateway: "a", Misleading: slices.Repeat([]entry.Key{slot(1)}, keptUpdates-1)})
-	l.expectOutput(1, slot(1), protocol.Output{Verdict: entry.Committed, Value: common.Hash{5}})
-	l.apply(&protocol.SubmitRequest{Gateway: "a", Misleading: []entry.Key{slot(1)}})
-	l.expectOutput(1, slot(1), protocol.Output{})
+	first := l.apply(attempt("a", 1, slot(1))).Entries[0]
+	for sender := range byte(2) {
+		request := settlement("a", l.apply(attempt("a", 2+sender, slot(1))).Entries[0], entry.Void, common.Hash{}, common.Hash{})
+		request.Settled[0].Outputs = nil
+		l.apply(request)
+	}
+	l.expectOutput(3, slot(1), protocol.Output{Pending: true, Instead: 1})
+	l.apply(settlement("a", first, entry.Committed, common.Hash{}, common.Hash{5}))
+	l.expectOutput(3, slot(1), protocol.Output{Verdict: entry.Void, Value: common.Hash{5}})
+}
+
+func TestAnOutputIsForgottenByTimeOrForWantOfMemory(t *testing.T) {
+	for name, pass := range map[string]func(*leader){
+		"time":   func(l *leader) { l.wallMs += entry.BlockInterval.Milliseconds() },
+		"memory": func(l *leader) { l.feed.bytes += keptBytes/(keptBlocks+1) + 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t)
+			e := l.apply(attempt("a", 1, slot(1))).Entries[0]
+			l.apply(settlement("a", e, entry.Committed, common.Hash{}, common.Hash{5}))
+			for range keptBlocks + 1 {
+				l.expectOutput(1, slot(1), protocol.Output{Verdict: entry.Committed, Value: common.Hash{5}})
+				pass(l)
+				l.apply()
+			}
+			l.expectOutput(1, slot(1), protocol.Output{})
+		})
+	}
 }
 
 func TestANewLeaderKnowsNoOutputOfItsPredecessors(t *testing.T) {
@@ -207,22 +254,22 @@ func TestANewLeaderKnowsNoOutputOfItsPredecessors(t *testing.T) {
 }
 
 func TestAGatewayThatFallsBehindGetsTheLatestUpdatesInOrder(t *testing.T) {
-	const keys = keptUpdates / 128 // so that each attempt has a sender of its own
+	const keys = 8192 // so that each attempt has a sender of its own
 	l := newLeader(t)
 	slow, quick := l.follow(), l.follow()
 	var all []entry.Update
-	for p := entry.Position(1); len(all) < keptUpdates*3/2; p++ {
+	for p := entry.Position(1); l.feed.bytes < readBytes*3/2; p++ {
 		var writes []entry.Key
+		all = append(all, hasSent(byte(p), p), ordered(common.Hash{byte(p)}, p))
 		for i := range keys {
 			writes = append(writes, slot(int(p)*keys+i))
 			all = append(all, claimed(writes[i], p))
 		}
-		all = append(all, ordered(common.Hash{byte(p)}, p), hasSent(byte(p), p))
 		l.apply(attempt("a", byte(p), writes...))
 		l.expect(quick(), all[len(all)-keys-2:]...)
 	}
-	if got := slices.Collect(entry.Updates(slow().Updates)); !slices.Equal(got, all[len(all)-pageUpdates:]) {
-		t.Errorf("it got %d updates, which are not the last %d", len(got), pageUpdates)
+	if got := ofKeys(slow()); len(got) < len(all)/2 || len(got) > len(all)*3/4 || !slices.Equal(got, all[len(all)-len(got):]) {
+		t.Errorf("it got %d of %d updates, which are not the last two thirds", len(got), len(all))
 	}
 }
 
@@ -239,10 +286,9 @@ func TestAGatewayHearsAllThatANewLeaderHas(t *testing.T) {
 			l.feed = new(Feed) // of a leader that b never asks
 			l.apply(attempt("a", 2, slot(4)))
 
-			// b's cursor is beyond all that this one has.
 			change(l, own)
 			l.apply(settlement("a", old, entry.Committed, make([]common.Hash, 4)...), attempt("a", 3, slot(5)))
-			l.expect(b(), claimed(slot(5), 3), ordered(common.Hash{3}, 3), hasSent(3, 3))
+			l.expect(b(), hasSent(3, 3), ordered(common.Hash{3}, 3), claimed(slot(5), 3))
 			l.expect(b())
 		})
 	}

@@ -161,9 +161,12 @@ func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at en
 	page := &protocol.MovePage{After: move.Last, Scanned: move.Scanned, Start: move.Next, Next: found.Next}
 	var hashes []common.Hash
 	for i, k := range found.Keys {
-		if !move.Range.Contains(k.Address) || len(hashes) == maxPageCodes {
+		if move.Range.EndsBefore(k.Address) || len(hashes) == maxPageCodes {
 			page.Next = &k
 			break
+		}
+		if !move.Range.Contains(k.Address) {
+			continue // it is of another share
 		}
 		if !copying && n.Placement().GroupOf(k.Address) == group {
 			continue // its own, from before the cancelled move
@@ -172,11 +175,11 @@ func scan(ctx context.Context, n *peers.Network, move *protocol.MoveState, at en
 		if copying {
 			page.Owners = append(page.Owners, found.Owners[i])
 		}
-		if copying && k.Kind == entry.Code {
+		if copying && k.Kind == entry.Code && entry.IsCodeHash(found.Values[i]) {
 			hashes = append(hashes, found.Values[i])
 		}
 	}
-	if page.Next != nil && !move.Range.Contains(page.Next.Address) {
+	if page.Next != nil && move.Range.EndsBefore(page.Next.Address) {
 		page.Next = nil
 	}
 	page.Code, err = fetchCode(ctx, n, group, hashes)

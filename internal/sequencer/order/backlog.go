@@ -11,11 +11,11 @@ import (
 const sampledSenders = 20_000
 
 // Backlog describes the unfinished transactions to an operator. It looks at each sender's
-// first, for which the others wait. Of very many senders it sees only a random part.
+// first, for which the others wait. Of very many senders it sees only a part.
 func (m *Machine) Backlog() (b protocol.Backlog) {
 	var oldest, mostVoid *attempt
 	seen := 0
-	for _, pending := range m.senders.pending {
+	for _, pending := range m.senders.pending.all() {
 		a := pending[0]
 		if oldest == nil || a.SavedMs < oldest.SavedMs {
 			oldest = a
@@ -25,7 +25,7 @@ func (m *Machine) Backlog() (b protocol.Backlog) {
 		}
 		b.Count += len(pending)
 		if seen++; seen == sampledSenders {
-			b.Count = b.Count * len(m.senders.pending) / seen
+			b.Count = b.Count * m.senders.pending.count / seen
 			break
 		}
 	}
@@ -43,7 +43,7 @@ func (a *attempt) voids() int {
 }
 
 func (m *Machine) describe(a *attempt) protocol.Unfinished {
-	e := a.Entry
+	e := a.unpack()
 	u := protocol.Unfinished{Hash: e.Hash, AgeMs: m.clockMs - a.SavedMs, Voids: a.voids(), Position: e.Position, Groups: e.Groups, Void: a.Verdict == entry.Void}
 	if tx := new(types.Transaction); tx.UnmarshalBinary(e.Raw) == nil && tx.To() != nil {
 		u.To = *tx.To()

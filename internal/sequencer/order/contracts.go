@@ -22,9 +22,10 @@ func (s *senders) barGenesisContracts(file *cluster.File) {
 // nobody: the address is a hash that the EVM derived, so whoever has its key searched for the collision.
 // An address that has sent is left alone, as its saved transactions must run; once one has, creation there fails.
 // So an address that has neither sent nor been barred has the nonce 0, which gateways tell without asking its group.
-func (s *senders) barCreated(claims entry.Claims) {
-	for i := range claims {
-		if c := &claims[i]; c.MayCreate() && s.nonces.get(c.Address) == 0 && s.pending[c.Address] == nil {
+func (s *senders) barCreated(a *entry.Attempt) {
+	authorities := a.Delegations.NextNonces()
+	for i := range a.Claims {
+		if c := &a.Claims[i]; c.MayCreate() && authorities[c.Address] == 0 && s.nonces.get(c.Address) == 0 && s.pending.of(c.Address) == nil {
 			s.nonces.set(c.Address, protocol.ContractNonce)
 		}
 	}

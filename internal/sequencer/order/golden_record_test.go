@@ -43,7 +43,7 @@ func recordLog(rules compat.Version) *goldenLog {
 		if r.rarely(8) {
 			p.Requests = append(p.Requests, &protocol.SubmitRequest{Move: r.move()})
 		}
-		record, _ := p.MarshalMsg(nil)
+		record := new(protocol.ProposalEncoder).Encode(p)
 		log.Records = append(log.Records, record)
 		r.m.Apply(p)
 		if encode := r.m.Snapshot(); encode != nil && len(log.Records) < goldenRecords/2 {
@@ -75,9 +75,9 @@ func (r recorder) request() *protocol.SubmitRequest {
 	if r.rarely(5) {
 		request.Gateway, request.LaneOnly = fmt.Sprint("lane-", r.IntN(2)), true
 	}
-	for _, sender := range slices.SortedFunc(maps.Keys(r.m.senders.pending), common.Address.Cmp) {
-		if pending := r.m.senders.pending[sender]; r.rarely(6) {
-			e := pending[min(r.IntN(len(pending)), r.IntN(len(pending)))].Entry
+	for _, sender := range slices.SortedFunc(maps.Keys(maps.Collect(r.m.senders.pending.all())), common.Address.Cmp) {
+		if pending := r.m.senders.pending.of(sender); r.rarely(6) {
+			e := pending[min(r.IntN(len(pending)), r.IntN(len(pending)))]
 			verdict := []entry.Verdict{entry.Void, entry.Reverted, entry.Committed}[min(r.IntN(8), 2)]
 			request.Settled = append(request.Settled, entry.Settlement{Position: e.Position, Sender: sender, Nonce: e.Nonce, Verdict: verdict, GasUsed: 21_000})
 		}
@@ -108,10 +108,10 @@ func (r recorder) addConditions(request *protocol.SubmitRequest) {
 func (r recorder) submission(request *protocol.SubmitRequest) (s protocol.Submission) {
 	a := &s.Attempt
 	a.Sender = goldenSender(r.IntN(goldenSenders))
-	pending := r.m.senders.pending[a.Sender]
+	pending := r.m.senders.pending.of(a.Sender)
 	a.Nonce = r.m.senders.nonces.get(a.Sender) + uint64(len(pending))
 	if i := slices.IndexFunc(pending, func(p *attempt) bool { return p.Verdict == entry.Void || p.Verdict == 0 && r.rarely(10) }); i >= 0 {
-		a.Nonce, s.Replaces = pending[i].Entry.Nonce, pending[i].Entry.Position
+		a.Nonce, s.Replaces = pending[i].Nonce, pending[i].Position
 	} else if r.rarely(8) {
 		a.Nonce += uint64(r.IntN(4) - 2)
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"weft.dev/weft/internal/model/compat"
-	"weft.dev/weft/internal/model/protocol"
 )
 
 const howToChange = `
@@ -80,11 +79,11 @@ func replay(t *testing.T, log *goldenLog, restart func(m *Machine, applied int) 
 	var text strings.Builder
 	m, replies := New(goldenCluster), xxhash.New()
 	statuses := make([]int, 0, 16)
+	var decoded Record
 	for i, record := range log.Records {
-		proposal := new(protocol.Proposal)
-		_, err := proposal.UnmarshalMsg(record)
-		must(t, err)
-		_, answers := m.Apply(proposal)
+		must(t, decoded.Prepare(record, m.View()))
+		_, answers := m.ApplyRecord(&decoded)
+		decoded.Batch()
 		for _, reply := range answers {
 			encoded, _ := reply.MarshalMsg(nil)
 			replies.Write(encoded)
@@ -97,6 +96,7 @@ func replay(t *testing.T, log *goldenLog, restart func(m *Machine, applied int) 
 			fmt.Fprintf(&text, "batch %d, block %d, position %d: hash %016x, replies %016x\n", head.Seq, head.Block, head.Position, head.Hash, replies.Sum64())
 		}
 		if snapshot := restart(m, i+1); snapshot != nil {
+			var err error
 			m, err = Restore(goldenCluster, snapshot)
 			must(t, err)
 		}

@@ -1,39 +1,35 @@
 package order
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 )
 
-const (
-	// gatewayLifeMs is how long a gateway or lane counts as alive after its last request.
-	gatewayLifeMs = 300
-
-	// A node that runs sends a request every 100 ms at least. One that keeps stopping for less than gatewayLifeMs stays alive, but
-	// as the lane it would cost a transaction that long at each step. So each gap of over longGapMs counts against it, and each other for it.
-	// It is fitful from when the first are ahead by fitfulMs until the others have caught up, which takes twice that at most.
-	longGapMs = 150
-	fitfulMs  = 1000
-)
+// gatewayLifeMs is how long a gateway or lane counts as alive after its last request. A node that runs sends one every 100 ms at least.
+const gatewayLifeMs = 300
 
 // A gateway is what the log knows of a node that submits attempts.
 type gateway struct {
 	HeardMs  int64
 	LaneOnly bool
-	AwayMs   int64 // by how much its long gaps are ahead
-	Fitful   bool
+	WaitedMs uint32
+	// OutpacedMs is since when another node has been far quicker. It is 0 unless this node is the lane.
+	OutpacedMs int64
 }
 
+func (g gateway) waited() time.Duration { return time.Duration(g.WaitedMs) * time.Millisecond }
+
 func (m *Machine) hear(request *protocol.SubmitRequest) {
-	g, known := m.gateways[request.Gateway]
-	if gap := m.clockMs - g.HeardMs; known && gap > longGapMs {
-		g.AwayMs = min(g.AwayMs+min(gap, gatewayLifeMs), 2*fitfulMs) // one long stop is no habit
-	} else {
-		g.AwayMs = max(g.AwayMs-gap, 0)
+	if request.Gateway == "" { // the empty name stands for no node, as the lane and as its heir
+		return
 	}
-	g.HeardMs, g.LaneOnly, g.Fitful = m.clockMs, request.LaneOnly, g.AwayMs >= fitfulMs || g.Fitful && g.AwayMs > 0
+	g := m.gateways[request.Gateway]
+	g.HeardMs, g.LaneOnly, g.WaitedMs = m.clockMs, request.LaneOnly, request.WaitedMs
 	m.gateways[request.Gateway] = g
 }
 
@@ -57,34 +53,60 @@ func (m *Machine) forgetGateways() {
 	maps.DeleteFunc(m.gateways, func(name string, _ gateway) bool { return !m.alive(name) })
 }
 
-// nameLane leaves the lane where it is, unless there is a better node for it. Any that is alive is better than
-// a silent one, a steady one is better than a fitful one, and among those that are alike a lane node is better than a gateway.
+// nameLane leaves the lane where it is, unless a node deserves it more.
 func (m *Machine) nameLane() {
-	const best = 4
-	rank := func(name string) (rank int) {
-		if !m.alive(name) {
-			return 0
-		}
-		g := m.gateways[name]
-		// If all keep stopping, the lane must not pass to each in turn for being a little behind in that.
-		if rank = best; g.Fitful || name != m.lane.Node && g.AwayMs > gatewayLifeMs {
-			rank -= 2
-		}
-		if !g.LaneOnly {
-			rank--
-		}
-		return rank
+	named := m.gateways[m.lane.Node]
+	if named.LaneOnly && named.OutpacedMs == 0 && !detector.IsSlow(named.waited()) && m.alive(m.lane.Node) {
+		return // as after nearly every record
 	}
-	named, toBeat := m.lane.Node, rank(m.lane.Node)
-	if toBeat == best {
-		return
-	}
+	var heir string
 	for name := range m.gateways {
-		if r := rank(name); r > toBeat || r == toBeat && named != m.lane.Node && name < named {
-			named, toBeat = name, r
+		if m.deservesLane(name) && (heir == "" || m.isBetterHeir(name, heir)) {
+			heir = name
 		}
 	}
-	if named != m.lane.Node {
-		m.lane = protocol.Lane{Node: named, Term: m.lane.Term + 1}
+	isOutpaced := heir != "" && m.alive(m.lane.Node) && detector.ShouldYield(named.waited(), m.gateways[heir].waited())
+	if isOutpaced {
+		// If all have become slow or quick together, the others have said so too within gatewayLifeMs.
+		if since := cmp.Or(named.OutpacedMs, m.clockMs); m.clockMs-since < gatewayLifeMs {
+			m.setOutpaced(since)
+			return
+		}
 	}
+	if named.OutpacedMs != 0 {
+		m.setOutpaced(0)
+	}
+	if heir != "" {
+		m.lane = protocol.Lane{Node: heir, Term: m.lane.Term + 1}
+	}
+}
+
+func (m *Machine) setOutpaced(sinceMs int64) {
+	named := m.gateways[m.lane.Node]
+	named.OutpacedMs = sinceMs
+	m.gateways[m.lane.Node] = named
+}
+
+// deservesLane reports whether a node should take over from the one that is named. It never holds both ways, so the lane can't swing.
+func (m *Machine) deservesLane(name string) bool {
+	switch named, other := m.gateways[m.lane.Node], m.gateways[name]; {
+	case name == m.lane.Node || !m.alive(name):
+		return false
+	case !m.alive(m.lane.Node) || detector.ShouldYield(named.waited(), other.waited()):
+		return true
+	default: // A gateway only stands in. The margin keeps a lane node that is nearly slow from coming and going.
+		return other.LaneOnly && !named.LaneOnly && !detector.ShouldYield(2*other.waited(), named.waited())
+	}
+}
+
+// isBetterHeir is a total order: a node that is not slow comes first, then a lane node, and then the first by name.
+func (m *Machine) isBetterHeir(name, than string) bool {
+	a, b := m.gateways[name], m.gateways[than]
+	switch isSlow := detector.IsSlow(a.waited()); {
+	case isSlow != detector.IsSlow(b.waited()):
+		return !isSlow
+	case a.LaneOnly != b.LaneOnly:
+		return a.LaneOnly
+	}
+	return name < than
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -19,6 +20,9 @@ const (
 // Moving reports whether a move is under way.
 func (m *Machine) Moving() bool { return len(m.moves) > 0 }
 
+// Placement returns the present placement.
+func (m *Machine) Placement() *placement.Map { return m.placement }
+
 // Moves returns the placements that the caller lacks, and the moves under way.
 func (m *Machine) Moves(request *protocol.MovesRequest) *protocol.MovesReply {
 	placements := m.placement.Placements()
@@ -29,12 +33,15 @@ func (m *Machine) move(request *protocol.MoveRequest, batch *entry.Batch) error 
 	if request.Range.First.Cmp(request.Range.Last) > 0 {
 		return fmt.Errorf("the range %v is empty", request.Range)
 	}
+	if !m.placement.Knows(request.Range) {
+		return fmt.Errorf("%v is in no share of this network", request.Range)
+	}
 	i := m.moveFor(request)
 	switch {
 	case i < 0 && (request.Cancel || request.Page != nil):
 		return fmt.Errorf("%v is not being moved", request.Range)
 	case i < 0:
-		return m.beginMove(request.Range, request.To, batch)
+		return m.beginMove(request.Range, request.To)
 	}
 	s := &m.moves[i]
 	switch {
@@ -48,7 +55,7 @@ func (m *Machine) move(request *protocol.MoveRequest, batch *entry.Batch) error 
 		return fmt.Errorf("group %d already hosts %v: move it back instead", s.To, s.Range)
 	case request.Cancel && s.Phase == protocol.Copying:
 		startPhase(s, protocol.Cancelling, []entry.Group{s.To})
-		m.addStep(s, entry.Move{Step: entry.Drop}, nil, s.To, batch) // refuses the pages on their way
+		m.addStep(s, entry.Move{Step: entry.Drop}, nil, s.To) // refuses the pages on their way
 	}
 	return nil // it was asked for before
 }
@@ -75,10 +82,13 @@ func (m *Machine) moveFor(request *protocol.MoveRequest) int {
 	return found
 }
 
-func (m *Machine) beginMove(r entry.Range, to entry.Group, batch *entry.Batch) error {
+func (m *Machine) beginMove(r entry.Range, to entry.Group) error {
 	from := slices.DeleteFunc(m.placement.GroupsOf(r), func(g entry.Group) bool { return g == to })
 	if len(from) == 0 {
 		return nil // it is there
+	}
+	if m.placement.WouldUnpin(r) {
+		return fmt.Errorf("%v has addresses that the operator has placed", r)
 	}
 	if active := slices.DeleteFunc(slices.Clone(m.moves), func(s protocol.MoveState) bool { return s.IsCancelled() }); len(active) >= maxMoves {
 		return fmt.Errorf("%d moves are under way: wait for one to end", maxMoves)
@@ -89,7 +99,7 @@ func (m *Machine) beginMove(r entry.Range, to entry.Group, batch *entry.Batch) e
 	protocol.Supersede(m.moves, r)
 	s := protocol.MoveState{Range: r, To: to}
 	startPhase(&s, protocol.Copying, from)
-	m.addStep(&s, entry.Move{Step: entry.Begin}, nil, to, batch)
+	m.addStep(&s, entry.Move{Step: entry.Begin}, nil, to)
 	m.moves = append(m.moves, s)
 	return nil
 }
@@ -107,17 +117,17 @@ func (m *Machine) takePage(i int, page *protocol.MovePage, batch *entry.Batch) e
 	switch {
 	case len(page.Claims) == 0:
 	case s.Phase == protocol.Copying:
-		m.addCode(page.Code, batch)
-		if m.checkWitnesses(page.Claims).Status != 0 {
+		m.addCode(page.Code, appendCodeHashes(nil, page.Code), batch)
+		if m.checkWitnesses(page.Claims, outlineOf(page.Claims, m.View()).oldest, false).Status != 0 {
 			return errors.New("the page is too old, or lacks code")
 		}
-		m.addStep(s, entry.Move{Step: entry.Copy, Owners: page.Owners}, page.Claims, s.To, batch)
+		m.addStep(s, entry.Move{Step: entry.Copy, Owners: page.Owners}, page.Claims, s.To)
 	default:
 		drop := entry.Move{Step: entry.Drop}
 		for _, c := range page.Claims {
 			drop.Keys = append(drop.Keys, c.Key)
 		}
-		m.addStep(s, drop, nil, s.Groups[s.Scanned], batch)
+		m.addStep(s, drop, nil, s.Groups[s.Scanned])
 	}
 	s.Keys += uint64(len(page.Claims))
 	if page.Next != nil {
@@ -128,12 +138,12 @@ func (m *Machine) takePage(i int, page *protocol.MovePage, batch *entry.Batch) e
 	switch {
 	case s.Scanned < len(s.Groups):
 	case s.Phase == protocol.Copying:
-		placement, _ := m.addStep(s, entry.Move{Step: entry.Switch}, nil, s.To, batch).Placement()
+		placement, _ := m.addStep(s, entry.Move{Step: entry.Switch}, nil, s.To).Placement()
 		m.placement = m.placement.With(placement)
 		m.head.Placements++
 		startPhase(s, protocol.Dropping, s.Groups)
 	default:
-		m.addStep(s, entry.Move{Step: entry.End}, nil, s.To, batch)
+		m.addStep(s, entry.Move{Step: entry.End}, nil, s.To)
 		m.moves = slices.Delete(m.moves, i, i+1)
 	}
 	return nil
@@ -155,23 +165,25 @@ func (m *Machine) checkPage(s *protocol.MoveState, page *protocol.MovePage) erro
 }
 
 // addStep gives a step its position. It is settled at once, since it is void whatever it finds.
-func (m *Machine) addStep(s *protocol.MoveState, step entry.Move, claims entry.Claims, participant entry.Group, batch *entry.Batch) *entry.Entry {
-	e := m.place(&entry.Attempt{Claims: claims})
-	m.findWriters(claims)
-	m.stamp(e)
+func (m *Machine) addStep(s *protocol.MoveState, step entry.Move, claims entry.Claims, participant entry.Group) *entry.Entry {
+	e, outlined := new(entry.Entry), outlineOf(claims, m.View())
+	m.place(e, &entry.Attempt{Claims: claims})
+	m.findWriters(&outlined)
+	m.stamp(e, &outlined)
 	step.Range, step.To = s.Range, s.To
 	e.Groups, e.Moves, s.Last = []entry.Group{participant}, []entry.Move{step}, e.Position
-	batch.Entries = append(batch.Entries, e)
-	batch.Settled = append(batch.Settled, entry.Settlement{Position: e.Position, Verdict: entry.Void})
+	m.batch.AddEntry(e, entry.PieceOf(e.Attempt.AppendPacked(nil)), m.stamps)
+	void := &entry.Settlement{Position: e.Position, Verdict: entry.Void, Groups: e.Groups}
+	m.batch.AddSettlement(void, void.Note())
 	return e
 }
 
 // mirror has each group that is copying a range take part in the entry, if that may write there.
-func (m *Machine) mirror(e *entry.Entry) {
+func (m *Machine) mirror(e *entry.Entry, claims *outline) {
 	for i := range m.moves {
 		s := &m.moves[i]
-		writes := func(c entry.Claim) bool { return c.Write && c.Group != s.To && s.Range.Contains(c.Address) }
-		if s.Phase != protocol.Copying || !slices.ContainsFunc(e.Claims, writes) {
+		writes := func(c mutableClaim) bool { return c.write && c.group != s.To && s.Range.Contains(c.key.Address) }
+		if s.Phase != protocol.Copying || !slices.ContainsFunc(claims.mutable, writes) {
 			continue
 		}
 		e.Moves = append(e.Moves, entry.Move{Range: s.Range, To: s.To, Step: entry.Mirror})

@@ -24,12 +24,12 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	// It knows no writers, so it must take no witness from before the head.
 	m.writers.floor, m.writers.turn, m.writers.fresh = l.Head.Position, l.Head.Position, true
 	for address, nonce := range l.Nonces {
-		m.senders.nonces.set(address, nonce)
+		m.senders.nonces.setMarked(address, nonce, l.Delegated[address])
 	}
 	for _, unfinished := range l.Unfinished { // gateways will adopt these
 		for _, e := range unfinished {
 			payer := protocol.Payer{Team: m.teams.NameOf(e.Payer)}
-			m.senders.add(&attempt{Entry: e, Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer})
+			m.senders.add((&attempt{Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer}).keep(*e))
 		}
 	}
 	for hash := range l.Code {

@@ -21,18 +21,6 @@ const (
 	adopterTurnMs = 5000
 )
 
-// An attempt is the latest one at a nonce that has not been passed.
-type attempt struct {
-	Entry    *entry.Entry  // without its claims, once it is void
-	Verdict  entry.Verdict // 0 until it is settled
-	PlacedMs int64
-	SavedMs  int64          // when the transaction's first attempt was placed
-	Retries  int            // how many came before this one
-	Tag      uint64         // of its submission
-	Node     string         // that submitted it
-	Payer    protocol.Payer // of the transaction's first attempt
-}
-
 // senders makes each nonce run once, and in order.
 //
 // A sender's pending attempts have consecutive nonces, starting at its entry in
@@ -40,12 +28,16 @@ type attempt struct {
 // void too, and only the first void one can be retried.
 type senders struct {
 	nonces  nonces
-	pending map[common.Address][]*attempt
+	pending queues
+	// held has the valid authorities of the pending attempts that are not void, each with its nonce after that attempt. No account is held twice.
+	held map[common.Address]uint64
 	// The sums of their sizes: of all, and of those that are void.
 	bytes, voidBytes int
 	// Of those that have no verdict:
-	tags      map[uint64]struct{}
-	unsettled map[entry.Position]bool
+	tags      numberSet[uint64]
+	unsettled numberSet[entry.Position]
+
+	attemptMemory
 }
 
 // live counts the first attempts, up to any that is known to be void.
@@ -61,17 +53,21 @@ func live(pending []*attempt) int {
 // what the attempt must be chained to, and how many void ones its transaction has had.
 func (s *senders) turn(submission *protocol.Submission) (previous *attempt, voids int, answer protocol.Admission) {
 	a := &submission.Attempt
-	first, pending := s.nonces.get(a.Sender), s.pending[a.Sender]
+	first, hasDelegated := s.nonces.getMarked(a.Sender)
+	pending := s.pending.of(a.Sender)
 	n := live(pending)
 	next, i := first+uint64(n), a.Nonce-first
 	switch {
 	// A void attempt keeps its nonce: once logged, a transaction must run.
-	case a.Nonce < first, first == protocol.ContractNonce, i < uint64(len(pending)) && pending[i].Entry.Hash != a.Hash:
+	case a.Nonce < first, first == protocol.ContractNonce, i < uint64(len(pending)) && pending[i].packed().Hash() != a.Hash:
 		return nil, 0, protocol.Admission{Status: protocol.NonceUsed, Next: next}
 	case a.Nonce < next && submission.Tag != 0 && submission.Tag == pending[i].Tag:
-		return nil, 0, placed(pending[i].Entry)
+		e := pending[i].unpack()
+		return nil, 0, placed(e, e.Claims.Stamps(), new([]entry.Position))
 	case a.Nonce < next:
-		return nil, 0, protocol.Admission{Status: protocol.Duplicate, Place: pending[i].Entry.Place}
+		return nil, 0, protocol.Admission{Status: protocol.Duplicate, Place: pending[i].unpack().Place}
+	case s.isHeld(a.Sender):
+		return nil, 0, protocol.Admission{Status: protocol.NonceHeld}
 	case a.Nonce > next || n >= protocol.MaxPending:
 		return nil, 0, protocol.Admission{Status: protocol.NonceGap, Next: next}
 	}
@@ -81,100 +77,113 @@ func (s *senders) turn(submission *protocol.Submission) (previous *attempt, void
 	if n < len(pending) {
 		voids = pending[n].Retries + 1
 	}
-	return previous, voids, protocol.Admission{}
+	if hasDelegated || a.Delegations != "" {
+		answer = s.checkDelegations(a, hasDelegated, voids > 0)
+	}
+	return previous, voids, answer
 }
 
 func (s *senders) hasAll(tags []uint64) bool {
-	return !slices.ContainsFunc(tags, func(tag uint64) bool {
-		_, found := s.tags[tag]
-		return !found
-	})
+	return !slices.ContainsFunc(tags, func(tag uint64) bool { return !s.tags.has(tag) })
 }
 
+// inherit gives a retry what was fixed at its transaction's first attempt, whoever has made the retry.
+func (s *senders) inherit(a *attempt, e *entry.Entry) {
+	pending := s.pending.of(e.Sender)
+	void := pending[indexOf(pending, e.Nonce)]
+	a.SavedMs, a.Retries, a.Payer = void.SavedMs, void.Retries+1, void.Payer
+	e.NoDeploy = void.unpack().NoDeploy
+}
+
+// add takes an attempt that has its entry.
 func (s *senders) add(a *attempt) {
-	sender, pending := a.Entry.Sender, s.pending[a.Entry.Sender]
-	if i := indexOf(pending, a.Entry.Nonce); i >= 0 {
-		a.SavedMs, a.Retries, a.Payer = pending[i].SavedMs, pending[i].Retries+1, pending[i].Payer
-		a.Entry.NoDeploy = pending[i].Entry.NoDeploy // whoever has made the retry
-		s.count(pending[i], -1)
-		pending[i] = a
+	if q := s.pending.find(&a.Sender); q == nil {
+		s.pending.begin(a)
+	} else if i := indexOf(q.attempts, a.Nonce); i >= 0 {
+		s.count(q.attempts[i], -1)
+		s.recycle(q.attempts[i : i+1])
+		q.attempts[i] = a
 	} else {
-		s.pending[sender] = append(pending, a)
+		q.attempts = append(q.attempts, a)
 	}
-	a.dropVoidClaims()
 	s.count(a, +1)
+	s.recent[a.Position%recentAttempts] = a
+	if a.Verdict != entry.Void && a.Delegations != "" {
+		s.hold(a.Delegations)
+	}
 	if a.Verdict == 0 {
-		s.unsettled[a.Entry.Position] = true
+		s.unsettled.add(a.Position)
 	}
 	if a.Verdict == 0 && a.Tag != 0 {
-		s.tags[a.Tag] = struct{}{}
+		s.tags.add(a.Tag)
 	}
 }
 
 func indexOf(pending []*attempt, nonce uint64) int {
-	if len(pending) == 0 || nonce-pending[0].Entry.Nonce >= uint64(len(pending)) {
+	if len(pending) == 0 || nonce-pending[0].Nonce >= uint64(len(pending)) {
 		return -1
 	}
-	return int(nonce - pending[0].Entry.Nonce)
+	return int(nonce - pending[0].Nonce)
 }
 
-func (s *senders) decide(a *attempt, verdict entry.Verdict) {
-	s.count(a, -1)
-	a.Verdict = verdict
-	a.dropVoidClaims()
-	s.count(a, +1)
-	delete(s.tags, a.Tag)
-	delete(s.unsettled, a.Entry.Position)
+// decide records a verdict in the machine and in the batch.
+func (s *senders) decide(a *attempt, verdict entry.Verdict, source entry.NodeID, note entry.Piece, batch *entry.Draft) {
+	if a.Verdict = verdict; verdict == entry.Void {
+		s.release(a.Delegations, false)
+		s.bytes -= a.size
+		s.count(a.keep(*a.unpack()), +1)
+	}
+	s.tags.remove(a.Tag)
+	s.unsettled.remove(a.Position)
+	batch.AddSettlement(&entry.Settlement{Position: a.Position, Groups: a.Groups, Verdict: verdict, Source: source}, note)
 }
 
-// settle records a verdict, unless the attempt has one or has been replaced. It returns the attempt if that ends its transaction.
-func (s *senders) settle(note entry.Settlement, batch *entry.Batch) (ended *attempt) {
-	pending := s.pending[note.Sender]
-	i := indexOf(pending, note.Nonce)
-	if i < 0 || pending[i].Entry.Position != note.Position || pending[i].Verdict != 0 || note.Verdict == 0 {
+// settle records a verdict, unless the attempt has one or has been replaced. If that ends a transaction, it returns the attempt, which is good until the next is admitted.
+func (s *senders) settle(given *entry.Settlement, source entry.NodeID, note entry.Piece, batch *entry.Draft) (ended *attempt) {
+	q := s.pending.find(&given.Sender)
+	if q == nil {
 		return nil
 	}
-	s.decide(pending[i], note.Verdict)
-	batch.Settled = append(batch.Settled, note)
-	if note.Verdict == entry.Void {
+	pending := q.attempts
+	i := indexOf(pending, given.Nonce)
+	if i < 0 || pending[i].Position != given.Position || pending[i].Verdict != 0 || given.Verdict == 0 {
+		return nil
+	}
+	s.decide(pending[i], given.Verdict, source, note, batch)
+	if given.Verdict == entry.Void {
 		for _, a := range pending[i+1:] {
 			if a.Verdict == 0 {
-				s.decide(a, entry.Void)
-				batch.Settled = append(batch.Settled, entry.Settlement{Position: a.Entry.Position, Sender: note.Sender, Nonce: a.Entry.Nonce, Verdict: entry.Void})
+				s.decide(a, entry.Void, 0, (&entry.Settlement{Sender: a.Sender, Nonce: a.Nonce}).Note(), batch)
 			}
 		}
 		return nil
 	}
+	ended = pending[i]
 	passed := 0
 	for passed < len(pending) && pending[passed].Verdict != 0 && pending[passed].Verdict != entry.Void {
 		s.count(pending[passed], -1)
 		passed++
 	}
 	if passed > 0 {
-		s.nonces.set(note.Sender, pending[passed-1].Entry.Nonce+1)
-		if s.pending[note.Sender] = pending[passed:]; passed == len(pending) {
-			delete(s.pending, note.Sender)
+		last := pending[passed-1]
+		s.nonces.setMarked(given.Sender, last.Nonce+1, last.Delegations.SenderHasDelegated())
+		for _, a := range pending[:passed] {
+			s.release(a.Delegations, true)
+		}
+		s.recycle(pending[:passed])
+		if passed == len(pending) {
+			s.pending.remove(q)
+		} else {
+			q.attempts = pending[passed:]
 		}
 	}
-	return pending[i]
+	return ended
 }
-
-// size is about what an attempt takes in memory.
-func (a *attempt) size() int { return 512 + len(a.Entry.Raw) + 128*len(a.Entry.Claims) }
 
 func (s *senders) count(a *attempt, n int) {
-	s.bytes += n * a.size()
+	s.bytes += n * a.size
 	if a.Verdict == entry.Void {
-		s.voidBytes += n * a.size()
-	}
-}
-
-// dropVoidClaims leaves of a void attempt what it takes to try again. That may wait for as long as a group is down, and
-// a saved transaction's retries can't be turned down. So it must take no more room than when it was admitted.
-func (a *attempt) dropVoidClaims() {
-	if a.Verdict == entry.Void && a.Entry.Claims != nil {
-		a.Entry = new(*a.Entry) // its batch has the other, and so may a snapshot
-		a.Entry.Claims = nil
+		s.voidBytes += n * a.size
 	}
 }
 
@@ -186,43 +195,57 @@ func (m *Machine) UnfinishedBytes() (all, void int) { return m.senders.bytes, m.
 func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply {
 	reply := &protocol.NoncesReply{Seq: m.head.Seq, Nonces: make([]protocol.SenderNonces, len(request.Senders))}
 	for i, sender := range request.Senders {
-		first, pending := m.senders.nonces.get(sender), m.senders.pending[sender]
+		first, hasDelegated := m.senders.nonces.getMarked(sender)
+		pending := m.senders.pending.of(sender)
 		n, answer := live(pending), &reply.Nonces[i]
-		answer.Free, answer.Next = first+uint64(len(pending)), first+uint64(n)
+		answer.Free, answer.Next, answer.HasDelegated = first+uint64(len(pending)), first+uint64(n), hasDelegated
 	}
 	return reply
 }
 
+// mostFromLive bounds the unsettled attempts of live nodes that one gateway is told of. It is told of the oldest.
+// Such a node may have restarted. But as a rule it is only behind, and to have hosts do all its work would overload them too.
+const mostFromLive = 64
+
 // Orphans returns attempts whose gateway seems to have dropped them.
 func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansReply {
 	orphaned := func(a *attempt) bool {
-		age := int64(request.AgeMs)
-		if m.alive(a.Node) {
-			age *= livePatience
-		}
-		return (a.Verdict == 0 || a.Verdict == entry.Void) && m.clockMs-a.PlacedMs >= age
+		age, least := m.clockMs-a.PlacedMs, int64(request.AgeMs)
+		isOld := age >= least*livePatience || age >= least && !m.alive(a.Node)
+		return isOld && (a.Verdict == 0 || a.Verdict == entry.Void)
 	}
 	gateways := m.live(false)
 	var addresses []common.Address
-	for address, pending := range m.senders.pending {
+	for address, pending := range m.senders.pending.all() {
 		i := slices.IndexFunc(pending, orphaned)
 		if i >= 0 && (request.Gateway == "" || placement.Adopter(address, gateways, int((m.clockMs-pending[i].PlacedMs)/adopterTurnMs)) == request.Gateway) {
 			addresses = append(addresses, address)
 		}
 	}
+	isWithLive := func(a *attempt) bool { return a.Verdict == 0 && request.Gateway != "" && m.alive(a.Node) }
+	var withLive []entry.Position
+	for _, address := range addresses {
+		for _, a := range m.senders.pending.of(address) {
+			if orphaned(a) && isWithLive(a) {
+				withLive = append(withLive, a.Position)
+			}
+		}
+	}
+	slices.Sort(withLive)
 	// The start moves, so that senders who wait for a dead group hide no others.
 	slices.SortFunc(addresses, common.Address.Cmp)
 	start := int(uint32(xxhash.Sum64(binary.BigEndian.AppendUint64(nil, m.head.Seq))))
 	reply, size := &protocol.OrphansReply{}, 0
 	for i := range addresses {
-		for _, a := range m.senders.pending[addresses[(start+i)%len(addresses)]] {
+		for _, a := range m.senders.pending.of(addresses[(start+i)%len(addresses)]) {
 			if size >= limits.OrphansBytes || len(reply.Entries) >= maxOrphans {
 				return reply
 			}
-			if orphaned(a) {
-				reply.Entries, size = append(reply.Entries, a.Entry), size+a.Entry.Msgsize()
+			if orphaned(a) && (len(withLive) <= mostFromLive || a.Position < withLive[mostFromLive] || !isWithLive(a)) {
+				e := a.unpack()
+				reply.Entries, size = append(reply.Entries, e), size+e.Msgsize()
 				if a.Verdict == entry.Void {
-					reply.Void = append(reply.Void, a.Entry.Position)
+					reply.Void = append(reply.Void, a.Position)
 				}
 			}
 		}

@@ -14,12 +14,11 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple writerImage valueImage gatewayImage attemptImage
+//msgp:tuple valueImage gatewayImage attemptImage
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.MixSeed with:[32]byte
 //msgp:replace entry.Position with:uint64
-//msgp:replace entry.Group with:uint16
 //msgp:replace entry.Verdict with:uint8
 
 // An image is a machine whose recent writers have just begun a generation, as it is stored.
@@ -30,7 +29,7 @@ type image struct {
 	Floor           entry.Position
 	TakenLogs       uint64
 	RiskedLogs      map[string]int
-	Writers         []writerImage
+	Writers         []byte       // see generation.encode
 	Table           []valueImage // empty once the table has been moved
 	Pending         []attemptImage
 	Lane            protocol.Lane
@@ -42,21 +41,14 @@ type image struct {
 	FiltersSweptAt  uint64
 }
 
-type writerImage struct {
-	Key      entry.Key
-	Position entry.Position
-	Lead     entry.Group
-	Heat     uint16
-	AtMs     int64
-}
-
 type valueImage struct {
 	Key   common.Hash
 	Value uint64
 }
 
 type attemptImage struct {
-	Entry    *entry.Entry
+	Block    entry.BlockInfo
+	Entry    []byte // an entry.PackedEntry
 	Verdict  entry.Verdict
 	PlacedMs int64
 	SavedMs  int64
@@ -67,10 +59,10 @@ type attemptImage struct {
 }
 
 type gatewayImage struct {
-	HeardMs  int64
-	LaneOnly bool
-	AwayMs   int64
-	Fitful   bool
+	HeardMs    int64
+	LaneOnly   bool
+	WaitedMs   uint32
+	OutpacedMs int64
 }
 
 // Snapshot returns a function, safe to call from any goroutine, that encodes the
@@ -87,9 +79,9 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		Filters: maps.Clone(m.filters.byID), FiltersSweptAt: m.filters.sweptAt,
 	}
 	m.logs.save(im)
-	for _, pending := range m.senders.pending {
+	for _, pending := range m.senders.pending.all() {
 		for _, a := range pending {
-			im.Pending = append(im.Pending, attemptImage(*a))
+			im.Pending = append(im.Pending, attemptImage{*a.Block, a.packed(), a.Verdict, a.PlacedMs, a.SavedMs, a.Retries, a.Tag, a.Node, a.Payer})
 		}
 	}
 	for name, g := range m.gateways {
@@ -102,10 +94,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	writers := m.writers.old
 	return func() []byte {
 		im := *im
-		im.Writers = make([]writerImage, 0, len(writers))
-		for k, w := range writers {
-			im.Writers = append(im.Writers, writerImage{k, w.position, w.lead, w.heat, w.atMs})
-		}
+		im.Writers = writers.encode()
 		data, _ := im.MarshalMsg(nil) // nothing in an image can fail to encode
 		return data
 	}
@@ -121,16 +110,20 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	m.head, m.wallMs, m.clockMs = im.Head, im.WallMs, im.ClockMs
 	m.seed = im.Seed
 	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
-	m.writers.old = make(map[entry.Key]writer, len(im.Writers))
-	for _, w := range im.Writers {
-		m.writers.old[w.Key] = writer{w.Position, w.Lead, w.Heat, w.AtMs}
+	if err := m.writers.old.decode(im.Writers); err != nil {
+		return nil, fmt.Errorf("order: the snapshot's writers: %w", err)
 	}
 	m.setTable(memory{}) // without the genesis, whose nonces may have moved on
 	for _, v := range im.Table {
 		m.code.Set(v.Key, v.Value)
 	}
 	for _, a := range im.Pending {
-		m.senders.add((*attempt)(&a))
+		e, err := entry.PackedEntry(a.Entry).Unpack(&a.Block)
+		if err != nil {
+			return nil, fmt.Errorf("order: an attempt in the snapshot: %w", err)
+		}
+		restored := &attempt{Verdict: a.Verdict, PlacedMs: a.PlacedMs, SavedMs: a.SavedMs, Retries: a.Retries, Tag: a.Tag, Node: a.Node, Payer: a.Payer}
+		m.senders.add(restored.keep(*e))
 	}
 	m.lane = im.Lane
 	m.logs.restore(&im)

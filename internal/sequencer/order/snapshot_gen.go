@@ -11,17 +11,14 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *attemptImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	if z.Entry == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Entry.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Entry")
-			return
-		}
+	// array header, size 9
+	o = append(o, 0x99)
+	o, err = z.Block.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
 	}
+	o = msgp.AppendBytes(o, z.Entry)
 	o = msgp.AppendUint8(o, uint8(z.Verdict))
 	o = msgp.AppendInt64(o, z.PlacedMs)
 	o = msgp.AppendInt64(o, z.SavedMs)
@@ -44,25 +41,19 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Entry = nil
-	} else {
-		if z.Entry == nil {
-			z.Entry = new(entry.Entry)
-		}
-		bts, err = z.Entry.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entry")
-			return
-		}
+	bts, err = z.Block.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	z.Entry, bts, err = msgp.ReadBytesBytes(bts, z.Entry)
+	if err != nil {
+		err = msgp.WrapError(err, "Entry")
+		return
 	}
 	{
 		var zb0002 uint8
@@ -109,13 +100,7 @@ func (z *attemptImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *attemptImage) Msgsize() (s int) {
-	s = 1
-	if z.Entry == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Entry.Msgsize()
-	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Node) + z.Payer.Msgsize()
+	s = 1 + z.Block.Msgsize() + msgp.BytesPrefixSize + len(z.Entry) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Node) + z.Payer.Msgsize()
 	return
 }
 
@@ -126,8 +111,8 @@ func (z *gatewayImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.HeardMs)
 	o = msgp.AppendBool(o, z.LaneOnly)
-	o = msgp.AppendInt64(o, z.AwayMs)
-	o = msgp.AppendBool(o, z.Fitful)
+	o = msgp.AppendUint32(o, z.WaitedMs)
+	o = msgp.AppendInt64(o, z.OutpacedMs)
 	return
 }
 
@@ -153,14 +138,14 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LaneOnly")
 		return
 	}
-	z.AwayMs, bts, err = msgp.ReadInt64Bytes(bts)
+	z.WaitedMs, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "AwayMs")
+		err = msgp.WrapError(err, "WaitedMs")
 		return
 	}
-	z.Fitful, bts, err = msgp.ReadBoolBytes(bts)
+	z.OutpacedMs, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Fitful")
+		err = msgp.WrapError(err, "OutpacedMs")
 		return
 	}
 	o = bts
@@ -169,7 +154,7 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *gatewayImage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
@@ -208,30 +193,23 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Writers"
 	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-	for za0004 := range z.Writers {
-		o, err = z.Writers[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0004)
-			return
-		}
-	}
+	o = msgp.AppendBytes(o, z.Writers)
 	// string "Table"
 	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-	for za0005 := range z.Table {
+	for za0004 := range z.Table {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Table[za0005].Key)[:])
-		o = msgp.AppendUint64(o, z.Table[za0005].Value)
+		o = msgp.AppendBytes(o, (z.Table[za0004].Key)[:])
+		o = msgp.AppendUint64(o, z.Table[za0004].Value)
 	}
 	// string "Pending"
 	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0007 := range z.Pending {
-		o, err = z.Pending[za0007].MarshalMsg(o)
+	for za0006 := range z.Pending {
+		o, err = z.Pending[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0007)
+			err = msgp.WrapError(err, "Pending", za0006)
 			return
 		}
 	}
@@ -245,31 +223,31 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Gateways"
 	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0008, za0009 := range z.Gateways {
-		o = msgp.AppendString(o, za0008)
-		o, err = za0009.MarshalMsg(o)
+	for za0007, za0008 := range z.Gateways {
+		o = msgp.AppendString(o, za0007)
+		o, err = za0008.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Gateways", za0008)
+			err = msgp.WrapError(err, "Gateways", za0007)
 			return
 		}
 	}
 	// string "Placements"
 	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0010 := range z.Placements {
-		o, err = z.Placements[za0010].MarshalMsg(o)
+	for za0009 := range z.Placements {
+		o, err = z.Placements[za0009].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0010)
+			err = msgp.WrapError(err, "Placements", za0009)
 			return
 		}
 	}
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0011 := range z.Moves {
-		o, err = z.Moves[za0011].MarshalMsg(o)
+	for za0010 := range z.Moves {
+		o, err = z.Moves[za0010].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0011)
+			err = msgp.WrapError(err, "Moves", za0010)
 			return
 		}
 	}
@@ -283,11 +261,11 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Filters"
 	o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
-	for za0012, za0013 := range z.Filters {
-		o = msgp.AppendString(o, za0012)
-		o, err = za0013.MarshalMsg(o)
+	for za0011, za0012 := range z.Filters {
+		o = msgp.AppendString(o, za0011)
+		o, err = za0012.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Filters", za0012)
+			err = msgp.WrapError(err, "Filters", za0011)
 			return
 		}
 	}
@@ -384,74 +362,61 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.RiskedLogs[za0002] = za0003
 			}
 		case "Writers":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			z.Writers, bts, err = msgp.ReadBytesBytes(bts, z.Writers)
 			if err != nil {
 				err = msgp.WrapError(err, "Writers")
 				return
 			}
-			if cap(z.Writers) >= int(zb0004) {
-				z.Writers = (z.Writers)[:zb0004]
-			} else {
-				z.Writers = make([]writerImage, zb0004)
-			}
-			for za0004 := range z.Writers {
-				bts, err = z.Writers[za0004].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0004)
-					return
-				}
-			}
 		case "Table":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
-			if cap(z.Table) >= int(zb0005) {
-				z.Table = (z.Table)[:zb0005]
+			if cap(z.Table) >= int(zb0004) {
+				z.Table = (z.Table)[:zb0004]
 			} else {
-				z.Table = make([]valueImage, zb0005)
+				z.Table = make([]valueImage, zb0004)
 			}
-			for za0005 := range z.Table {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0004 := range z.Table {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0005)
+					err = msgp.WrapError(err, "Table", za0004)
 					return
 				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+				if zb0005 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 					return
 				}
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0005].Key)[:])
+				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0004].Key)[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0005, "Key")
+					err = msgp.WrapError(err, "Table", za0004, "Key")
 					return
 				}
-				z.Table[za0005].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Table[za0004].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Table", za0005, "Value")
+					err = msgp.WrapError(err, "Table", za0004, "Value")
 					return
 				}
 			}
 		case "Pending":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0007) {
-				z.Pending = (z.Pending)[:zb0007]
+			if cap(z.Pending) >= int(zb0006) {
+				z.Pending = (z.Pending)[:zb0006]
 			} else {
-				z.Pending = make([]attemptImage, zb0007)
+				z.Pending = make([]attemptImage, zb0006)
 			}
-			for za0007 := range z.Pending {
-				bts, err = z.Pending[za0007].UnmarshalMsg(bts)
+			for za0006 := range z.Pending {
+				bts, err = z.Pending[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0007)
+					err = msgp.WrapError(err, "Pending", za0006)
 					return
 				}
 			}
@@ -462,68 +427,68 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Gateways":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-				z.Gateways = make(map[string]gatewayImage, zb0008)
+				z.Gateways = make(map[string]gatewayImage, zb0007)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-			for zb0008 > 0 {
-				var za0009 gatewayImage
-				zb0008--
-				var za0008 string
-				za0008, bts, err = msgp.ReadStringBytes(bts)
+			for zb0007 > 0 {
+				var za0008 gatewayImage
+				zb0007--
+				var za0007 string
+				za0007, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-				bts, err = za0009.UnmarshalMsg(bts)
+				bts, err = za0008.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gateways", za0008)
+					err = msgp.WrapError(err, "Gateways", za0007)
 					return
 				}
-				z.Gateways[za0008] = za0009
+				z.Gateways[za0007] = za0008
 			}
 		case "Placements":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-			if cap(z.Placements) >= int(zb0009) {
-				z.Placements = (z.Placements)[:zb0009]
+			if cap(z.Placements) >= int(zb0008) {
+				z.Placements = (z.Placements)[:zb0008]
 			} else {
-				z.Placements = make([]entry.Placement, zb0009)
+				z.Placements = make([]entry.Placement, zb0008)
 			}
-			for za0010 := range z.Placements {
-				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
+			for za0009 := range z.Placements {
+				bts, err = z.Placements[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Placements", za0010)
+					err = msgp.WrapError(err, "Placements", za0009)
 					return
 				}
 			}
 		case "Moves":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0010) {
-				z.Moves = (z.Moves)[:zb0010]
+			if cap(z.Moves) >= int(zb0009) {
+				z.Moves = (z.Moves)[:zb0009]
 			} else {
-				z.Moves = make([]protocol.MoveState, zb0010)
+				z.Moves = make([]protocol.MoveState, zb0009)
 			}
-			for za0011 := range z.Moves {
-				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
+			for za0010 := range z.Moves {
+				bts, err = z.Moves[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0011)
+					err = msgp.WrapError(err, "Moves", za0010)
 					return
 				}
 			}
@@ -534,32 +499,32 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Filters":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Filters")
 				return
 			}
 			if z.Filters == nil {
-				z.Filters = make(map[string]protocol.InstalledFilter, zb0011)
+				z.Filters = make(map[string]protocol.InstalledFilter, zb0010)
 			} else if len(z.Filters) > 0 {
 				clear(z.Filters)
 			}
-			for zb0011 > 0 {
-				var za0013 protocol.InstalledFilter
-				zb0011--
-				var za0012 string
-				za0012, bts, err = msgp.ReadStringBytes(bts)
+			for zb0010 > 0 {
+				var za0012 protocol.InstalledFilter
+				zb0010--
+				var za0011 string
+				za0011, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Filters")
 					return
 				}
-				bts, err = za0013.UnmarshalMsg(bts)
+				bts, err = za0012.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Filters", za0012)
+					err = msgp.WrapError(err, "Filters", za0011)
 					return
 				}
-				z.Filters[za0012] = za0013
+				z.Filters[za0011] = za0012
 			}
 		case "FiltersSweptAt":
 			z.FiltersSweptAt, bts, err = msgp.ReadUint64Bytes(bts)
@@ -588,34 +553,30 @@ func (z *image) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0002) + msgp.IntSize
 		}
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Writers {
-		s += z.Writers[za0004].Msgsize()
-	}
-	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Pending {
-		s += z.Pending[za0007].Msgsize()
+	s += 8 + msgp.BytesPrefixSize + len(z.Writers) + 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Pending {
+		s += z.Pending[za0006].Msgsize()
 	}
 	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-		for za0008, za0009 := range z.Gateways {
-			_ = za0009
-			s += msgp.StringPrefixSize + len(za0008) + za0009.Msgsize()
+		for za0007, za0008 := range z.Gateways {
+			_ = za0008
+			s += msgp.StringPrefixSize + len(za0007) + za0008.Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0010 := range z.Placements {
-		s += z.Placements[za0010].Msgsize()
+	for za0009 := range z.Placements {
+		s += z.Placements[za0009].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0011 := range z.Moves {
-		s += z.Moves[za0011].Msgsize()
+	for za0010 := range z.Moves {
+		s += z.Moves[za0010].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
 	if z.Filters != nil {
-		for za0012, za0013 := range z.Filters {
-			_ = za0013
-			s += msgp.StringPrefixSize + len(za0012) + za0013.Msgsize()
+		for za0011, za0012 := range z.Filters {
+			_ = za0012
+			s += msgp.StringPrefixSize + len(za0011) + za0012.Msgsize()
 		}
 	}
 	s += 15 + msgp.Uint64Size
@@ -661,77 +622,5 @@ func (z *valueImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *valueImage) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *writerImage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	o = msgp.AppendUint16(o, uint16(z.Lead))
-	o = msgp.AppendUint16(o, z.Heat)
-	o = msgp.AppendInt64(o, z.AtMs)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *writerImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = entry.Position(zb0002)
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lead")
-			return
-		}
-		z.Lead = entry.Group(zb0003)
-	}
-	z.Heat, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Heat")
-		return
-	}
-	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AtMs")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *writerImage) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Int64Size
 	return
 }

@@ -1,13 +1,6 @@
 package order
 
-import (
-	"iter"
-
-	"github.com/ethereum/go-ethereum/common"
-
-	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
-)
+import "github.com/ethereum/go-ethereum/common"
 
 // A Table holds the part of a machine that only ever grows: each sender's nonce, and the
 // hash of all code. Get returns what was last Set for the key, or else 0. Where it keeps
@@ -34,34 +27,13 @@ func (m *Machine) MoveTable(to Table) {
 
 func (m *Machine) setTable(t Table) { m.senders.nonces, m.code = nonces{t}, codeHashes{t} }
 
-// TableKeys lists most of the keys that applying the proposal will look up.
-func TableKeys(p *protocol.Proposal) iter.Seq[common.Hash] {
-	return func(yield func(common.Hash) bool) {
-		for _, request := range p.Requests {
-			for i := range request.Submissions {
-				a := &request.Submissions[i].Attempt
-				if !yield(nonceKey(a.Sender)) {
-					return
-				}
-				for j := range a.Claims {
-					if c := &a.Claims[j]; c.Kind == entry.Code && c.Value != (common.Hash{}) && !yield(c.Value) {
-						return
-					}
-				}
-			}
-		}
-	}
-}
-
 // NonceKeys lists the keys that hold the senders' nonces.
-func NonceKeys(senders []common.Address) iter.Seq[common.Hash] {
-	return func(yield func(common.Hash) bool) {
-		for _, sender := range senders {
-			if !yield(nonceKey(sender)) {
-				return
-			}
-		}
+func NonceKeys(senders []common.Address) []common.Hash {
+	keys := make([]common.Hash, len(senders))
+	for i, sender := range senders {
+		keys[i] = nonceKey(sender)
 	}
+	return keys
 }
 
 // nonces maps each sender to its first nonce that is not settled.
@@ -73,8 +45,13 @@ func nonceKey(a common.Address) (key common.Hash) {
 	return key
 }
 
-func (n nonces) get(a common.Address) uint64        { return n.Get(nonceKey(a)) }
-func (n nonces) set(a common.Address, nonce uint64) { n.Set(nonceKey(a), nonce) }
+func (n nonces) get(a common.Address) uint64 {
+	nonce, _ := n.getMarked(a)
+	return nonce
+}
+
+// set is for an account that has never delegated.
+func (n nonces) set(a common.Address, nonce uint64) { n.setMarked(a, nonce, false) }
 
 // codeHashes is the set of all code that the log holds.
 type codeHashes struct{ Table }

@@ -2,7 +2,6 @@ package order
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"weft.dev/weft/internal/model/compat"
@@ -18,7 +17,7 @@ func (m *Machine) Teams(request *protocol.TeamsRequest) *protocol.TeamsReply {
 	reply := m.teams.Read(request, m.clockMs)
 	if request.Top == 0 {
 		reply.Position = m.head.Position
-		reply.Unsettled = slices.AppendSeq(make([]entry.Position, 0, len(m.senders.unsettled)), maps.Keys(m.senders.unsettled))
+		reply.Unsettled = m.senders.unsettled.list()
 	}
 	return reply
 }
@@ -30,7 +29,7 @@ func (m *Machine) Credited(request *protocol.CreditedRequest) *protocol.Credited
 
 // ExportTeams returns a function, safe to call from any goroutine, that encodes the teams as they are now.
 func (m *Machine) ExportTeams() (encode func() *protocol.TeamsExport) {
-	state, clockMs, position, unsettled := m.teams.State(), m.clockMs, m.head.Position, slices.Collect(maps.Keys(m.senders.unsettled))
+	state, clockMs, position, unsettled := m.teams.State(), m.clockMs, m.head.Position, m.senders.unsettled.list()
 	return func() *protocol.TeamsExport {
 		slices.Sort(unsettled)
 		return exportOf(state, clockMs, position, unsettled)

@@ -103,12 +103,29 @@ func (p *player) play(t *testing.T, c command) {
 		request.Settled = []entry.Settlement{s}
 	case "hot":
 		for _, name := range c.words("keys") {
-			p.say("%s is %s", name, map[bool]string{true: "hot", false: "not hot"}[p.machine.IsHot(entry.Key{Address: address(name)})])
+			key := &entry.Key{Address: address(name)}
+			p.machine.findWriters(new(outlineOf(entry.Claims{{Key: *key}}, p.machine.View())))
+			heat := p.machine.lastWriters[0].heat
+			p.say("%s is %s", name, map[bool]string{true: "hot", false: "not hot"}[heat > busyHeat])
 		}
 		return
 	case "hear":
 		_, replies := p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
 		p.say("the lane is %s, in term %d", replies[0].Lane.Node, replies[0].Lane.Term)
+		return
+	case "beat": // each node sends a request every 100 ms, and says how long its work waits
+		for range c.number("ms") / 100 {
+			p.pass(100)
+			for line := range strings.Lines(c.Input) {
+				request := new(protocol.SubmitRequest)
+				if _, err := fmt.Sscan(line, &request.Gateway, &request.WaitedMs); err != nil {
+					t.Fatal(err)
+				}
+				request.LaneOnly = request.Gateway[0] == 'l'
+				p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+			}
+		}
+		p.say("the lane is %s, in term %d", p.machine.lane.Node, p.machine.lane.Term)
 		return
 	case "wait":
 		for range c.number("ms") / 10 {

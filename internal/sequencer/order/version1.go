@@ -19,31 +19,33 @@ func From1(old *order1.State) *Machine {
 	m.head, m.wallMs, m.clockMs = stored.HeadFrom1(&old.Head), old.WallMs, old.ClockMs
 	m.placement, m.moves = m.placement.With(stored.Each(old.Placements, stored.PlacementFrom1)...), stored.Each(old.Moves, stored.MoveStateFrom1)
 	m.writers = recentWriters{
-		young: writersFrom1(old.Young), old: writersFrom1(old.Old),
+		young: writersFrom1(old.Young, old.Turn), old: writersFrom1(old.Old, old.Floor),
 		floor: entry.Position(old.Floor), turn: entry.Position(old.Turn), turnedMs: old.TurnedMs,
 	}
 	for _, pending := range old.Pending {
 		for _, a := range pending {
-			m.senders.add(&attempt{
-				Entry: new(stored.EntryFrom1(a.Entry)), Verdict: entry.Verdict(a.Verdict), PlacedMs: a.PlacedMs, SavedMs: a.SavedMs,
+			m.senders.add((&attempt{
+				Verdict: entry.Verdict(a.Verdict), PlacedMs: a.PlacedMs, SavedMs: a.SavedMs,
 				Retries: a.Retries, Tag: a.Tag, Node: a.Node, Payer: stored.PayerFrom1(&a.Payer),
-			})
+			}).keep(stored.EntryFrom1(a.Entry)))
 		}
 	}
 	for name, g := range old.Gateways {
-		m.gateways[name] = gateway{HeardMs: g.HeardMs, LaneOnly: g.LaneOnly, AwayMs: g.AwayMs, Fitful: g.Fitful}
+		m.gateways[name] = gateway{HeardMs: g.HeardMs, LaneOnly: g.LaneOnly}
 	}
 	m.lane = protocol.Lane{Node: old.Lane.Node, Term: old.Lane.Term}
 	m.teams = teams.Restore(teams.StateFrom1(old.Teams, old.ClockMs))
 	return m
 }
 
-func writersFrom1(old map[version1.Key]order1.Writer) map[entry.Key]writer {
-	writers := make(map[entry.Key]writer, len(old))
+// writersFrom1 converts a generation that began after a position.
+func writersFrom1(old map[version1.Key]order1.Writer, before version1.Position) *generation {
+	g := newGeneration(len(old))
 	for k, w := range old {
-		writers[stored.KeyFrom1(&k)] = writer{position: entry.Position(w.Position), lead: entry.Group(w.Lead), heat: w.Heat, atMs: w.AtMs}
+		key := stored.KeyFrom1(&k)
+		*g.Add(hashOf(&key), &key) = slotOf(entry.Group(w.Lead), w.Heat, heatTick(w.AtMs), entry.Position(w.Position-before))
 	}
-	return writers
+	return g
 }
 
 // Genesis1 returns what version 1's machine takes from a cluster file.

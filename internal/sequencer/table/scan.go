@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 
@@ -27,10 +28,10 @@ func (t *Table) Scan(ctx context.Context, from common.Hash, limit int) (keys []c
 			}
 		}
 	}
-	for _, newer := range []map[common.Hash]uint64{t.frozen, t.young} {
+	for _, newer := range [...]iter.Seq2[*common.Hash, *uint64]{t.frozen.All(), t.young.All()} {
 		for key, value := range newer {
 			if key.Cmp(from) >= 0 {
-				values[key] = value
+				values[*key] = *value
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -45,15 +46,18 @@ func (t *Table) Freeze() (save func(context.Context) (Files, error)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	values, restores := t.young, t.restores
-	t.frozen, t.young = values, map[common.Hash]uint64{} // to make it large at once would stop the log
+	t.frozen, t.young = values, newValues(values.Len())
 	return func(ctx context.Context) (files Files, err error) {
 		var fresh []*run
-		if len(values) > 0 {
+		if values.Len() > 0 {
 			r, err := t.write(ctx, func(w *writer) error {
-				keys := slices.AppendSeq(make([]common.Hash, 0, len(values)), maps.Keys(values))
-				slices.SortFunc(keys, common.Hash.Cmp)
-				for i := range keys {
-					if err := w.add(&keys[i], values[keys[i]]); err != nil {
+				sorted := make([]cached, 0, values.Len())
+				for key, value := range values.All() {
+					sorted = append(sorted, cached{key: *key, value: *value})
+				}
+				slices.SortFunc(sorted, func(a, b cached) int { return compareKeys(&a.key, &b.key) })
+				for i := range sorted {
+					if err := w.add(&sorted[i].key, sorted[i].value); err != nil {
 						return err
 					}
 				}
@@ -70,10 +74,18 @@ func (t *Table) Freeze() (save func(context.Context) (Files, error)) {
 		if t.restores != restores {
 			return nil, ErrSuperseded
 		}
-		t.frozen, t.runs = nil, append(fresh, t.runs...)
+		t.frozen, t.runs = newValues(0), append(fresh, t.runs...)
 		t.wakeMerger()
 		return filesOf(t.runs), nil
 	}
+}
+
+// compareKeys is common.Hash.Cmp, and quicker.
+func compareKeys(a, b *common.Hash) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {
+		return order
+	}
+	return a.Cmp(*b)
 }
 
 func filesOf(runs []*run) (files Files) {
@@ -244,7 +256,7 @@ func (t *Table) Restore(files Files) error {
 			return fmt.Errorf("%s has not been fetched", f.name())
 		}
 	}
-	t.young, t.frozen, t.runs = map[common.Hash]uint64{}, nil, runs
+	t.young, t.frozen, t.runs = newValues(0), newValues(0), runs
 	t.restores++
 	clear(t.cache)
 	return nil

@@ -49,7 +49,7 @@ func (m model) check(t *testing.T, table *Table, keys int, prefetch bool) {
 	t.Helper()
 	clear(table.cache)
 	if prefetch {
-		table.Prefetch(maps.Keys(m))
+		table.Prefetch(slices.Collect(maps.Keys(m)))
 	}
 	for n := range keys {
 		if key := keyOf(n); table.Get(key) != m[key] {
@@ -150,7 +150,7 @@ func TestDamageIsNeverAnAnswer(t *testing.T) {
 	clear(table.cache)
 	func() {
 		defer Recover(&err)
-		table.Prefetch(slices.Values([]common.Hash{table.runs[0].firstKey[3], table.runs[0].firstKey[4]}))
+		table.Prefetch([]common.Hash{table.runs[0].firstKey[3], table.runs[0].firstKey[4]})
 		t.Errorf("got %d", table.Get(table.runs[0].firstKey[3]))
 	}()
 	_, served := table.Read(files[0].ID, 0)

@@ -33,7 +33,7 @@ func replaceTwoSequencersDisks(t *testing.T, flip byte) {
 	n.send(&counter, nil, 100_000) // which puts its code in the log
 	// The sequencers keep 32 MiB of Raft's log before a snapshot, from which a relay could derive its archive.
 	for range 330 {
-		n.send(&common.Address{0xee}, make([]byte, 120<<10), 1_300_000)
+		n.send(&common.Address{0xee}, testnet.Incompressible(120<<10), 5_000_000)
 	}
 	n.awaitPruned(0, 0)
 	time.Sleep(22 * time.Second)
@@ -41,9 +41,10 @@ func replaceTwoSequencersDisks(t *testing.T, flip byte) {
 	// A relay that has lost its archive asks the others in a fixed order: sequencer-2 asks sequencer-1 first.
 	const damaged, first, second = "sequencer-1", "sequencer-2", "sequencer-0"
 	n.Operate("dev", "kill", damaged)
-	// Only one copy of the code is live. The blob files may still hold others, of entries that are pruned.
+	// Only one copy of the code is live. Other files may still hold others, of entries that are pruned.
 	blobs, _ := filepath.Glob(filepath.Join(n.Dir, "nodes", damaged, "relay", "*.blob"))
-	for _, blob := range blobs {
+	segments, _ := filepath.Glob(filepath.Join(n.Dir, "nodes", damaged, "relay", "*.seg"))
+	for _, blob := range append(blobs, segments...) {
 		data, _ := os.ReadFile(blob)
 		sample := largeCounterCode[4000:4032]
 		flipped := append([]byte{sample[0] ^ flip}, sample[1:]...)

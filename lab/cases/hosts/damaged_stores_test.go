@@ -35,7 +35,8 @@ func (n *network) blobWithCode(name, store string) (path string, offset int) {
 	n.T.Helper()
 	if !testnet.Within(time.Minute, func() bool {
 		paths, _ := filepath.Glob(filepath.Join(n.Dir, "nodes", name, store, "*.blob"))
-		for _, path = range paths {
+		segments, _ := filepath.Glob(filepath.Join(n.Dir, "nodes", name, store, "*.seg")) // where a relay has its entries
+		for _, path = range append(paths, segments...) {
 			data, _ := os.ReadFile(path)
 			if offset = bytes.Index(data, largeCounterCode[4000:4032]); offset >= 0 {
 				return true

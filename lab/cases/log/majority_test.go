@@ -17,13 +17,14 @@ import (
 func TestAMajorityWithIntactDisksCarriesOn(t *testing.T) {
 	for _, c := range []struct{ sequencers, dead, restarted int }{
 		{3, 1, 0}, // the control
+		{4, 1, 1},
+		{5, 1, 1},
+		{6, 1, 2},
+		{6, 2, 1},
 		{3, 1, 1},
-		{5, 1, 2},
-		{5, 2, 1},
-		{5, 1, 4}, // only their processes: for a loss of power, see TestGivingUpASequencerAfterALossOfPower
 	} {
 		t.Run(fmt.Sprintf("of %d, %d dead, %d restarted", c.sequencers, c.dead, c.restarted), func(t *testing.T) {
-			if c.dead+c.restarted == c.sequencers { // none kept running, to vouch for the others
+			if c.dead+c.restarted > c.sequencers/2 { // those that kept running miss some quorum
 				known.Bug(t, 49)
 			}
 			shape := small

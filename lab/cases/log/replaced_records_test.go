@@ -71,7 +71,7 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 				n.Do(launch.Pause, holder)
 				n.Do(launch.Kill, former)
 				n.SetCondition(fault.Condition{}, former)
-				n.rejoin(former)
+				n.rejoinWithout(former, holder) // which is refused if its disk is taken for old
 				saved.bump(n, 2)
 				n.Do(launch.Resume, holder)
 				saved.check(n, 0)

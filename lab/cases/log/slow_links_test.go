@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -25,7 +26,7 @@ func TestALargeTransactionIsSavedOverSlowLinks(t *testing.T) {
 			n.mustSend(counterCall(0, 0))
 			n.Links.Narrow(n.Role(cluster.Sequencer), n.Role(cluster.Sequencer), c.bytesPerSecond)
 			began := time.Now()
-			if _, err := n.sendUntil(0, time.Minute, sign(cluster.DevKeys()[1], 0, &common.Address{1}, make([]byte, 120_000))); err != nil {
+			if _, err := n.sendUntil(0, time.Minute, sign(cluster.DevKeys()[1], 0, &common.Address{1}, testnet.Incompressible(120_000))); err != nil {
 				t.Fatalf("%v\n%s", err, n.Metrics("sequencer-0", "term"))
 			}
 			t.Logf("it took %v\n%s", time.Since(began), n.Metrics("sequencer-0", "term"))
@@ -33,6 +34,19 @@ func TestALargeTransactionIsSavedOverSlowLinks(t *testing.T) {
 				t.Errorf("the counter is at %d", count)
 			}
 		})
+	}
+}
+
+// All disks are equally slow, but the followers' seem quick while the transaction is on its way. A hand-over would have it sent all over again.
+func TestALargeTransactionIsSavedOverSlowLinksAndSlowSyncs(t *testing.T) {
+	n := start(t, devnet.Config{Shape: tiny}, testnet.WithLinks)
+	n.mustSend(counterCall(0, 0))
+	all := n.Role(cluster.Sequencer)
+	n.SetCondition(fault.Condition{SyncsTake: 200 * time.Millisecond}, all...)
+	n.Links.Narrow(all, all, 25_000)
+	n.mustSend(large())
+	if count := n.mustSend(counterCall(0, 1)).count(); count != 2 {
+		t.Errorf("the counter is at %d", count)
 	}
 }
 
@@ -94,5 +108,5 @@ func TestASlowLeaderThatIsBorneHandsOverPastItsBacklog(t *testing.T) {
 }
 
 func large() *types.Transaction {
-	return sign(testnet.NewKey(), 0, &common.Address{1}, make([]byte, 120_000))
+	return sign(testnet.NewKey(), 0, &common.Address{1}, testnet.Incompressible(120_000))
 }

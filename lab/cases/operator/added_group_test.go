@@ -22,10 +22,9 @@ func TestAGroupThatIsNewerThanTheBackupIsRecovered(t *testing.T) {
 	n.awaitSealed(n.count(counter))
 	n.Do(launch.Wipe, launch.All)
 
-	elsewhere, release := n.otherMachine()
+	elsewhere := n.otherMachine()
 	out := t.TempDir()
 	n.Weft(append([]string{"recover", "--from", backup, "--out", out}, elsewhere...)...)
-	release()
 	n.restoreAndStart(backup, out)
 	n.count(counter)
 	n.expectCount(counter, 3)

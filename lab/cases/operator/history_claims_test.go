@@ -84,6 +84,10 @@ func TestNothingIsPrunedWhenHistoryDiesWithItsStore(t *testing.T) {
 	if n.pruned(receipt) {
 		t.Fatal("the relay has pruned the last copy, on the word of a node that is dead")
 	}
+	// If the network was slow to start, its first blocks were pruned while history still had them. Those are lost, and must be given up.
+	if oldest := n.Health("sequencer-0").OldestBlock; oldest > 1 {
+		n.EditFile(func(file *cluster.File) { file.History.DroppedBeforeBlock = oldest })
+	}
 	n.Do(launch.Start, "history-0")
 	n.awaitSealed(receipt)
 	n.Restart("role:gateway")

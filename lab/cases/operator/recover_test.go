@@ -310,14 +310,13 @@ func TestRecoverRefusesWhileTheRecoveredNetworkRuns(t *testing.T) {
 	backup, counter := n.backUpACall()
 	n.Do(launch.Wipe, launch.All)
 
-	elsewhere, release := n.otherMachine()
+	elsewhere := n.otherMachine()
 	recoverTo := func(out string) error {
 		_, err := n.TryWeft(append([]string{"recover", "--from", backup, "--out", out}, elsewhere...)...)
 		return err
 	}
 	out := t.TempDir()
 	n.Must(recoverTo(out))
-	release()
 	n.restoreAndStart(backup, out)
 	n.awaitSealed(n.count(counter))
 

@@ -28,7 +28,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/testnet"
 )
@@ -119,10 +118,12 @@ func (n *network) awaitSealed(receipt gjson.Result) {
 }
 
 // pruned reports whether every relay has pruned a receipt's block.
-func (n *network) pruned(receipt gjson.Result) bool {
+func (n *network) pruned(receipt gjson.Result) bool { return n.prunedBlock(blockOf(receipt)) }
+
+func (n *network) prunedBlock(block uint64) bool {
 	for _, relay := range n.Operator.Relays() {
 		ctx, cancel := context.WithTimeout(n.T.Context(), time.Second)
-		_, err := protocol.Block.Call(ctx, relay.Peer, &protocol.BlockRequest{Number: blockOf(receipt)})
+		_, err := protocol.Block.Call(ctx, relay.Peer, &protocol.BlockRequest{Number: block})
 		if cancel(); rpc.CodeOf(err) != rpc.Pruned {
 			return false
 		}
@@ -200,14 +201,13 @@ func (n *network) recoverFrom(backup string, flags ...string) {
 	n.restoreAndStart(backup, out)
 }
 
-// otherMachine returns the flags that have weft recover use other ports. They are reserved until release is called.
-func (n *network) otherMachine() (flags []string, release func()) {
-	var ports node.Ports
-	address, err := ports.Next()
+// otherMachine returns the flags that have weft recover use other ports. They are reserved until the next launch.
+func (n *network) otherMachine() (flags []string) {
+	address, err := n.Ports.Next()
 	n.Must(err)
 	base, machines := int(netip.MustParseAddrPort(address).Port()), filepath.Join(n.T.TempDir(), "machines.txt")
 	n.Must(os.WriteFile(machines, []byte("127.0.0.1\n"), 0o644))
-	return []string{"--machines", machines, "--base-port", fmt.Sprint(base), "--port", fmt.Sprint(base + 20)}, ports.Release
+	return []string{"--machines", machines, "--base-port", fmt.Sprint(base), "--port", fmt.Sprint(base + 20)}
 }
 
 func (n *network) removeSegments(store string, isLost func(segment.Ref) bool) {

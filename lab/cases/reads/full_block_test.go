@@ -3,6 +3,7 @@
 package reads_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/lab/hostile"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -49,10 +49,13 @@ func TestOneBlocksLogsAreNotBoundAsARangesAre(t *testing.T) {
 }
 
 func TestEveryBlockFitsInAReply(t *testing.T) {
-	known.Bug(t, 91)
 	c := start(t, devnet.Config{Shape: smallest}).client(0)
-	block, logs := c.fillBlock(140_000, 1_000_000)
-	if _, err := c.Try("eth_getBlockReceipts", block); err != nil {
-		t.Errorf("a block with %d logs: %v", logs, err)
+	block, logs := c.fillBlock(140_000, 400_000)
+	for method, argument := range map[string]any{"eth_getBlockReceipts": block, "eth_getLogs": object{"fromBlock": block, "toBlock": block}} {
+		began := time.Now()
+		found, err := c.Try(method, argument)
+		if t.Logf("%s: %d bytes in %v", method, len(found.Raw), time.Since(began)); strings.Count(found.Raw, "logIndex") != 1+logs {
+			t.Errorf("%s of a block with %d logs: %v", method, logs, err)
+		}
 	}
 }

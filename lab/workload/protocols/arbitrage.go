@@ -18,13 +18,26 @@ const (
 // uniswapV2 is a factory, its pairs and its router.
 type uniswapV2 struct {
 	exchange
-	router common.Address
+	router     common.Address
+	routerCode *contracts.Artifact
+}
+
+// swap sends a trade between two of a trader's tokens. Every two of them must have a pair.
+func (v uniswapV2) swap(s *stream, t trader, recipient common.Address, moved prices) {
+	dollars := s.around(medianTrade)
+	a, b := t.pair(s.random)
+	way := moved.choose(s.random, v.route(s.random, a, b), dollars, 100)
+	sold, bought := way[0].sold(), way[0].bought()
+	least, path := bought.worth(leastProceeds(s.random, way, dollars)), []common.Address{sold.address, bought.address}
+	paid := &Payment{Token: sold.ledger(), To: way[0].address, Amount: sold.worth(dollars), Router: v.router, Bought: bought.ledger()}
+	data := v.routerCode.Call("swapExactTokensForTokens", paid.Amount, least, path, recipient, never)
+	s.add(Call{From: t.account, To: &v.router, Gas: 400_000, Data: data, Payment: paid})
 }
 
 // layArbitrage has traders on two copies of Uniswap V2, and bots that watch for prices that are out of line.
 func layArbitrage(m market) traffic {
-	tokens, routerCode, searcherCode := m.tokens(2+max(m.contracts/100, 3)), m.code.get("UniswapV2Router02"), m.code.get("Searcher")
-	venues := [2]uniswapV2{newUniswapV2(m, tokens, routerCode), newUniswapV2(m, tokens, routerCode)}
+	tokens, searcherCode := m.tokens(2+max(m.contracts/100, 3)), m.code.get("Searcher")
+	venues := [2]uniswapV2{newUniswapV2(m, tokens), newUniswapV2(m, tokens)}
 	hub := venues[0].hub
 	traders, accounts := m.traders(tokens, venues[0].router, venues[1].router)
 	var bots []int
@@ -38,12 +51,8 @@ func layArbitrage(m market) traffic {
 	return func(s *stream) func() {
 		trader, bot, watched, moved := m.picker(s, accounts), m.picker(s, bots), s.zipf(len(tokens)-2, 2), prices{}
 		trade := func() {
-			t, venue, dollars := traders[trader()], venues[s.IntN(2)], s.around(medianTrade)
-			a, b := t.pair(s.random)
-			way := moved.choose(s.random, venue.route(s.random, a, b), dollars, 100)
-			path := []common.Address{way[0].sold().address, way[0].bought().address} // every two of a trader's tokens have a pair
-			least := way[0].bought().worth(leastProceeds(s.random, way, dollars))
-			s.send(t.account, venue.router, 400_000, routerCode.Call("swapExactTokensForTokens", way[0].sold().worth(dollars), least, path, m.address(t.account), never))
+			t := traders[trader()]
+			venues[s.IntN(2)].swap(s, t, m.address(t.account), moved)
 		}
 		// cycle goes from the hub through some tokens and back. Each hop is on the venue that the next bit names.
 		cycle := func(on int, through ...*token) (hops []*big.Int) {
@@ -74,11 +83,11 @@ func layArbitrage(m market) traffic {
 }
 
 // newUniswapV2 pairs every token with the first two. A factory numbers its pairs, so one script makes them all.
-func newUniswapV2(m market, tokens []*token, routerCode *contracts.Artifact) uniswapV2 {
+func newUniswapV2(m market, tokens []*token) uniswapV2 {
 	var none common.Address // no fee setter, no wrapped ether
-	factoryCode, pairCode := m.code.get("UniswapV2Factory"), m.code.get("UniswapV2Pair")
+	factoryCode, pairCode, routerCode := m.code.get("UniswapV2Factory"), m.code.get("UniswapV2Pair"), m.code.get("UniswapV2Router02")
 	factory := m.deploy(stageTokens, factoryCode.Deploy(none))
-	v := uniswapV2{exchange{tokens[1], map[[2]*token][]*pool{}}, m.deploy(stageTokens, routerCode.Deploy(factory, none))}
+	v := uniswapV2{exchange{tokens[1], map[[2]*token][]*pool{}}, m.deploy(stageTokens, routerCode.Deploy(factory, none)), routerCode}
 	var creations []step
 	for i, a := range tokens[:2] {
 		for _, b := range tokens[i+1:] {

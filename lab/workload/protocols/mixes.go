@@ -31,7 +31,11 @@ func mixed(areParts bool, all ...weighted) traffic {
 // A thirtieth of its contracts are tokens, and smart accounts make up what the other protocols leave.
 func laySaltmarsh(m market) traffic {
 	transfers := layTransfers(m)
-	var all []weighted
+	return mixed(true, append(layEachProtocol(m), weighted{2 * float64(len(protocols)), transfers})...)
+}
+
+// layEachProtocol gives each protocol a weight of one. Smart accounts make up the contracts that the market still lacks.
+func layEachProtocol(m market) (all []weighted) {
 	for i, p := range protocols {
 		part := m
 		part.contracts, part.slots = m.contracts/len(protocols), m.slots/len(protocols)
@@ -40,7 +44,7 @@ func laySaltmarsh(m market) traffic {
 		}
 		all = append(all, weighted{1, p.lay(part)})
 	}
-	return mixed(true, append(all, weighted{2 * float64(len(protocols)), transfers})...)
+	return all
 }
 
 // layTransfers gives each user one token, which for two in five is the dollar. They pay each other, holders or not.

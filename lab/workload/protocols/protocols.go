@@ -24,7 +24,7 @@ type Config struct {
 	Seed      uint64
 	ChainID   uint64 // smart accounts sign it
 	Senders   int    // the accounts below this are users; bots and deployers come after them
-	Contracts int    // about how many market deploys; the others grow in proportion
+	Contracts int    // about how many market and peak deploy; the others grow in proportion
 	OldSlots  int    // the setup writes at least this many balances and approvals
 	NoValue   bool   // nobody has native value
 	Cache     string // as for Fetch
@@ -45,6 +45,8 @@ type Call struct {
 	Gas   uint64
 	Data  []byte
 	Part  uint8 // an index into the workload's Parts
+
+	Payment *Payment // nil unless that is all that the call does
 
 	// Encode, if it is set, returns the Data of a call of the load. It is slow, and may run beside any other.
 	Encode func() []byte
@@ -69,7 +71,7 @@ type protocol struct {
 	lay  func(market) traffic
 }
 
-// protocols each have a workload of their own, and an equal share of market. Those that deploy smart accounts come last.
+// protocols each have a workload of their own, and an equal share of market and of peak. Those that deploy smart accounts come last.
 var protocols = []protocol{
 	{"uniswap-v3", layUniswapV3},
 	{"order-books", layOrderBooks},
@@ -83,7 +85,7 @@ var protocols = []protocol{
 
 var workloads = func() map[string]func(market) traffic {
 	all := map[string]func(market) traffic{
-		"market": laySaltmarsh, "v3-pool": layOneV3Pool, "busy-sender": layBusySender,
+		"market": laySaltmarsh, "peak": layPeak, "v3-pool": layOneV3Pool, "busy-sender": layBusySender,
 		"one-market": layTrading, "two-markets": layTwoMarkets,
 		"balancer-v2": layBalancer, "seaport": laySeaport,
 	}
@@ -107,6 +109,8 @@ func Parts(workload string) (names []string) {
 			names = append(names, p.name)
 		}
 		return append(names, "transfers")
+	case "peak":
+		return append(Parts("market"), "pool")
 	case "two-markets":
 		return []string{"first", "second"}
 	}
@@ -128,8 +132,8 @@ func Lay(config Config, keys Keys) (*Load, error) {
 	return w.load, nil
 }
 
-// Uncontended says whether a part is market's transfers, few of which touch the same keys.
-func (l *Load) Uncontended(part uint8) bool { return int(part) == len(protocols) }
+// Guessable says whether a part is the transfers of market or peak, or peak's pool. Their Payments tell nearly all that they change.
+func Guessable(part uint8) bool { return int(part) >= len(protocols) }
 
 // Start begins the load. next returns what is due at the next arrival, which is at that time from the start.
 // That is one transaction on average: a bot sends many at once, and then none for as many arrivals.

@@ -23,6 +23,7 @@ type token struct {
 	address  common.Address
 	decimals int
 	price    float64 // in dollars, at the start
+	isDollar bool
 
 	holders   []common.Address
 	holds     map[common.Address]bool
@@ -33,6 +34,8 @@ type approval struct {
 	spender common.Address
 	holders []common.Address
 }
+
+func (t *token) ledger() Ledger { return Ledger{t.address, t.isDollar} }
 
 // unit is the worth in dollars of the token's smallest amount.
 func (t *token) unit() float64 { return t.price / math.Pow10(t.decimals) }
@@ -79,7 +82,9 @@ func (w *world) newDollar() *token {
 	issuer, coin := w.script(stageTokens), w.code.get("Stablecoin")
 	logic := issuer.deploy(coin.Deploy())
 	proxy := w.code.get("TransparentUpgradeableProxy").Deploy(logic, issuer.address, coin.Call("initialize", w.seeder))
-	return w.addToken(issuer.deploy(proxy), 6, 1)
+	dollar := w.addToken(issuer.deploy(proxy), 6, 1)
+	dollar.isDollar = true
+	return dollar
 }
 
 // addDormantHolders makes up the old state with holders who never send.
@@ -98,20 +103,35 @@ func (w *world) addDormantHolders() {
 }
 
 func (w *world) importHolders(t *token) {
-	var steps []step
-	add := func(method string, holders []common.Address, argument any) {
-		for some := range slices.Chunk(holders, importsPerStep) {
-			steps = append(steps, step{t.address, importGas * uint64(1+len(some)), w.erc20.Call(method, some, argument)})
-		}
+	importing := func(method string, holders []common.Address, argument any) step {
+		return step{t.address, importGas * uint64(1+len(holders)), w.erc20.Call(method, holders, argument)}
 	}
-	add("importHolders", t.holders, t.worth(openingDollars))
+	least := t.worth(openingDollars)
+	for some := range slices.Chunk(t.holders, importsPerStep) {
+		call := w.pack([]step{importing("importHolders", some, least)})[0]
+		call.Payment = &Payment{Token: t.ledger(), Amount: openingBalances(some, least), Minted: true}
+		w.script(stageProtocols).add(call)
+	}
+	var steps []step
 	for _, a := range t.approvals {
-		add("importApprovals", a.holders, a.spender)
+		for some := range slices.Chunk(a.holders, importsPerStep) {
+			steps = append(steps, importing("importApprovals", some, a.spender))
+		}
 	}
 	w.seed(stageProtocols, steps...)
 }
 
+// openingBalances returns the sum of what importHolders gives, as in source/Tokens.sol.
+func openingBalances(holders []common.Address, least *big.Int) *big.Int {
+	sum, extra := new(big.Int).Mul(least, number(len(holders))), new(big.Int)
+	for _, holder := range holders {
+		sum.Add(sum, extra.Mod(extra.SetBytes(holder[:]), least))
+	}
+	return sum
+}
+
 // transfer sends a token's transfer.
 func (w *world) transfer(s *stream, from int, t *token, to common.Address, dollars float64) {
-	s.send(from, t.address, 100_000, w.erc20.Call("transfer", to, t.worth(dollars)))
+	paid := &Payment{Token: t.ledger(), To: to, Amount: t.worth(dollars)}
+	s.add(Call{From: from, To: &t.address, Gas: 100_000, Data: w.erc20.Call("transfer", to, paid.Amount), Payment: paid})
 }

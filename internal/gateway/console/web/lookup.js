@@ -9,10 +9,12 @@ const section = (width, title, ...children) => el(`section.${width}`, {}, el('h2
 const heading = (...children) => el('h1', {}, ...children);
 const facts = pairs => el('dl', {}, Object.entries(pairs).filter(([, value]) => value).map(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));
 
-function ether(wei) {
-  const digits = BigInt(wei).toString().padStart(19, '0');
-  return `${BigInt(digits.slice(0, -18)).toLocaleString('en-US')}.${digits.slice(-18)}`.replace(/\.?0*$/, '') + ' ETH';
+function units(amount, decimals) {
+  const unit = 10n ** BigInt(decimals), fraction = (amount % unit).toString().padStart(decimals, '0').replace(/0+$/, '');
+  return (amount / unit).toLocaleString('en-US') + (fraction && `.${fraction}`);
 }
+
+const ether = wei => `${units(BigInt(wei), 18)} ETH`;
 
 // later shows a promise's content when it comes, so that one slow answer holds up no other.
 function later(promise) {
@@ -23,14 +25,18 @@ function later(promise) {
 
 async function transactionPage(hash) {
   const [tx, receipt] = await Promise.all([rpc('eth_getTransactionByHash', hash), rpc('eth_getTransactionReceipt', hash)]);
-  if (!tx) throw new Error('The log has no such transaction: it was never saved, or it is older than the retention.');
+  if (!tx) {
+    const block = await rpc('eth_getBlockByHash', hash, false);
+    if (!block) throw new Error('No saved transaction has this hash, and no block.');
+    return blockPage(block.number);
+  }
   const to = tx.to ?? receipt?.contractAddress;
   return [
     el('section', {},
       heading('Transaction', receipt ? pill(Number(receipt.status) ? 'committed' : 'reverted') : pill('void', 'not finished')),
       facts({
         'Hash': el('span.mono', {}, hash),
-        'Position': receipt && `${number(Number(receipt.position))}, in block ${number(Number(receipt.blockNumber))}`,
+        'Position': receipt && [`${number(Number(receipt.position))}, in block `, blockLink(receipt.blockNumber)],
         'From': [link('address', tx.from, tx.from), dim(` nonce ${Number(tx.nonce)}`)],
         [tx.to ? 'To' : 'Creates']: to && link('address', to, to),
         'Value': BigInt(tx.value) > 0n && ether(tx.value),
@@ -142,15 +148,15 @@ async function addressPage(address) {
       'Balance': read('eth_getBalance', ether),
       'Nonce': read('eth_getTransactionCount', nonce => number(Number(nonce))),
       'Code': read('eth_getCode', code => code === '0x' ? 'none' : `${number(code.length / 2 - 1)} bytes`),
-    }))];
+    })), transactionsOf(address), transfersOf(address)];
 }
 
 async function groupPage(name) {
   const g = (await request('console/health')).groups[Number(name)];
-  if (!g) throw new Error(`There is no group ${name}.`);
+  if (!g || g.state === 'removed') throw new Error(`There is no group ${name}.`);
   return [
     el('section', {}, heading(`Group ${g.number}`, pill(g.state)),
-      facts({'Load': `${number(g.rate)} entries a second`, 'Lag': `${g.lagMs} ms`, 'Waiting for it': `${number(g.waiting)} transactions`})),
+      facts({'Size': `${number(g.bytes / 2 ** 20)} MiB`, 'Load': `${number(g.rate)} entries a second`, 'Lag': `${g.lagMs} ms`, 'Waiting for it': `${number(g.waiting)} transactions`})),
     ...g.hosts.map(host => section('third', [host.name, pill(host.state)], facts({
       'Why': host.why,
       'Rebuilt': host.progress && row(bar(host.progress, host.state)),

@@ -5,6 +5,7 @@ const pollMs = 1000;
 const routes = [
   [/^#tx\/(0x[0-9a-f]{64})$/i, transactionPage],
   [/^#address\/(0x[0-9a-f]{40})$/i, addressPage],
+  [/^#block\/(\d+)$/, blockPage],
   [/^#position\/(\d+)$/, positionPage],
   [/^#group\/(\d+)$/, groupPage],
 ];
@@ -18,7 +19,7 @@ async function route({quietly} = {}) {
   let sections;
   try {
     const [pattern, page] = routes.find(([pattern]) => pattern.test(place)) ?? [];
-    if (!page) throw new Error('Search for a transaction’s hash, an address or a position in the log.');
+    if (!page) throw new Error('Search for a transaction’s hash, an address, a block’s number or hash, or “position” and a number.');
     sections = await page(place.match(pattern)[1]);
   } catch (error) {
     sections = [el('section', {}, heading('Not found'), note(explain(error)))];
@@ -26,11 +27,15 @@ async function route({quietly} = {}) {
   if (location.hash === place) $('lookup').replaceChildren(el('div.grid', {}, sections));
 }
 
+function placeOf(query) {
+  const [, kind = 'block', digits] = query.toLowerCase().match(/^(block|position)?(\d{1,15}|0x[0-9a-f]{1,12})$/) ?? [];
+  if (digits) return `#${kind}/${Number(digits)}`;
+  return query && `#${query.length > 42 ? 'tx' : 'address'}/${query}`;
+}
+
 function search(event) {
   event.preventDefault();
-  const query = $('query').value.replace(/[\s,]/g, '');
-  const isNumber = /^(\d{1,15}|0x[0-9a-f]{1,12})$/i.test(query);
-  const place = query === '' ? '' : isNumber ? `#position/${Number(query)}` : `#${query.length > 42 ? 'tx' : 'address'}/${query}`;
+  const place = placeOf($('query').value.replace(/[\s,]/g, ''));
   if (location.hash === place) route();
   location.hash = place;
 }

@@ -15,7 +15,7 @@ function showReport(report) {
   $('head').title = (report.versions.binaries ?? []).map(b => `${b.release} on ${b.nodes} nodes`).join('\n');
   if ($('overview').hidden) return;
   showFigures(report);
-  showMap(report.groups);
+  showMap(report.groups.filter(g => g.state !== 'removed'));
   showWaiting(report);
   showLanes(report.lanes ?? []);
   showRebuilds([...report.nodes, ...report.groups.flatMap(g => g.hosts)]);

@@ -1,4 +1,4 @@
-// Package segmenttest makes the segments of a log that has two sides.
+// Package segmenttest makes the segments of a log that has two sides, and the records of a busy block.
 package segmenttest
 
 import (

@@ -1,0 +1,72 @@
+package cache
+
+import (
+	"sync"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+// A hearer is what the cache keeps between pages of updates.
+type hearer struct {
+	sync.Mutex
+	heat
+	// Nearly every key's bucket has to come from memory, and a core can wait for many at once, but not across a lock.
+	// So the buckets of so many updates are loaded before any is changed.
+	gathered [32]entry.Update
+}
+
+// Hear takes a page of the sequencers' updates.
+func (c *Cache) Hear(updates []byte) {
+	h := &c.hearer
+	h.Lock()
+	defer h.Unlock()
+	gathered := h.gathered[:0]
+	for u := range entry.Updates(updates) {
+		if gathered = append(gathered, u); len(gathered) == cap(gathered) {
+			c.hearAll(gathered)
+			gathered = gathered[:0]
+		}
+	}
+	c.hearAll(gathered)
+}
+
+func (c *Cache) hearAll(updates []entry.Update) {
+	for i := range updates {
+		tag := updates[i].Tag
+		c.shards[tag%shards].guesses.prefetch(tag)
+	}
+	for i := range updates {
+		if u := &updates[i]; u.News == entry.InBlock {
+			c.hearer.enterBlock(u.Tag)
+		} else {
+			c.hear(u)
+		}
+	}
+}
+
+func (c *Cache) hear(u *entry.Update) {
+	s := c.lockToChange(u.Tag)
+	defer s.Unlock()
+	switch u.News {
+	case entry.Claimed:
+		g := s.guesses.findOrAdd(u.Tag)
+		g.writer = max(g.writer, u.Position)
+		if c.hearer.countClaim(g, u.Position) {
+			g.hotUntil = momentOf(c.time() + hotFor)
+		}
+	case entry.Ordered:
+		s.guesses.findOrAdd(u.Tag).writer = u.Position
+	case entry.Written:
+		g := s.guesses.findOrAdd(u.Tag)
+		g.learn(u.Value, u.Position)
+		if isNonce := g.writer < u.Position; isNonce { // nobody claims one
+			c.hearer.sender = uint8(u.Tag)
+		}
+	case entry.Misleading:
+		s.misleadingUntil.note(u.Tag, c.time(), misleadingFor, misleadingPerShard)
+	case entry.Reserved:
+		now := c.time()
+		s.reservedUntil.note(u.Tag, now, ReservedFor, reservedPerShard)
+		c.reservedUntil.Store(int64(now + ReservedFor))
+	}
+}

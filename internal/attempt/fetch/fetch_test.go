@@ -1,0 +1,49 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+)
+
+// A silentGroup answers only when it is told to.
+type silentGroup struct {
+	Hosts
+	clock  step.Clock
+	downAt time.Duration // in the table of health
+	answer func(*protocol.WitnessReply, error)
+}
+
+func (g *silentGroup) GroupOf(common.Address) entry.Group { return 0 }
+
+func (g *silentGroup) IsDown(entry.Group) bool { return g.clock.Now() >= g.downAt }
+
+func (g *silentGroup) Witness(_ entry.Group, _ []protocol.Want, _ bool, done func(*protocol.WitnessReply, error)) {
+	g.answer = done
+}
+
+func TestAGroupIsSuspectedOnceItIsDownOrOverdueAndUntilItAnswers(t *testing.T) {
+	for _, downAt := range []time.Duration{0, 80 * time.Millisecond, step.Never} {
+		g, returned := &silentGroup{downAt: downAt}, false
+		f := New(&g.clock, predict.NewLog(&g.clock), cache.New(1, nil), g)
+		f.OnReturn = func(entry.Group) { returned = true }
+		fetch := f.Want(&entry.Key{}, 0)
+		for due := f.Flush(); !fetch.Over; due = f.Flush() {
+			g.clock.Advance(due)
+		}
+		soonest := min(max(downAt, watchAfter), suspectAfter)
+		if now := g.clock.Now(); now < soonest || now > soonest+watchEvery || !f.IsSuspected(0) {
+			t.Errorf("with a group that is down from %v, the wait ended at %v; suspected: %v", downAt, now, f.IsSuspected(0))
+		}
+		if g.answer(&protocol.WitnessReply{Witnesses: make([]entry.Witness, 1)}, nil); f.Suspects() || !returned {
+			t.Error("the group's answer did not end the suspicion")
+		}
+	}
+}

@@ -1,0 +1,270 @@
+package ethapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	gethmath "github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// These are the methods that Otterscan needs. Where anvil's differ from Erigon's, they follow Erigon, for which Otterscan was written.
+type (
+	ots    struct{ *backend }
+	erigon struct{ *backend }
+)
+
+// A count is written as a JSON number, or in hex.
+type count = gethmath.HexOrDecimal64
+
+// A pageSize is a count of transactions, from 1 to mostPageSize.
+type pageSize int
+
+const mostPageSize = 255
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *pageSize) UnmarshalJSON(data []byte) error {
+	var n count
+	if err := n.UnmarshalJSON(data); err != nil || n < 1 || n > mostPageSize {
+		return fmt.Errorf("a page has from 1 to %d transactions", mostPageSize)
+	}
+	*s = pageSize(n)
+	return nil
+}
+
+// A looseRef is a blockRef that may also be a JSON number.
+type looseRef struct{ blockRef }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *looseRef) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, &r.value) == nil {
+		r.kind = byNumber
+		return nil
+	}
+	return r.blockRef.UnmarshalJSON(data)
+}
+
+func (e erigon) GetHeaderByNumber(ctx context.Context, r looseRef) (*header, error) {
+	return eth(e).GetHeaderByNumber(ctx, r.blockRef)
+}
+
+func (ots) GetApiLevel() int { return 8 }
+
+func (o ots) HasCode(ctx context.Context, address common.Address, r *looseRef) (bool, error) {
+	code, err := eth(o).GetCode(ctx, address, new(orZero(r).blockRef))
+	return len(code) > 0, err
+}
+
+type otsBlock struct {
+	block
+	Transactions     []*transaction `json:"transactions,omitzero"`
+	TransactionCount int            `json:"transactionCount"`
+}
+
+func newOtsBlock(b *chain.Block) otsBlock {
+	return otsBlock{block: *newBlock(b, nil), TransactionCount: len(b.Transactions)}
+}
+
+type blockDetails struct {
+	Block    otsBlock `json:"block"`
+	Issuance struct {
+		BlockReward hexutil.Uint64 `json:"blockReward"`
+		UncleReward hexutil.Uint64 `json:"uncleReward"`
+		Issuance    hexutil.Uint64 `json:"issuance"`
+	} `json:"issuance"`
+	TotalFees hexutil.Uint64 `json:"totalFees"`
+}
+
+func (o ots) GetBlockDetails(ctx context.Context, r looseRef) (*blockDetails, error) {
+	found, err := o.block(ctx, r.blockRef)
+	if found == nil {
+		return nil, err
+	}
+	return &blockDetails{Block: newOtsBlock(found)}, nil
+}
+
+func (o ots) GetBlockDetailsByHash(ctx context.Context, hash common.Hash) (*blockDetails, error) {
+	return o.GetBlockDetails(ctx, looseRef{hashRef(hash)})
+}
+
+type blockPage struct {
+	Block    otsBlock  `json:"fullblock"`
+	Receipts []receipt `json:"receipts"`
+}
+
+// selectorBytes is all that a block's page has of a transaction's input.
+const selectorBytes = 4
+
+// GetBlockTransactions returns a page of a block's, in order. Page 0 has the block's last transactions.
+func (o ots) GetBlockTransactions(ctx context.Context, r looseRef, number count, size pageSize) (*blockPage, error) {
+	found, err := o.block(ctx, r.blockRef)
+	if found == nil {
+		return nil, err
+	}
+	all := len(found.Transactions)
+	end := max(all-int(min(number, count(all)))*int(size), 0)
+	page := &blockPage{newOtsBlock(found), []receipt{}}
+	page.Block.Transactions = []*transaction{}
+	for part := range slices.Chunk(found.Transactions[max(end-int(size), 0):end], partTransactions) {
+		if part, err = o.chain.WithRaw(ctx, part); err != nil {
+			return nil, err
+		}
+		for i := range part {
+			tx, err := newTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
+			if err = cmp.Or(err, share.Reserve(ctx, bareTransactionBytes+bareReceiptBytes+2*len(part[i].Raw))); err != nil {
+				return nil, err
+			}
+			tx.Input = tx.Input[:min(len(tx.Input), selectorBytes)]
+			page.Block.Transactions = append(page.Block.Transactions, tx)
+		}
+		receipts, err := o.receipts(ctx, part)
+		if err != nil {
+			return nil, err
+		}
+		page.Receipts = append(page.Receipts, receipts...)
+	}
+	return page, nil
+}
+
+func (o ots) GetTransactionBySenderAndNonce(ctx context.Context, sender common.Address, nonce count) (*common.Hash, error) {
+	head, err := o.chain.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, err := o.chain.SentWith(ctx, head, sender, uint64(nonce))
+	if found == nil {
+		return nil, err
+	}
+	return &found.Hash, nil
+}
+
+// A frame is one of a transaction's calls, creations or self-destructions, as ots_traceTransaction lists it.
+type frame struct {
+	Type   string         `json:"type"`
+	Depth  int            `json:"depth"`
+	From   common.Address `json:"from"`
+	To     common.Address `json:"to"` // zero for a creation that has failed
+	Value  *hexutil.Big   `json:"value"`
+	Input  hexutil.Bytes  `json:"input"`
+	Output hexutil.Bytes  `json:"output"`
+
+	isUndone bool // it has failed, or one of its callers has
+}
+
+// A callTree is what callTracer returns.
+type callTree struct {
+	frame
+	Error string
+	Calls []callTree
+}
+
+func (t *callTree) appendFrames(frames []frame, depth int, isUndone bool) []frame {
+	t.Depth, t.isUndone = depth, isUndone || t.Error != ""
+	if t.Type == "DELEGATECALL" { // it moves nothing
+		t.Value = nil
+	}
+	frames = append(frames, t.frame)
+	for i := range t.Calls {
+		frames = t.Calls[i].appendFrames(frames, depth+1, t.isUndone)
+	}
+	return frames
+}
+
+// TraceTransaction returns a transaction's frames in the order in which they began.
+func (o ots) TraceTransaction(ctx context.Context, hash common.Hash) ([]frame, error) {
+	text, err := debug(o).TraceTransaction(ctx, hash, &traceConfig{Tracer: "callTracer"})
+	if err != nil {
+		return nil, err
+	}
+	if err := share.Reserve(ctx, len(text)); err != nil { // for a second copy
+		return nil, err
+	}
+	var tree callTree
+	if err := json.Unmarshal(text, &tree); err != nil {
+		return nil, err
+	}
+	return tree.appendFrames(nil, 0, false), nil
+}
+
+type internalOperation struct {
+	Type  int            `json:"type"`
+	From  common.Address `json:"from"`
+	To    common.Address `json:"to"`
+	Value *hexutil.Big   `json:"value"`
+}
+
+var operationTypes = map[string]int{"CALL": 0, "SELFDESTRUCT": 1, "CREATE": 2, "CREATE2": 3}
+
+// GetInternalOperations lists the payments, creations and self-destructions that contracts have made in a transaction.
+// Unlike Erigon and anvil it leaves out what was reverted, which Otterscan would show as a payment.
+func (o ots) GetInternalOperations(ctx context.Context, hash common.Hash) ([]internalOperation, error) {
+	frames, err := o.TraceTransaction(ctx, hash)
+	operations := []internalOperation{}
+	for _, f := range frames {
+		kind, isListed := operationTypes[f.Type]
+		paysNothing := f.Type == "CALL" && (f.Value == nil || f.Value.ToInt().Sign() == 0)
+		if isListed && f.Depth > 0 && !paysNothing && !f.isUndone {
+			operations = append(operations, internalOperation{kind, f.From, f.To, f.Value})
+		}
+	}
+	return operations, err
+}
+
+// GetTransactionError returns the bytes with which a transaction has reverted, if any.
+func (o ots) GetTransactionError(ctx context.Context, hash common.Hash) (hexutil.Bytes, error) {
+	found, err := o.receipt(ctx, hash)
+	if found == nil {
+		return nil, cmp.Or(err, errNoTransaction)
+	}
+	if found.outcome.Verdict == entry.Committed || !found.mayHaveReverted() {
+		return nil, nil
+	}
+	return found.outcome.Output, nil
+}
+
+type creation struct {
+	Hash    common.Hash    `json:"hash"`
+	Creator common.Address `json:"creator"`
+}
+
+// GetContractCreator returns nil for an address that has no contract, or has had it since the genesis.
+func (o ots) GetContractCreator(ctx context.Context, address common.Address) (*creation, error) {
+	code, err := eth(o).GetCode(ctx, address, nil)
+	if _, isDelegation := types.ParseDelegation(code); len(code) == 0 || isDelegation {
+		return nil, err
+	}
+	head, err := o.chain.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Any number of creations may have been undone before the real one. Only those that raced with it come later.
+	for search := searchAll(head, protocol.MayCreate, address, 1); !search.IsDone(); {
+		page, err := o.chain.Activity(ctx, search)
+		if err != nil {
+			return nil, err
+		}
+		for _, candidate := range page.Transactions {
+			frames, err := o.TraceTransaction(ctx, candidate.Hash)
+			if err != nil {
+				return nil, err
+			}
+			for _, f := range frames {
+				if strings.HasPrefix(f.Type, "CREATE") && f.To == address && !f.isUndone {
+					return &creation{candidate.Hash, f.From}, nil
+				}
+			}
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,79 @@
+package ethapi
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/eth/tracers"
+	"github.com/holiman/uint256"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/calltrace"
+)
+
+// randomCalls returns code that logs, creates, calls the contracts after its own, and ends in any way.
+func randomCalls(r *rand.Rand, own byte) []byte {
+	p, gas := program.New(), uint256.NewInt(3_000_000>>own)
+	for range r.IntN(5) {
+		switch callee := (common.Address{own + 1 + byte(r.IntN(2))}); r.IntN(6) {
+		case 0:
+			p.Push(7).Push(r.IntN(9)).Push(0).Op(vm.LOG0 + vm.OpCode(r.IntN(2)))
+		case 1:
+			p.Create2(randomCalls(r, own+1), r.Uint64())
+		case 2:
+			p.DelegateCall(gas, callee, 0, r.IntN(9), 0, 0)
+		case 3:
+			p.StaticCall(gas, callee, 0, r.IntN(9), 0, 0)
+		default:
+			p.Call(gas, callee, r.IntN(2), 0, r.IntN(99), 0, 0)
+		}
+	}
+	switch r.IntN(8) {
+	case 0:
+		p.Op(vm.INVALID)
+	case 1:
+		p.Selfdestruct(1)
+	case 2:
+		p.Mstore(common.FromHex("08c379a0"), 0).Push(32).Push(4).Op(vm.MSTORE).Push(r.IntN(3)).Push(36).Op(vm.MSTORE).Push(100 * r.IntN(2)).Push(0).Op(vm.REVERT)
+	default:
+		p.Return(0, r.IntN(3))
+	}
+	return p.Bytes()
+}
+
+func TestTheTraceThatIsWrittenInPartsIsCallTracers(t *testing.T) {
+	machine := evm.NewMachine(1)
+	for seed := range uint64(300) {
+		r, state := rand.New(rand.NewPCG(seed, 0)), overridden{emptyState{}, stateOverrides{}}
+		for i := range byte(5) {
+			code := randomCalls(r, i+1)
+			state.overrides[common.Address{i + 1}] = accountOverride{Code: &hashedCode{code, crypto.Keccak256Hash(code)}, Balance: (*hexutil.U256)(uint256.NewInt(1))}
+		}
+		env, msg := evm.Env{NoDeploy: seed%7 == 0}, &evm.Message{To: &common.Address{1}, Gas: 9_000_000, Value: uint256.Int{seed % 50 / 49}}
+		tracer, err := tracers.DefaultDirectory.New("callTracer", new(tracers.Context), []byte(`{"withLog":true}`), evm.ChainConfig(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		machine.Trace(env, msg, state, numberLogs(tracer, 5).Hooks)
+		theirs, _ := tracer.GetResult()
+
+		whole, ours := calltrace.Writer{FirstLog: 5}, []byte(nil)
+		machine.Trace(env, msg, state, whole.Hooks(true))
+		for start := 0; start < whole.Length; {
+			part := calltrace.Writer{Text: ours, Start: start, End: start + 1 + r.IntN(whole.Length/4), WillFail: whole.Failed, FirstLog: 5}
+			machine.Trace(env, msg, state, part.Hooks(true))
+			ours, start = part.Text, part.End
+		}
+		var got, want any
+		if json.Unmarshal(ours, &got) != nil || json.Unmarshal(theirs, &want) != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("seed %d:\n got %s\nwant %s", seed, ours, theirs)
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package txpool
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+)
+
+// requestBytes is what a request without a job takes besides its transaction.
+const requestBytes = 640
+
+// A transaction that has mostAskers requests takes no more from other gateways. No client's room counts those, and they outlast a client that hangs up.
+const mostAskers = 4
+
+var errNotHeld = errors.New("this gateway does not have the transaction")
+
+// originals keeps an overload from multiplying its own work.
+//
+// A client that times out sends its transaction again, as a rule to another gateway. If each of those made a job of it, a long
+// wait would have every transaction checked, run and offered at every gateway, and then looked up in the log. So gateways tell each
+// other what joins their backlogs, and a resend only waits for the result of its original. See journal/resends-at-other-gateways.md.
+//
+// It waits only while the original's gateway is working off its backlog, and while its client has a backlog here too. Otherwise
+// it is likely to be served sooner here. No refusal is passed on, and any news may be lost.
+type originals struct {
+	peers []*peer // a sighting's holder counts from 1
+
+	// For the next news to all gateways:
+	sightings []protocol.LateArrival
+	hasMoved  bool
+}
+
+// A peer is another gateway.
+type peer struct {
+	name        string
+	movesUntil  time.Duration     // it last said that its backlog moves a horizon before this
+	resends     step.FIFO[resend] // those that wait for it, oldest first
+	firstTicket uint64            // of the first of those. The others follow
+
+	news      *protocol.BacklogNews // for it alone, or nil
+	newsBytes int
+}
+
+type resend struct {
+	request *Request // nil once it no longer waits
+	client  *client
+	at      time.Duration
+}
+
+// peerNumber returns a gateway's number as a holder.
+func (o *originals) peerNumber(name string) int {
+	i := slices.IndexFunc(o.peers, func(g *peer) bool { return g.name == name })
+	if i < 0 {
+		i, o.peers = len(o.peers), append(o.peers, &peer{name: name})
+	}
+	return i + 1
+}
+
+func (o *originals) isIdle() bool {
+	return !o.hasMoved && o.sightings == nil && !slices.ContainsFunc(o.peers, func(g *peer) bool { return g.news != nil || g.resends.Len() > 0 })
+}
+
+// announce has the other gateways told when a transaction first came.
+func (p *Pool) announce(hash common.Hash, rank time.Duration, isHeld bool) {
+	age := min(p.clock.Now()-rank, time.Hour)
+	p.originals.sightings = append(p.originals.sightings, protocol.LateArrival{ID: idOf(hash), AgeMicros: uint32(max(age, 0).Microseconds()), Held: isHeld})
+}
+
+// awaitOriginal has a request wait for another gateway, and reports whether it has dealt with the request.
+func (p *Pool) awaitOriginal(r *Request, seen sighting) bool {
+	if seen.holder == 0 || r.Tx.Bytes() > mostRecalledBytes {
+		return false
+	}
+	g, c, now := p.originals.peers[seen.holder-1], p.room.clients[r.Client], p.clock.Now()
+	if now >= g.movesUntil || c == nil || len(c.inbox) == 0 && c.footprint.staying == c.footprint.stranded {
+		return false
+	}
+	if !p.room.stored.admits(c.stored) || !p.room.hasRoom(c) {
+		p.answer(r, Result{Tx: r.Tx, RetryAfter: keptFor / 2}, ErrFull)
+		return true
+	}
+	p.room.addStored(c, requestBytes+r.Tx.Bytes())
+	r.holder, r.ticket = g, g.firstTicket+uint64(g.resends.Len())
+	g.resends.Push(resend{r, c, now})
+	patience := keptFor
+	if r.deadline > 0 {
+		patience = min(patience, max(r.deadline-now, tickEvery))
+		p.deadlines.add(r)
+	}
+	news := p.newsFor(g)
+	news.Resends = append(news.Resends, protocol.Resend{Ticket: r.ticket, Hash: r.Tx.Hash, PatienceMicros: uint32(patience.Microseconds())})
+	return true
+}
+
+// leaveOriginal ends a request's wait for another gateway.
+func (p *Pool) leaveOriginal(r *Request) {
+	waiting := &r.holder.resends.All()[r.ticket-r.holder.firstTicket]
+	c := waiting.client
+	p.room.addStored(c, -requestBytes-r.Tx.Bytes())
+	*waiting, r.holder = resend{}, nil
+	p.deadlines.remove(r)
+	p.forgetClient(c)
+}
+
+// HearBacklog takes another gateway's news. Each shard is given all of it.
+func (p *Pool) HearBacklog(news *protocol.BacklogNews) {
+	number, now := p.originals.peerNumber(news.Gateway), p.clock.Now()
+	g := p.originals.peers[number-1]
+	if news.Moving {
+		g.movesUntil = now + horizon
+	}
+	for _, s := range news.Arrivals {
+		if p.shards.homeOf(s.ID) == p.index {
+			if seen := p.seen.add(s.ID, now-micros(s.AgeMicros), p.index); s.Held {
+				seen.holder = uint16(number)
+			}
+		}
+	}
+	for _, asked := range news.Resends {
+		if p.shards.Home(asked.Hash) == p.index {
+			p.Receive(&Request{Tx: &evm.Tx{Hash: asked.Hash}, Patience: max(micros(asked.PatienceMicros), 1), asker: g.name, ticket: asked.Ticket})
+		}
+	}
+	for i := range news.Originals {
+		o, waiting := &news.Originals[i], g.resends.All()
+		if at := o.Ticket - g.firstTicket; p.shards.Home(o.Hash) == p.index && at < uint64(len(waiting)) {
+			if r := waiting[at].request; r != nil && r.Tx.Hash == o.Hash {
+				p.takeOriginal(r, o)
+			}
+		}
+	}
+}
+
+// takeOriginal needs no signature check: the other gateway has made that, and the hash covers the signature.
+func (p *Pool) takeOriginal(r *Request, o *protocol.Original) {
+	p.leaveOriginal(r)
+	if tx, err := evm.Decode(r.Tx.Raw, o.Sender); err == nil && o.Outcome != nil {
+		tx.Hash = o.Hash
+		p.counts.Joined++
+		p.answer(r, Result{Tx: tx, Place: o.Place, Outcome: o.Outcome, Saved: true}, nil)
+		return
+	}
+	if seen := p.seen.find(idOf(o.Hash)); seen != nil {
+		seen.holder = 0
+	}
+	p.route(r)
+}
+
+// answerAsker answers a request that stands for a resend at another gateway. That gateway looks up a large result for itself.
+func (p *Pool) answerAsker(r *Request, result *Result, err error) {
+	number := p.originals.peerNumber(r.asker)
+	g, original := p.originals.peers[number-1], protocol.Original{Ticket: r.ticket, Hash: r.Tx.Hash}
+	if o := result.Outcome; err == nil && o.Msgsize() <= largestKeptBytes {
+		original.Sender, original.Place = result.Tx.From, result.Place
+		original.Outcome = &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output, Growth: o.Growth}
+	}
+	news := p.newsFor(g)
+	news.Originals = append(news.Originals, original)
+	if g.newsBytes += original.Msgsize(); g.newsBytes >= limits.PieceBytes {
+		p.tell(g)
+	}
+}
+
+func (p *Pool) newsFor(g *peer) *protocol.BacklogNews {
+	if g.news == nil {
+		g.news = &protocol.BacklogNews{Gateway: p.config.Name}
+	}
+	return g.news
+}
+
+func (p *Pool) tell(g *peer) {
+	if g.news != nil {
+		p.world.TellBacklog(g.name, g.news)
+		g.news, g.newsBytes = nil, 0
+	}
+}
+
+// tellBacklog is called at each tick. It also takes back the resends that have waited in vain.
+func (p *Pool) tellBacklog() {
+	o, now := &p.originals, p.clock.Now()
+	for _, g := range o.peers {
+		for taken := 0; g.resends.Len() > 0 && taken < releaseAtOnce; g.firstTicket++ {
+			first := g.resends.Peek()
+			if r := first.request; r != nil {
+				if now < g.movesUntil && now-first.at < keptFor && first.client.footprint.all > 0 {
+					break
+				}
+				p.leaveOriginal(r)
+				p.route(r)
+				taken++
+			}
+			g.resends.Pop()
+		}
+		p.tell(g)
+	}
+	if o.hasMoved || o.sightings != nil {
+		p.world.TellBacklog("", &protocol.BacklogNews{Gateway: p.config.Name, Moving: o.hasMoved, Arrivals: o.sightings})
+		o.hasMoved, o.sightings = false, nil
+	}
+}
+
+// idOf returns what stands for a transaction in sightings. Two with the same only get a wrong place in a queue, or a needless question.
+func idOf(hash common.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }

@@ -1,0 +1,133 @@
+package txpool
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// Shards are the pools of one gateway, each on its own loop. They share a cache, and divide the senders and the gateway's room.
+//
+// A transaction's sender is not known until its signature has been checked. So a request first goes to its home, which follows
+// from its hash. The home has a core check and run the transaction, and hands it over to the sender's owner, with that run.
+// Shards that both have a transaction are like two gateways that do, so no answer depends on any of this.
+type Shards []*Pool
+
+// Join makes new pools the shards of one gateway, in order.
+func Join(pools ...*Pool) Shards {
+	all := &backlogs{byClient: map[uint64]int{}}
+	for i, p := range pools {
+		p.shards, p.index, p.leaving = pools, i, make([][]handOver, len(pools))
+		p.room.init(p.config.Waiting, len(pools), all)
+		p.late.mostBytes, p.seen.size = keptBytes/len(pools), sightingsPerJob*p.config.Waiting/len(pools)
+	}
+	return pools
+}
+
+// backlogs counts each client's jobs in the backlogs of all shards, so that more shards do not let a client keep more.
+type backlogs struct {
+	mu       sync.Mutex
+	byClient map[uint64]int // never 0
+}
+
+func (b *backlogs) add(client uint64, n int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.byClient[client] += n; b.byClient[client] == 0 {
+		delete(b.byClient, client)
+	}
+}
+
+func (b *backlogs) of(client uint64) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.byClient[client]
+}
+
+// Home returns the index of the shard that takes a transaction's requests. Any goroutine may call it.
+func (s Shards) Home(hash common.Hash) int { return s.homeOf(idOf(hash)) }
+
+func (s Shards) homeOf(id uint64) int { return int(uint16(id)) % len(s) }
+
+func (s Shards) owner(sender common.Address) *Pool {
+	return s[int(binary.LittleEndian.Uint16(sender[common.AddressLength-2:]))%len(s)]
+}
+
+// passOn has another shard receive a request.
+func (p *Pool) passOn(r *Request, tag uint64, owner *Pool) {
+	r.passedTo.Store(owner)
+	p.flushHandOversTo(owner)
+	owner.config.Post(func() { owner.receive(r, tag) })
+}
+
+// A handOver is a job on its way to its sender's owner. No shard may use it meanwhile.
+type handOver struct {
+	job      *job
+	client   string
+	prepared *draft
+}
+
+// handOver takes a job whose signature has just been checked out of this shard.
+func (p *Pool) handOver(j *job, owner *Pool) {
+	h := handOver{j, j.client.name, j.prepared}
+	j.prepared = nil
+	wasLate := j.isOverdue || j.footprint.staying > 0
+	if p.remove(j); wasLate { // room.overdue may still read it. No other jobRef outlasts the signature check
+		h.job = new(*j)
+	}
+	p.leaving[owner.index] = append(p.leaving[owner.index], h)
+	for _, r := range j.requests {
+		p.deadlines.remove(r)
+		r.passedTo.Store(owner)
+	}
+	p.seen.add(idOf(j.tx.Hash), j.rank, p.index).shard = uint16(owner.index)
+}
+
+func (p *Pool) flushHandOvers() {
+	for _, owner := range p.shards {
+		p.flushHandOversTo(owner)
+	}
+}
+
+// flushHandOversTo must come before anything else is posted to that shard, which may concern those jobs.
+func (p *Pool) flushHandOversTo(owner *Pool) {
+	if leaving := p.leaving[owner.index]; leaving != nil {
+		p.leaving[owner.index] = nil
+		owner.config.Post(func() {
+			for _, h := range leaving {
+				owner.takeOver(h.job, h.client, h.prepared)
+			}
+		})
+	}
+}
+
+func (p *Pool) takeOver(j *job, client string, prepared *draft) {
+	requests := j.requests
+	j.isOverdue = false
+	isKnown := p.jobs[j.tag] != nil || p.late.find(j.tx.Hash, p.clock.Now()) != nil
+	if isKnown || !p.tryAdd(j, client) {
+		for _, r := range requests {
+			r.Tx, r.Checked, r.job = j.tx, true, nil
+			p.receive(r, j.tag)
+		}
+		return
+	}
+	j.requests = requests[:0]
+	for _, r := range requests {
+		p.attach(r, j)
+	}
+	if age := p.age(j); age > backlogAge/10 && age < backlogAge { // its wait at its home counts too
+		p.clock.After(backlogAge-age, func() {
+			if j.state != ended && j.footprint.staying == 0 {
+				p.keepOrShed(j)
+			}
+		})
+	}
+	if p.log.Heard { // or else this shard could not judge the run
+		j.prepared = prepared
+	}
+	if p.joinSender(j) {
+		p.advance(j)
+	}
+}

@@ -1,0 +1,260 @@
+package txpool_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/lab/known"
+)
+
+// These tests are of which calls the lane submits without a prediction.
+
+// startWithHot returns a network in which slot 0 of each contract is hot.
+func startWithHot(t *testing.T, code map[common.Address][]byte) *network {
+	contracts := map[common.Address]cluster.Account{}
+	for address := range code {
+		contracts[address] = cluster.Account{Code: code[address]}
+	}
+	n := start(t, setup{gateways: 2, contracts: contracts})
+	for address := range code {
+		n.heat(entry.Key{Address: address})
+	}
+	n.pass(10 * ms)
+	return n
+}
+
+func TestOnlyCallsWhoseKeysStayTheSameTakeTheShortPath(t *testing.T) {
+	nft := addressIn(0, "nft")
+	n := startWithHot(t, map[common.Address][]byte{nearPool: counting(), nft: mint().Bytes()})
+	longestOf(n.load("client", 1000, 500*ms, nft, firstGateway))
+	atMost(n, "mints on the short path", n.lane.Counts.Short, 0)
+	longestOf(n.load("client", 1000, time.Second, nearPool, firstGateway))
+	atMost(n, "swaps that were predicted", 1000-n.lane.Counts.Short, 200)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+func TestCallsLeaveTheShortPathOnceTheirKeysBeginToMove(t *testing.T) {
+	// It counts its calls, and reads slot 1. From the 512th on, it reads a slot that follows the count.
+	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.DUP1).Push(9).Op(vm.SHR, vm.MUL).Push(1).Op(vm.ADD, vm.SLOAD)
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+	all := n.load("client", 1000, 1500*ms, nearPool, firstGateway)
+	atMost(n, "the longest wait", longestOf(all), 4*promptly)
+	if n.lane.Counts.ShortVoids == 0 {
+		t.Fatal("none was on the short path")
+	}
+	atMost(n, "voids", n.voids(), 50)
+	n.isLeftEmpty()
+}
+
+// countingWithHistory writes two more slots in the first call of each second, as a Uniswap V2 pool does.
+func countingWithHistory() []byte {
+	const done = 24
+	code := program.New().Append(counting()).Push(1).Op(vm.SLOAD, vm.TIMESTAMP, vm.EQ).Push(done).Op(vm.JUMPI, vm.TIMESTAMP).Push(1).Op(vm.SSTORE, vm.TIMESTAMP).Push(2).Op(vm.SSTORE)
+	return code.Append(make([]byte, done-code.Size())).Op(vm.JUMPDEST).Bytes()
+}
+
+func TestAKeyThatIsWrittenOnceASecondVoidsNothingOnTheShortPath(t *testing.T) {
+	n := startWithHot(t, map[common.Address][]byte{nearPool: countingWithHistory()})
+	longestOf(n.load("client", 500, 3*time.Second, nearPool, firstGateway))
+	atMost(n, "calls that were predicted", 1500-n.lane.Counts.Short, 250)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+func TestCallsThatWaitUntilTheNextSecondStayOnTheShortPath(t *testing.T) {
+	n := startWithHot(t, map[common.Address][]byte{nearPool: countingWithHistory()})
+	longestOf(n.load("client", 1000, 800*ms, nearPool, firstGateway))
+	n.gateways[1].holdQuestions[offers] = true
+	var late []*submission
+	for _, client := range "abcdefghij" { // each has credit for all its calls
+		late = append(late, n.load(string(client), 10_000, 5*ms, nearPool, func(int) int { return 1 })...)
+	}
+	n.pass(time.Second - n.now - 20*ms)
+	longestOf(n.load("client", 1000, 40*ms, nearPool, firstGateway))
+
+	before := n.lane.Counts.Short
+	n.gateways[1].holdQuestions[offers] = false
+	longestOf(late)
+	atMost(n, "calls that were predicted", 500-(n.lane.Counts.Short-before), 100)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+func TestCallsThatRevertTakeTheShortPathUntilTheyWouldSucceed(t *testing.T) {
+	// With calldata it counts. Without, it reverts while the count is 0, and else counts too.
+	const open = 16
+	code := program.New().Op(vm.PUSH0, vm.SLOAD, vm.CALLDATASIZE, vm.OR).Push(open).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
+	code.Append(make([]byte, open-code.Size())).Op(vm.JUMPDEST).Append(counting())
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+	n.load("client", 1000, 500*ms, nearPool, firstGateway)
+	n.pass(promptly)
+	atMost(n, "calls that were predicted", 500-n.lane.Counts.Short, 150)
+
+	n.gateways[0].take(n.newAccount().call(0, nearPool, []byte{1}))
+	n.pass(ms) // its gateway has yet to hear of that write
+	atMost(n, "the longest wait for a commit", longestOf(n.load("client", 1000, 200*ms, nearPool, firstGateway)), promptly)
+	atMost(n, "voids", n.voids(), 10)
+	n.isLeftEmpty()
+}
+
+// For 8 ms in every 16, the lane's submissions are held on their way.
+func TestAnUnevenWayToTheLeaderMakesNoAttemptMissItsBlock(t *testing.T) {
+	n := startWithHot(t, map[common.Address][]byte{nearPool: mint().Op(vm.NUMBER).Bytes()})
+	longestOf(n.load("client", 1000, 20*ms, nearPool, firstGateway)) // the log learns the code
+	before := n.lane.Counts.TurnedDown
+	var all []*submission
+	for i := range 1000 {
+		n.lane.holdQuestions[submissions] = i%2 == 0
+		all = append(all, n.load("client", 500, 8*ms, nearPool, firstGateway)...)
+	}
+	longestOf(all)
+	atMost(n, "attempts that were turned down", n.lane.Counts.TurnedDown-before, 0)
+	atMost(n, "voids", n.voids(), 0)
+}
+
+func TestSteadyCallsArePredictedIfTheyMoveOtherCallsKeys(t *testing.T) {
+	counter, reader := addressIn(0, "tally"), addressIn(0, "chaser")
+	n := startWithHot(t, map[common.Address][]byte{counter: tallyCode(), reader: chaser(counter, vm.PUSH0, 1)})
+	stop := n.stream(ms, counter, []byte{1})
+	if n.pass(600 * ms); n.lane.Counts.Short == 0 {
+		t.Fatal("none was on the short path")
+	}
+	longestOf(n.load("other", 50, 500*ms, reader, firstGateway))
+	before := n.voids()
+	atMost(n, "a later reader's wait", longestOf(n.load("other", 50, time.Second, reader, firstGateway)), promptly)
+	atMost(n, "later voids", n.voids()-before, 0)
+	stop()
+	n.isLeftEmpty()
+}
+
+func TestACallThatNeedsItsSendersApprovalOnTheShortPathIsNotVoid(t *testing.T) {
+	// With calldata it approves its caller. Without, it reverts unless the caller is approved.
+	const approve, spend = 24, 32
+	code := program.New().Append(counting()).Op(vm.CALLDATASIZE).Push(approve).Op(vm.JUMPI, vm.CALLER, vm.SLOAD).Push(spend).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
+	code.Append(make([]byte, approve-code.Size())).Op(vm.JUMPDEST).Push(1).Op(vm.CALLER, vm.SSTORE, vm.STOP)
+	code.Append(make([]byte, spend-code.Size())).Op(vm.JUMPDEST).Push(2).Op(vm.CALLER, vm.SSTORE)
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+	stop := n.stream(ms, nearPool, []byte{1})
+	n.pass(300 * ms)
+	stop()
+	a, g, before := n.newAccount(), n.gateways[0], n.lane.Counts.Short
+	both := []*submission{g.take(a.call(0, nearPool, []byte{1})), g.take(a.call(1, nearPool, nil))}
+	atMost(n, "the wait", longestOf(both), promptly)
+	if n.lane.Counts.Short != before+1 || both[1].result.Outcome.Verdict != entry.Committed {
+		t.Fatalf("%d took the short path, and the second is %v", n.lane.Counts.Short-before, both[1].result.Outcome.Verdict)
+	}
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+// Every tenth call has calldata, and reverts.
+func TestABusySenderStaysOnTheShortPathAlthoughSomeOfItsCallsRevert(t *testing.T) {
+	const done = 24
+	code := program.New().Append(counting()).Op(vm.CALLDATASIZE, vm.ISZERO).Push(done).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
+	code.Append(make([]byte, done-code.Size())).Op(vm.JUMPDEST)
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+	a, nonce := n.newAccount(), uint64(0)
+	var last *submission
+	for range 400 {
+		for i := range 10 {
+			last = n.gateways[0].take(a.call(nonce, nearPool, make([]byte, max(1-i, 0))))
+			nonce++
+		}
+		n.pass(2 * ms)
+	}
+	last.runs(5 * time.Second)
+	atMost(n, "calls that were predicted", nonce-n.lane.Counts.Short, 1000)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+func TestALaneWhoseFinisherStallsPutsOnlySoMuchInTheLog(t *testing.T) {
+	n := startWithHot(t, map[common.Address][]byte{nearPool: counting()})
+	n.perGas = 0
+	longestOf(n.load("client", 1000, 200*ms, nearPool, firstGateway))
+	n.lane.holdAnswers[coreWork] = true
+	all := n.load("client", 40_000, 300*ms, nearPool, func(call int) int { return call % 2 })
+	n.until("the finisher is far behind", time.Second, func() bool { return n.lane.Status().Unfinished > 8000 })
+	n.pass(200 * ms)
+	atMost(n, "unfinished attempts", n.lane.Status().Unfinished, 9000)
+	n.lane.holdAnswers[coreWork] = false
+	longestOf(all)
+}
+
+// The short path waits for an exact job's hold, and must not pass its attempt when that ends.
+func TestAnExactJobOnKeysThatTheShortPathWritesNeedsNoReservation(t *testing.T) {
+	for _, op := range []vm.OpCode{vm.PUSH0, vm.NUMBER} {
+		t.Run(op.String(), func(t *testing.T) {
+			counter, reader := addressIn(0, "tally"), addressIn(0, "chaser")
+			n := startWithHot(t, map[common.Address][]byte{counter: tallyCode(), reader: chaser(counter, op, 1)})
+			n.gateways[0].take(n.newAccount().call(0, reader, nil)).runs(time.Second)
+			stop := n.stream(hop, counter, []byte{1})
+			n.until("the tally is loose", time.Second, func() bool { return n.lane.Counts.Short > 500 })
+			s := n.save("chaser", n.newAccount().call(0, reader, nil), limits.Voids)
+			s.runs(10 * time.Second)
+			t.Logf("%v %+v", s.took, n.lane.Counts)
+			atMost(n, "its wait", s.took, 2*promptly)
+			atMost(n, "reservations", n.lane.Counts.Reservations, 0)
+			_, longest := stop()
+			atMost(n, "a writer's wait", longest, promptly)
+		})
+	}
+}
+
+// A call with very many logs must be exact from its first attempt. It is not saved, and so can have no reservation.
+func TestACallWithManyLogsOnKeysThatTheShortPathWritesIsNotRefused(t *testing.T) {
+	counter, crier := addressIn(0, "tally"), addressIn(0, "crier")
+	code := program.New().StaticCall(nil, counter, 0, 0, 0, 32).Push(2 * limits.InexactLogs)
+	_, again := code.Jumpdest()
+	code.Op(vm.PUSH0, vm.PUSH0, vm.LOG0).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(again).Op(vm.JUMPI)
+	n := startWithHot(t, map[common.Address][]byte{counter: tallyCode(), crier: code.Bytes()})
+	defer n.stream(hop, counter, []byte{1})()
+	n.until("the tally is loose", time.Second, func() bool { return n.lane.Counts.Short > 500 })
+	n.gateways[0].take(n.newAccount().call(0, crier, nil)).runs(5 * time.Second)
+}
+
+// The rogue's contract has the same length and pattern of keys as the pool, but the slot that it reads follows its count.
+func TestOneClientDoesNotKeepOthersOffTheShortPath(t *testing.T) {
+	known.Bug(t, 371)
+	reading := func(step byte) []byte {
+		return program.New().Append(counting()).Op(vm.PUSH0, vm.SLOAD, vm.PUSH1, vm.OpCode(step), vm.MUL).Push(1).Op(vm.ADD, vm.SLOAD).Bytes()
+	}
+	n := startWithHot(t, map[common.Address][]byte{nearPool: reading(0), farPool: reading(1)})
+	n.repeat(500*ms, func() { n.burst("rogue", 2, farPool, nil) })
+	longestOf(n.load("client", 1000, 2*time.Second, nearPool, firstGateway))
+	atMost(n, "calls that were predicted", 2000-n.lane.Counts.Short, 400)
+}
+
+// The bot also writes a contract that is not loose, and so shows its write of the pool. Each swap has a new selector, so it is predicted.
+func TestOneShownWriteOfALoosePoolDoesNotSetWorkersAgainstEachOther(t *testing.T) {
+	const calls = 2000
+	bot := addressIn(0, "bot")
+	n := startWithHot(t, map[common.Address][]byte{nearPool: counting(), bot: mint().Call(nil, nearPool, 0, 0, 0, 0, 0).Bytes()})
+	n.lane.restartWith(4)
+	n.perGas = 10 * time.Nanosecond
+	longestOf(n.spread("bot", 1, bot))
+	longestOf(n.load("client", 1000, 700*ms, nearPool, firstGateway))
+
+	before := n.lane.Counts
+	var all []*submission
+	for i := range calls {
+		all = append(all, n.gateways[i%2].take(n.newAccount().call(0, nearPool, word(1 + i).Bytes()[28:])))
+	}
+	n.pass(20 * ms)
+	longestOf(append(all, n.spread("bot", 1, bot)...))
+	ran, stood := n.lane.Counts.RunsAhead-before.RunsAhead, n.lane.Counts.Stood-before.Stood
+	if ran < calls/2 {
+		t.Fatalf("workers made only %d runs", ran)
+	}
+	atMost(n, "runs that were thrown away", ran-stood, calls/10)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}

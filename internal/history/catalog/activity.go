@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// Activity answers protocol.FindActivity. Once it has searched one position it does not fail: the page ends before whatever can't be read.
+func (c *Catalog) Activity(ctx context.Context, request *protocol.FindActivityRequest) (*protocol.FindActivityReply, error) {
+	if n := len(request.Addresses); n == 0 || n > protocol.MostActivityAddresses || request.Limit < 1 || request.IsDone() {
+		return nil, rpc.Errorf(rpc.Invalid, "a search needs a range, a limit, and from 1 to %d addresses", protocol.MostActivityAddresses)
+	}
+	p := &activityPage{rest: *request, began: time.Now()}
+	p.rest.First = max(p.rest.First, 1)
+	for _, address := range request.Addresses {
+		p.terms = append(p.terms, segment.TermsOf(request.Relation, address)...)
+	}
+	var err error
+	for more := true; more; more = err == nil && !p.isFull() && !p.rest.IsDone() {
+		_, err = persist(ctx, c, func(s *contents) (bool, error) { return true, c.extend(ctx, s, p) })
+	}
+	if p.Through == 0 {
+		return nil, err
+	}
+	p.WorkMicros = time.Since(p.began).Microseconds()
+	return &p.FindActivityReply, nil
+}
+
+type activityPage struct {
+	protocol.FindActivityReply
+	rest  protocol.FindActivityRequest // what follows Through
+	terms []segment.Term
+	began time.Time
+	bytes int
+}
+
+func (p *activityPage) isFull() bool {
+	return len(p.Transactions) == p.rest.Limit || p.bytes >= limits.PageBytes || time.Since(p.began) > searchTime
+}
+
+func (p *activityPage) pass(position entry.Position) {
+	p.Through = position
+	p.rest.Pass(position)
+}
+
+func (p *activityPage) add(r *segment.Record) {
+	if slices.ContainsFunc(p.rest.Addresses, func(a common.Address) bool { return r.Has(p.rest.Relation, a) }) {
+		s, receipt := protocol.Summarize(r.Entry, true), r.Receipt()
+		s.Verdict, s.GasUsed = r.Verdict, r.GasUsed
+		p.Transactions, p.Receipts, p.bytes = append(p.Transactions, s), append(p.Receipts, receipt), p.bytes+s.Msgsize()+receipt.Msgsize()
+	}
+	p.pass(r.Entry.Position)
+}
+
+// extend moves the page on by at least one position, within the index that has the next.
+func (c *Catalog) extend(ctx context.Context, s *contents, p *activityPage) error {
+	first, last, next := p.rest.First, p.rest.Last, p.rest.First
+	if p.rest.NewestFirst {
+		next = last
+	}
+	if next > s.end().Last {
+		return unsealed("position", uint64(next))
+	}
+	index, ok := covering(s.indexes, next)
+	if !ok {
+		return missing("position", uint64(next))
+	}
+	indexes := []segment.Ref{index}
+	if p.rest.Relation != protocol.MovesTokens { // every version has posted the topics
+		firstNew, err := c.firstAfterRules1(ctx, s)
+		if err != nil {
+			return err
+		}
+		if next >= firstNew {
+			first = max(first, firstNew)
+		} else if index, err = c.addressIndexWith(ctx, s, next); err != nil {
+			return err
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	for _, index := range indexes {
+		first, last = max(first, index.First), min(last, index.Last)
+	}
+
+	// Each position may be in another page of records, so it takes no more than the page has room for, but for a few that may not match.
+	wanted := min(p.rest.Limit-len(p.Transactions)+4, stepPositions)
+	positions, through, err := c.searchEitherWay(ctx, indexes, p.terms, uint64(first), uint64(last), wanted, p.rest.NewestFirst)
+	if err != nil {
+		return err
+	}
+	if len(positions) > wanted {
+		positions, through = positions[:wanted], positions[wanted-1]
+	}
+	var disputed error
+	more := true
+	err = c.Each(ctx, positions, func(r *segment.Record) bool {
+		if disputed = c.Undisputed(r.Entry.Position, r.Entry.Position); disputed == nil {
+			p.add(r)
+		}
+		more = disputed == nil && !p.isFull()
+		return more
+	})
+	if more && err == nil {
+		p.pass(entry.Position(through))
+	}
+	return cmp.Or(err, disputed)
+}
+
+// covering returns the first of some chained objects that has a position.
+func covering(chained []segment.Ref, p entry.Position) (_ segment.Ref, ok bool) {
+	i := sort.Search(len(chained), func(i int) bool { return chained[i].Last >= p })
+	if i == len(chained) || chained[i].First > p {
+		return segment.Ref{}, false
+	}
+	return chained[i], true
+}

@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// Version 1 did not index the addresses that a transaction touches, and its segments never change. So the blocks of rules 1 get
+// address indexes beside their segments. Those are merged like other indexes, but never copied or mended: one that is lost or damaged is made again.
+
+type addressIndexes struct {
+	listed  atomic.Pointer[[]segment.Ref] // chained; nil once one has been found to be gone or damaged
+	damaged sync.Map                      // of segment.Ref, until they are deleted
+	// firstNew is what firstAfterRules1 returns, once no segment that comes later can change that. Until then it is 0.
+	firstNew atomic.Uint64
+}
+
+// note takes the error of reading an address index.
+func (a *addressIndexes) note(ref segment.Ref, err error) {
+	if errors.Is(err, segment.ErrDamaged) {
+		a.damaged.Store(ref, true)
+	}
+	if errors.Is(err, segment.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		a.listed.Store(nil)
+	}
+}
+
+// firstAfterRules1 returns a position from which on no segment has a block of rules 1.
+func (c *Catalog) firstAfterRules1(ctx context.Context, s *contents) (_ entry.Position, failure error) {
+	if known := c.addresses.firstNew.Load(); known != 0 {
+		return entry.Position(known), nil
+	}
+	isNew := func(i int) bool {
+		b, err := readAny(ctx, c, s.segments[i], func(f *segment.File) (*segment.Block, error) { return f.Block(ctx, s.segments[i].FirstBlock) })
+		failure = cmp.Or(failure, err)
+		return err == nil && b.Rules != compat.Version1
+	}
+	i := 0
+	if len(s.segments) > 0 && !isNew(0) {
+		i = sort.Search(len(s.segments), isNew)
+	}
+	if failure != nil || i == len(s.segments) {
+		return s.end().Last + 1, failure
+	}
+	found := s.segments[i]
+	if followsNoGap := s.before(found.LastBlock).LastBlock+1 >= found.FirstBlock; followsNoGap {
+		c.addresses.firstNew.Store(uint64(found.First))
+	}
+	return found.First, nil
+}
+
+// addressIndexWith returns the address index of a position that needs one.
+func (c *Catalog) addressIndexWith(ctx context.Context, s *contents, p entry.Position) (segment.Ref, error) {
+	if listed := c.addresses.listed.Load(); listed != nil {
+		if ref, ok := covering(*listed, p); ok {
+			return ref, nil
+		}
+	}
+	listed, err := c.listAddressIndexes(ctx)
+	if ref, ok := covering(listed, p); ok || err != nil {
+		return ref, err
+	}
+	if _, err := s.withPosition(p); err != nil {
+		return segment.Ref{}, err
+	}
+	return segment.Ref{}, rpc.Errorf(rpc.NotReady, "history has yet to index position %d, of the first release, by address", p)
+}
+
+// listAddressIndexes returns them chained. It deletes those that are damaged, or part of a larger one.
+func (c *Catalog) listAddressIndexes(ctx context.Context) ([]segment.Ref, error) {
+	all, err := c.list(ctx, segment.Addresses, "")
+	if err != nil {
+		return nil, err
+	}
+	chained := chain(slices.DeleteFunc(slices.Clone(all), func(r segment.Ref) bool {
+		_, isDamaged := c.addresses.damaged.LoadAndDelete(r)
+		return isDamaged
+	}))
+	for _, ref := range all {
+		if !slices.Contains(chained, ref) {
+			if err := c.store.Delete(ctx, ref.Name()); err != nil {
+				return nil, c.explain(err)
+			}
+		}
+	}
+	c.addresses.listed.Store(&chained)
+	return chained, nil
+}
+
+// IndexAddresses makes or merges one address index, newest blocks first, and reports whether there was anything to do.
+// A new index takes no more segments once it has so many postings.
+func (c *Catalog) IndexAddresses(ctx context.Context, postings int) (worked bool, _ error) {
+	s := c.current.Load()
+	firstNew, err := c.firstAfterRules1(ctx, s)
+	old := s.segments[:sort.Search(len(s.segments), func(i int) bool { return s.segments[i].First >= firstNew })]
+	if err != nil || len(old) == 0 {
+		return false, err
+	}
+	indexes, err := c.listAddressIndexes(ctx)
+	if err != nil {
+		return false, err
+	}
+	if parts := c.mergeable(indexes, All); parts != nil {
+		return true, c.merge(ctx, parts)
+	}
+
+	var index segment.AddressIndex
+	var first, last segment.Ref
+	cutOff := c.unlinked(s).First
+	for _, ref := range slices.Backward(old) {
+		isWanted := len(gapsIn(indexes, ref.FirstBlock, ref.LastBlock)) > 0 && !c.isDamaged(ref) && ref.LastBlock >= cutOff
+		isBegun := last != segment.Ref{}
+		if isBegun && (!isWanted || ref.LastBlock+1 < first.FirstBlock || index.Postings() >= postings) {
+			break
+		} else if !isWanted {
+			continue
+		}
+		if err := c.Linked().EachIn(ctx, ref.First, ref.Last, func(r *segment.Record) bool { index.Add(r); return true }); err != nil {
+			return true, err
+		}
+		first, last = ref, cmp.Or(last, ref)
+	}
+	if last == (segment.Ref{}) {
+		return false, nil
+	}
+	return true, c.putAddressIndex(ctx, &index, first, last)
+}
+
+func (c *Catalog) putAddressIndex(ctx context.Context, index *segment.AddressIndex, first, last segment.Ref) error {
+	var ends [2]*segment.File
+	for i, ref := range []segment.Ref{first, last} {
+		var err error
+		if ends[i], err = c.open(ctx, ref); err != nil {
+			return c.blame(ref, err)
+		}
+	}
+	data, err := index.Finish(ctx, ends[0], ends[1])
+	if err != nil {
+		return c.blame(first, err)
+	}
+	ref := segment.Ref{FirstBlock: first.FirstBlock, LastBlock: last.LastBlock, First: first.First, Last: last.Last, Level: 1, OnlyAddresses: true, ID: rand.Uint64(), Log: last.Log}
+	return c.explain(c.store.Put(ctx, ref.Name(), bytes.NewReader(data), int64(len(data))))
+}

@@ -1,0 +1,260 @@
+package runner
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+	"time"
+
+	"weft.dev/weft/internal/host/compare"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/packing"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
+	"weft.dev/weft/internal/platform/step"
+)
+
+const (
+	// A result waits so long for its settlement. Then the other replicas are left to run the entry.
+	settlementOverdue = 1500 * time.Millisecond
+	// A replica that is further behind than these runs the entries itself.
+	keptFor   = 3 * time.Second
+	keptBytes = 32 << 20
+	// stretchBytes is where a stretch ends, before compression.
+	stretchBytes = 256 << 10
+)
+
+// A stretch is a list of items, each of which is a position, one of these, and what that says.
+const (
+	doubtedItem byte = iota // nothing
+	firstItem               // the lineage before the result, and the result
+	nextItem                // the result, which directly follows that of the item before
+)
+
+// An Outbox holds a replica's recent results, and gives out only those that a settlement has confirmed. So all
+// that another replica stores without a run has come from two computations: the finisher's and a host's.
+//
+// Its driver calls Add or Pass with all that goes to the store, and then Judge with what the comparison of each result finds.
+// It calls Forget now and then. An Outbox is not safe for concurrent use.
+type Outbox struct {
+	lineage protocol.Lineage // of all that was added
+	added   entry.Position
+	agreed  entry.Position
+	// Every later result that no settlement has confirmed is either open, or lies after unconfirmedAfter and up to unconfirmedThrough.
+	unconfirmedAfter, unconfirmedThrough entry.Position
+
+	sealed step.FIFO[stretch]
+	open   step.FIFO[item] // all that were added after those
+	bytes  int             // of both
+	plain  []byte          // scratch space
+	packed []byte
+}
+
+type item struct {
+	position entry.Position
+	before   protocol.Lineage
+	encoded  []byte
+	finding  compare.Finding
+	addedAt  time.Duration
+}
+
+type stretch struct {
+	protocol.Stretch
+	last       entry.Position
+	plainBytes int
+	addedAt    time.Duration
+}
+
+// NewOutbox returns that of a host whose store has reached a position.
+func NewOutbox(stored entry.Position, lineage protocol.Lineage) *Outbox {
+	return &Outbox{added: stored, lineage: lineage, unconfirmedThrough: stored}
+}
+
+// Add takes the group's next result, which must be Encoded, and what is known of it so far.
+func (o *Outbox) Add(now time.Duration, r *protocol.Result, finding compare.Finding) {
+	if r.Record.Position <= o.added || r.Encoded == nil {
+		panic("runner: a result is out of order, or not encoded")
+	}
+	o.open.Push(item{r.Record.Position, o.lineage, r.Encoded, finding, now})
+	o.added, o.lineage, o.bytes = r.Record.Position, o.lineage.With(r.Outcome), o.bytes+len(r.Encoded)
+	for o.bytes > keptBytes {
+		o.dropOldest()
+	}
+}
+
+// Pass is called in place of Add for a result that has come from another runner.
+func (o *Outbox) Pass(outcome *entry.Outcome) {
+	if items := o.open.All(); len(items) > 0 && items[len(items)-1].encoded != nil { // so that the next result does not seem to follow that one
+		o.open.Push(item{position: outcome.Position, finding: compare.Unconfirmed, addedAt: items[len(items)-1].addedAt})
+	}
+	o.lineage = o.lineage.With(outcome)
+}
+
+// Advance notes that the group has no further result up to a position.
+func (o *Outbox) Advance(through entry.Position) { o.added = max(o.added, through) }
+
+// Judge takes the result of comparing a result with its settlement.
+func (o *Outbox) Judge(p entry.Position, finding compare.Finding) {
+	items := o.open.All()
+	if i := sort.Search(len(items), func(i int) bool { return items[i].position >= p }); i < len(items) && items[i].position == p {
+		items[i].finding = finding
+	}
+}
+
+// Page returns the stretches with results after a position, and how far they go. They stop before a result that still waits for its settlement.
+func (o *Outbox) Page(now time.Duration, after entry.Position) (page []protocol.Stretch, through entry.Position) {
+	for o.canSeal(now) {
+		o.seal(now)
+	}
+	size := 0
+	for _, s := range o.sealed.All() {
+		if s.last <= after {
+			continue
+		}
+		if page, size = append(page, s.Stretch), size+s.plainBytes; size >= limits.PageBytes {
+			return page, s.last
+		}
+	}
+	if o.open.Len() > 0 {
+		return page, o.open.Peek().position - 1
+	}
+	return page, o.added
+}
+
+func (o *Outbox) canSeal(now time.Duration) bool {
+	return o.open.Len() > 0 && (o.open.Peek().finding != compare.Awaited || now-o.open.Peek().addedAt >= settlementOverdue)
+}
+
+// seal makes a stretch of the first items. That waits until somebody asks, so it costs only a runner anything.
+func (o *Outbox) seal(now time.Duration) {
+	var s stretch
+	plain, follows := o.plain[:0], false
+	for len(plain) < stretchBytes && o.canSeal(now) {
+		it := o.popOpen()
+		s.last, s.addedAt = it.position, it.addedAt
+		head := binary.AppendUvarint(plain, uint64(it.position))
+		switch {
+		case it.finding == compare.Differs:
+			plain = append(head, doubtedItem)
+		case it.finding != compare.Confirmed:
+		case follows:
+			plain = packing.AppendBytes(append(head, nextItem), it.encoded)
+		default:
+			plain = packing.AppendBytes(binary.LittleEndian.AppendUint64(append(head, firstItem), uint64(it.before)), it.encoded)
+		}
+		follows = it.finding == compare.Confirmed
+	}
+	if o.plain = plain; len(plain) > 0 {
+		o.packed = packing.Compress(o.packed[:0], plain)
+		s.Data, s.plainBytes = slices.Clone(o.packed), len(plain)
+		o.bytes += len(s.Data)
+		o.sealed.Push(s)
+	}
+}
+
+// Forget drops what is old.
+func (o *Outbox) Forget(now time.Duration) {
+	for o.sealed.Len() > 0 && now-o.sealed.Peek().addedAt >= keptFor || o.open.Len() > 0 && now-o.open.Peek().addedAt >= keptFor {
+		o.dropOldest()
+	}
+	if o.bytes == 0 { // an idle host gives its memory back
+		o.sealed, o.open, o.plain, o.packed = step.FIFO[stretch]{}, step.FIFO[item]{}, nil, nil
+	}
+}
+
+func (o *Outbox) dropOldest() {
+	if o.sealed.Len() > 0 {
+		o.bytes -= len(o.sealed.Pop().Data)
+	} else {
+		o.popOpen()
+	}
+}
+
+func (o *Outbox) popOpen() item {
+	it := o.open.Pop()
+	if o.bytes -= len(it.encoded); o.isUnchecked(&it) {
+		if o.unconfirmedThrough <= o.agreed {
+			o.unconfirmedAfter = it.position - 1
+		}
+		o.unconfirmedThrough = it.position
+	}
+	return it
+}
+
+func (o *Outbox) isUnchecked(it *item) bool {
+	return it.encoded != nil && it.finding != compare.Confirmed && it.position > o.agreed
+}
+
+// Agreed notes that another replica has the same results up to a position.
+func (o *Outbox) Agreed(p entry.Position) { o.agreed = max(o.agreed, p) }
+
+// Checked returns a position up to which two computations agree on every result: a settlement has
+// confirmed it, or another replica has it too. A replica that catches up copies results only up to there.
+func (o *Outbox) Checked() entry.Position {
+	if o.unconfirmedThrough > o.agreed {
+		return max(o.agreed, o.unconfirmedAfter)
+	}
+	for i, items := 0, o.open.All(); i < len(items); i++ {
+		if o.isUnchecked(&items[i]) {
+			return items[i].position - 1
+		}
+	}
+	return o.added
+}
+
+// Unpack returns what a page says of the entries after a position, in log order.
+func Unpack(page []protocol.Stretch, after entry.Position) (told []schedule.Told, _ error) {
+	for _, s := range page {
+		plain, err := packing.Decompress(nil, s.Data, limits.FrameBytes)
+		if err != nil {
+			return nil, err
+		}
+		in := packing.Read(plain)
+		told = slices.Grow(told, countItems(in))
+		for lineage := protocol.Lineage(0); in.Left() > 0; {
+			var t schedule.Told
+			var encoded []byte
+			if t.Position, encoded = readItem(&in, &lineage); encoded != nil {
+				if err := stored.Result(encoded, &t.Result); err != nil {
+					return nil, err
+				}
+				if t.Result.Record.Position != t.Position {
+					return nil, packing.ErrMalformed
+				}
+				t.Result.Encoded, t.Before, lineage = encoded, lineage, lineage.With(t.Result.Outcome)
+			}
+			if t.Position > after {
+				told, after = append(told, t), t.Position
+			}
+		}
+		if err := in.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return told, nil
+}
+
+func countItems(in packing.Reader) (n int) {
+	for ; in.Left() > 0; n++ {
+		readItem(&in, new(protocol.Lineage))
+	}
+	return n
+}
+
+// readItem sets the lineage if the item has one.
+func readItem(in *packing.Reader, lineage *protocol.Lineage) (p entry.Position, result []byte) {
+	p = entry.Position(in.Number())
+	switch in.Byte() {
+	case doubtedItem:
+	case firstItem:
+		*lineage = protocol.Lineage(in.Fixed())
+		fallthrough
+	case nextItem:
+		result = in.Bytes()
+	default:
+		in.Fail()
+	}
+	return p, result
+}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+func TestACacheIsBoundedAndGivesOnlyWhatWasAddedLast(t *testing.T) {
+	c, want := keyCache{mostKeys: 4096}, map[entry.Key]version{}
+	random, hits := rand.New(rand.NewPCG(1, 2)), 0
+	for step := range 200_000 {
+		key := entry.Key{Slot: common.Hash{byte(random.IntN(64)), byte(random.IntN(256))}}
+		hash := hashOf(&key)
+		got, found := c.find(&key, hash)
+		if last, isKept := want[key]; found && (!isKept || got != last) {
+			t.Fatalf("at step %d it gives %v, want %v", step, got, last)
+		} else if found {
+			hits++
+		}
+		if step%4 == 0 {
+			c.remove(&key, hash)
+			delete(want, key)
+		} else {
+			want[key] = version{position: entry.Position(step)}
+			c.add(&key, hash, want[key])
+		}
+	}
+	places := 0
+	for i := range c.shards {
+		places += setPlaces * len(c.shards[i].sets)
+	}
+	if places != c.mostKeys || hits < 20_000 {
+		t.Errorf("it has %d places, and had %d hits", places, hits)
+	}
+}

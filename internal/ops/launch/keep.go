@@ -1,0 +1,45 @@
+package launch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+)
+
+// A node that keeps ending is started at most this often.
+const restartEvery = 2 * time.Second
+
+// Keep takes one step towards running exactly these nodes, and is to be called again and again. It starts those that have never run or have
+// ended by themselves, and asks all others to stop. A node that was killed through a Control stays down. No folder is deleted.
+func (l *Launcher) Keep(nodes []cluster.Node) (started, dismissed []string, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stopped {
+		return nil, nil, nil
+	}
+	var held []string // the names and addresses of nodes that are still stopping
+	for name, c := range l.children {
+		isWanted := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Name == name && slices.Equal(n.Addrs(), c.node.Addrs()) })
+		if !isWanted && !c.dismissed {
+			c.dismissed, dismissed = true, append(dismissed, name)
+			go c.terminate(true)
+		}
+		if c.dismissed && c.alive() {
+			held = append(append(held, name), c.node.Addrs()...)
+		}
+	}
+	for _, n := range nodes {
+		c := l.children[n.Name]
+		isDue := c == nil || c.dismissed || !c.alive() && !c.doomed.Load() && time.Since(c.began) >= restartEvery
+		if isDue && !slices.ContainsFunc(append(n.Addrs(), n.Name), func(needed string) bool { return slices.Contains(held, needed) }) {
+			if failure := l.spawn(n); failure != nil {
+				err = errors.Join(err, failure)
+			} else {
+				started = append(started, n.Name)
+			}
+		}
+	}
+	return started, dismissed, err
+}

@@ -1,0 +1,127 @@
+package detector
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// SampleEvery is how long a Meter's driver sleeps between samples.
+	SampleEvery = 10 * time.Millisecond
+
+	meterSlot  = 2 * Timeout
+	meterSlots = 15
+	// One stop of the process fills at most so many slots, however long it is. It takes three stops to make a habit.
+	mostSlotsPerStop = 3
+
+	// ProbeWork is the CPU time of a probe. It is longer than the turns that a starved process gets, unless its stops show by themselves.
+	// It waits for Timeout on about a seventh of a core.
+	ProbeWork = 8 * time.Millisecond
+	// probeGap is the least time between probes, so they take at most 3% of a core.
+	probeGap = 3 * meterSlot
+	// A slot calls for a probe if its samples were this late in all, or if the main loop had work for this much longer than its process ran.
+	probeAfter = meterSlot / 5
+
+	// A node may be slow only while it has a role, and seem well as soon as it has lost that. So if it becomes slow
+	// again within relapseLasts, it counts as slow for that long. A role can't go round any faster.
+	relapseLasts = 30 * time.Second
+
+	// quickerBy is how many times shorter another node's waits must be for it to take over.
+	quickerBy = 4
+)
+
+// A Meter measures how fast a node works that the whole network waits for: a sequencer, or a lane.
+//
+// Its result is the wait of a typical tenth of a second, which is the median of the last 1.5 s. So a machine that has
+// become slow shows within a second, and one pause or one slow sync never does. A slot's wait is the longest of these:
+//
+//   - the oldest write, or the like, at any sample;
+//   - how late any sample came, since all the node's work was then held up for as long;
+//   - how long the last probe waited. A probe is a fixed amount of work, which shows starvation however short the stops are.
+//     The node's own work could not: whichever node has the role has most of that, and so would seem the slowest on any busy machine.
+//
+// None of them grows with the load while the machine is well. The zero value is ready.
+type Meter struct {
+	slots   [meterSlots]time.Duration // as a ring
+	next    int                       // the index of the oldest
+	typical time.Duration             // their median, but see relapsedUntil
+
+	sampledAt time.Duration // 0 before the first sample
+
+	watchedUntil  time.Duration // to become slow before then is a relapse
+	relapsedUntil time.Duration // until then the node counts as slow
+
+	suspicious  bool          // the last slot called for a probe
+	probedAt    time.Duration // when the last probe ended
+	probeWaited time.Duration // by that probe; 0 once there is no call for another
+
+	// These are of the slot that is open.
+	openedAt, cpuBefore    time.Duration
+	longest, late, hadWork time.Duration
+}
+
+// A Sample is the state of a node at one moment.
+type Sample struct {
+	Waited  time.Duration // by its oldest write, or the like, so far
+	HasWork bool          // its main loop is at work, or should be
+	CPU     time.Duration // that its process has used in all
+}
+
+// Add takes a sample.
+func (m *Meter) Add(now time.Duration, s Sample) {
+	if m.sampledAt == 0 {
+		m.sampledAt, m.openedAt, m.cpuBefore = now, now, s.CPU
+	}
+	gap := now - m.sampledAt
+	m.longest, m.sampledAt = max(m.longest, s.Waited, gap-SampleEvery), now
+	if m.late += max(gap-SampleEvery, 0); s.HasWork {
+		m.hadWork += gap
+	}
+	ended := (now - m.openedAt) / meterSlot
+	if ended == 0 {
+		return
+	}
+	heldUp := max(m.late, m.hadWork-(s.CPU-m.cpuBefore))
+	if m.suspicious = heldUp > probeAfter || IsSlow(m.probeWaited); !m.suspicious {
+		m.probeWaited = 0
+	}
+	for range min(ended, mostSlotsPerStop) {
+		m.slots[m.next], m.next = max(m.longest, m.probeWaited), (m.next+1)%meterSlots
+	}
+	m.openedAt, m.cpuBefore, m.longest, m.late, m.hadWork = m.openedAt+ended*meterSlot, s.CPU, 0, 0, 0
+	sorted := m.slots
+	slices.Sort(sorted[:])
+	m.setTypical(now, sorted[meterSlots/2])
+}
+
+// WantsProbe reports whether the driver should now use ProbeWork of CPU time on one thread, and then call Probed.
+func (m *Meter) WantsProbe(now time.Duration) bool { return m.suspicious && now-m.probedAt >= probeGap }
+
+// Probed ends a probe that began with the last sample, and takes the next sample.
+func (m *Meter) Probed(now time.Duration, s Sample) {
+	m.probeWaited = max(now-m.sampledAt-ProbeWork, 0)
+	m.probedAt, m.sampledAt = now, now
+	m.Add(now, s)
+}
+
+func (m *Meter) setTypical(now, median time.Duration) {
+	if IsSlow(median) && !IsSlow(m.typical) && now < m.watchedUntil {
+		m.relapsedUntil = now + relapseLasts
+	}
+	if now < m.relapsedUntil {
+		median = max(median, min(m.typical, meterSlot))
+	}
+	if m.typical = median; IsSlow(median) {
+		m.watchedUntil = now + relapseLasts
+	}
+}
+
+// Waited is for the node's Report.
+func (m *Meter) Waited() time.Duration { return m.typical }
+
+// IsSlow reports whether a node whose work waits for so long is lagging.
+func IsSlow(waited time.Duration) bool { return waited >= Timeout }
+
+// ShouldYield reports whether a node should hand its role to another, given how long the work of each waits.
+// If all are about as slow, a change would only add to the trouble. It never holds both ways.
+func ShouldYield(own, other time.Duration) bool { return IsSlow(own) && own >= quickerBy*other }

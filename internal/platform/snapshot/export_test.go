@@ -1,0 +1,3 @@
+package snapshot
+
+func init() { renewAboveBytes = 1 << 20 }

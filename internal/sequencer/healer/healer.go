@@ -1,0 +1,358 @@
+// Package healer decides which nodes are made anew on other machines: those of a machine that is dead or is being drained,
+// and those that the operator transfers. It is a step function, which the leading sequencer drives:
+//
+//  1. Each sequencer keeps a Watch, and the leader has them Agree.
+//  2. Healer.Begin takes the log's roster, and says which few nodes to ask how they are.
+//  3. Round.Decide takes the answers. The caller puts the Decision in the log, whole, and only if the roster is still the same.
+//
+// All that must be remembered is in the roster, so any node may die at any step. A Healer itself keeps only timers.
+//
+// It never:
+//   - removes a node unless another of its set has just said that it is ready;
+//   - leaves a set with fewer nodes than before, or gives it more than one extra;
+//   - touches a sequencer, a history node or an archive host, since what those keep can't always be made anew;
+//   - replaces a node that answers, or does anything during a Hold, unless the operator has ordered that;
+//   - does anything at all while it is paused.
+package healer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/layout"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// The pace: so many new nodes may be copying their data in the whole network, and on one machine.
+	atOnce          = 4
+	atOnceOnMachine = 2
+	// lookAhead bounds the sets that a round asks about, besides those under repair.
+	lookAhead = 2 * atOnce
+	// A node that can't be replaced now is passed over for so long, and the others get their turn.
+	retryAfter = 5 * time.Second
+	// startPatience is how long a new node may fail to answer on a machine that is alive. That machine is then passed over for shunTime.
+	startPatience = 2 * time.Minute
+	shunTime      = 30 * time.Minute
+	// A copy that takes longer than copyPatience, as on a full disk, goes on. But it no longer holds other copies up, and its machine is passed over.
+	copyPatience = 30 * time.Minute
+	// stopPatience outlasts a gateway's drain.
+	stopPatience = 2 * time.Minute
+)
+
+// A Condition is a node's answer.
+type Condition uint8
+
+const (
+	Absent Condition = iota // it gave none
+	Starting
+	Ready
+)
+
+// Replaces reports whether the healer may replace a node.
+func Replaces(n cluster.Node) bool {
+	return n.Role != cluster.Sequencer && n.Role != cluster.History && !n.Archive
+}
+
+// A Healer has the timers of one leader. To lose them only costs time.
+type Healer struct {
+	postponed map[string]postponement  // by node
+	shunned   map[string]time.Duration // until when, by machine
+	awaited   map[event]time.Duration  // since when
+}
+
+// An event is something that a node is expected to do.
+type event struct{ node, what string }
+
+type postponement struct {
+	until time.Duration
+	why   string
+}
+
+// New returns a healer that has no timer running.
+func New() *Healer {
+	return &Healer{postponed: map[string]postponement{}, shunned: map[string]time.Duration{}}
+}
+
+// A Decision is one change of the roster.
+type Decision struct {
+	Add    []cluster.Node
+	Remove []string
+	Fleet  *protocol.Fleet
+	Deeds  []string // the change in words. If there are none, there is no change
+	Notes  []string // what the healer is doing or waiting for, for the operator
+}
+
+// A Round is one look at the network.
+type Round struct {
+	// Ask has the nodes whose conditions Decide needs.
+	Ask []string
+
+	*Healer
+	decision Decision
+	now      time.Duration
+	roster   *protocol.Roster
+	silence  protocol.Silence
+	nodes    map[string]cluster.Node
+	sets     map[layout.Set][]cluster.Node
+	machines map[string]protocol.MachineState // by cluster.CanonicalMachine
+	wishes   []wish                           // all, the most urgent first
+	asked    []wish                           // those whose sets are in Ask
+	answers  map[string]Condition
+	earlier  map[event]time.Duration // the last round's awaited
+}
+
+// A wish is a node that should be replaced.
+type wish struct {
+	cluster.Node
+	why     string
+	ordered bool
+	to      string // an address, if the operator has chosen the machine
+}
+
+// Begin starts a round. The roster must have its fleet.
+func (h *Healer) Begin(now time.Duration, roster *protocol.Roster, silence protocol.Silence) *Round {
+	r := &Round{
+		Healer: h, now: now, roster: roster, silence: silence, decision: Decision{Fleet: roster.Fleet.Clone()},
+		nodes: map[string]cluster.Node{}, sets: map[layout.Set][]cluster.Node{}, machines: map[string]protocol.MachineState{},
+	}
+	maps.DeleteFunc(h.shunned, func(_ string, until time.Duration) bool { return until <= now })
+	for _, m := range roster.Fleet.Machines {
+		r.machines[cluster.CanonicalMachine(m.Address)] = m
+	}
+	for _, n := range roster.Nodes {
+		r.nodes[n.Name], r.sets[layout.SetOf(n)] = n, append(r.sets[layout.SetOf(n)], n)
+	}
+	r.findWishes()
+	if !roster.Fleet.Paused {
+		r.chooseQuestions()
+	}
+	return r
+}
+
+// machineOf returns the zero value for a machine that is not in the fleet.
+func (r *Round) machineOf(n cluster.Node) protocol.MachineState {
+	return r.machines[cluster.CanonicalMachine(n.Machine())]
+}
+
+func (r *Round) isSilent(m protocol.MachineState) bool {
+	return slices.Contains(r.silence.Silent, m.Name)
+}
+func (r *Round) isDead(m protocol.MachineState) bool { return slices.Contains(r.silence.Dead, m.Name) }
+
+func (r *Round) findWishes() {
+	copies := map[layout.Set]int{}
+	for _, n := range r.roster.Nodes {
+		m := r.machineOf(n)
+		if !r.isSilent(m) {
+			copies[layout.SetOf(n)]++
+		}
+		if Replaces(n) && m.Draining {
+			r.wishes = append(r.wishes, wish{Node: n, why: m.Address + " is being drained", ordered: true})
+		} else if Replaces(n) && r.isDead(m) {
+			r.wishes = append(r.wishes, wish{Node: n, why: m.Address + " is dead"})
+		}
+	}
+	for _, t := range r.roster.Fleet.Transfers {
+		if n, listed := r.nodes[t.Node]; listed {
+			r.wishes = append(r.wishes, wish{Node: n, why: "the operator moves it", ordered: true, to: t.To})
+		}
+	}
+	slices.SortStableFunc(r.wishes, func(a, b wish) int { return cmp.Compare(copies[layout.SetOf(a.Node)], copies[layout.SetOf(b.Node)]) })
+	maps.DeleteFunc(r.postponed, func(name string, _ postponement) bool {
+		return !slices.ContainsFunc(r.wishes, func(w wish) bool { return w.Name == name })
+	})
+}
+
+func (r *Round) chooseQuestions() {
+	taken := map[layout.Set]bool{}
+	take := func(n cluster.Node) {
+		taken[layout.SetOf(n)] = true
+		for _, member := range r.sets[layout.SetOf(n)] {
+			r.Ask = append(r.Ask, member.Name)
+		}
+	}
+	for _, repair := range r.roster.Fleet.Repairs {
+		take(r.nodes[repair.Old])
+	}
+	retries := 0 // get only half of the places, so that no number of hopeless wishes keeps the others waiting
+	for _, w := range r.wishes {
+		earlier, isRetry := r.postponed[w.Name]
+		if taken[layout.SetOf(w.Node)] || len(r.asked) == lookAhead || isRetry && (r.now < earlier.until || retries == lookAhead/2) {
+			continue
+		}
+		if isRetry {
+			retries++
+		}
+		take(w.Node)
+		r.asked = append(r.asked, w)
+	}
+}
+
+// Decide ends the round.
+func (r *Round) Decide(answers map[string]Condition) *Decision {
+	r.answers, r.earlier, r.awaited = answers, r.awaited, map[event]time.Duration{}
+	if fleet := r.decision.Fleet; !fleet.Paused {
+		fleet.Repairs = nil
+		for _, repair := range r.roster.Fleet.Repairs {
+			if ended := r.advance(&repair); !ended {
+				fleet.Repairs = append(fleet.Repairs, repair)
+			}
+		}
+		for _, t := range r.roster.Fleet.Transfers {
+			if _, listed := r.nodes[t.Node]; !listed {
+				r.dropTransfer(t.Node, "it has been removed")
+			}
+		}
+		r.beginRepairs()
+	}
+	r.explain()
+	return &r.decision
+}
+
+func (r *Round) did(format string, args ...any) {
+	r.decision.Deeds = append(r.decision.Deeds, fmt.Sprintf(format, args...))
+}
+
+// isCovered reports whether another node of the set is ready.
+func (r *Round) isCovered(n cluster.Node) bool {
+	return slices.ContainsFunc(r.sets[layout.SetOf(n)], func(other cluster.Node) bool { return other.Name != n.Name && r.answers[other.Name] == Ready })
+}
+
+// remove is the only way by which a node leaves. It reports whether the node does.
+// The leader's check of each removal may take a second, so a decision with too many would time out in every round.
+func (r *Round) remove(n cluster.Node, why string) bool {
+	if !r.isCovered(n) || len(r.decision.Remove) == atOnce {
+		return false
+	}
+	r.decision.Remove = append(r.decision.Remove, n.Name)
+	r.did("remove %s, because %s", n.Name, why)
+	return true
+}
+
+// hasWaited reports whether each round, for so long, has called it with this event.
+func (r *Round) hasWaited(e event, patience time.Duration) bool {
+	since, began := r.earlier[e]
+	if !began {
+		since = r.now
+	}
+	r.awaited[e] = since
+	return r.now-since >= patience
+}
+
+// advance takes a repair a step further if it can.
+func (r *Round) advance(repair *protocol.Repair) (ended bool) {
+	old, heir := r.nodes[repair.Old], r.nodes[repair.New]
+	target := r.machineOf(heir)
+	switch {
+	case old.Name == "" || heir.Name == "":
+		r.did("end the replacement of %s by %s, because the operator has removed one of them", repair.Old, repair.New)
+		return true
+	case repair.Stopping && r.answers[heir.Name] != Ready:
+		repair.Stopping = false
+		r.did("start %s again, because %s is no longer ready", repair.Old, repair.New)
+		return false
+	case !repair.Ordered && r.silence.Hold != "":
+		return false
+	case !repair.Ordered && !r.machineOf(old).Draining && r.answers[old.Name] == Ready:
+		return r.remove(heir, old.Name+" is back")
+	case r.answers[heir.Name] == Ready:
+		return r.awaitStop(repair) && r.remove(old, heir.Name+" is ready in its place")
+	case target.Draining:
+		return r.remove(heir, target.Address+" is being drained")
+	case r.answers[heir.Name] != Absent:
+		return false
+	case r.isDead(target):
+		return r.remove(heir, target.Address+" is dead")
+	case !r.isSilent(target) && r.hasWaited(event{heir.Name, "start"}, startPatience):
+		r.shunned[target.Name] = r.now + shunTime
+		return r.remove(heir, "it does not start")
+	}
+	return false
+}
+
+// awaitStop lets a gateway answer the calls that it has before it is removed. It reports whether the old node may go.
+func (r *Round) awaitStop(repair *protocol.Repair) bool {
+	old := r.nodes[repair.Old]
+	if old.Role != cluster.Gateway || r.answers[old.Name] == Absent {
+		return true
+	}
+	if !repair.Stopping {
+		repair.Stopping = true
+		r.did("stop %s, because %s is ready in its place", repair.Old, repair.New)
+	}
+	return r.hasWaited(event{old.Name, "stop"}, stopPatience)
+}
+
+func (r *Round) dropTransfer(node, why string) {
+	fleet := r.decision.Fleet
+	fleet.Transfers = slices.DeleteFunc(fleet.Transfers, func(t protocol.Transfer) bool { return t.Node == node })
+	if why != "" {
+		r.did("drop the transfer of %s, because %s", node, why)
+	}
+}
+
+func (r *Round) beginRepairs() {
+	fleet := r.decision.Fleet
+	copying, copyingOn := 0, map[string]int{}
+	for _, repair := range fleet.Repairs {
+		heir := r.nodes[repair.New]
+		switch target := r.machineOf(heir); {
+		case !r.isCovered(heir) || r.answers[heir.Name] == Ready || r.isSilent(target): // it copies nothing
+		case r.hasWaited(event{heir.Name, "copy"}, copyPatience):
+			r.shunned[target.Name] = r.now + shunTime
+		default:
+			copying++
+			copyingOn[target.Name]++
+		}
+	}
+	avoided := slices.AppendSeq(slices.Clone(r.silence.Silent), maps.Keys(r.shunned))
+	plan := layout.New(fleet.Usable(avoided), r.roster.Nodes, r.roster.Retired, layout.PortsOf(r.roster.Nodes))
+	for _, repair := range fleet.Repairs {
+		plan.Leave(r.nodes[repair.Old])
+	}
+	for _, w := range r.asked {
+		m, obstacle := r.findMachine(plan, w)
+		if delete(r.postponed, w.Name); obstacle != "" {
+			// The more there are, the longer each waits, so that all get their retries.
+			r.postponed[w.Name] = postponement{r.now + retryAfter*time.Duration(1+len(r.postponed)/lookAhead), obstacle}
+		}
+		if obstacle != "" || copying >= atOnce || copyingOn[m.Name] >= atOnceOnMachine {
+			continue
+		}
+		heir := plan.Put(layout.SetOf(w.Node), "", m)
+		plan.Leave(w.Node)
+		copying++
+		copyingOn[m.Name]++
+		r.dropTransfer(w.Name, "")
+		r.decision.Add, fleet.Repairs = append(r.decision.Add, heir), append(fleet.Repairs, protocol.Repair{Old: w.Name, New: heir.Name, Why: w.why, Ordered: w.ordered})
+		r.did("add %s at %s to replace %s, because %s", heir.Name, heir.Addr, w.Name, w.why)
+	}
+}
+
+// findMachine returns where a node's replacement is to run, or else why it can't have one now.
+func (r *Round) findMachine(plan *layout.Layout, w wish) (_ cluster.Machine, obstacle string) {
+	switch {
+	case !w.ordered && r.answers[w.Name] != Absent:
+		return cluster.Machine{}, `its machine sends no heartbeat, but the node answers: run "weft up" there`
+	case w.Role == cluster.Host && !r.isCovered(w.Node) && r.answers[w.Name] != Ready:
+		return cluster.Machine{}, "no host of its group is ready to copy from"
+	case w.to == "":
+		if m, found := plan.Choose(w.Node); found {
+			return m, ""
+		}
+		return cluster.Machine{}, `no other machine can take it: see "weft machine add"`
+	}
+	to := r.machines[cluster.CanonicalMachine(w.to)]
+	if !plan.Admits(to.Machine, w.Node) {
+		obstacle = w.to + " can't take it"
+		if mayPass := r.isSilent(to) && !r.isDead(to) && !to.Draining; !mayPass {
+			r.dropTransfer(w.Name, obstacle)
+		}
+	}
+	return to.Machine, obstacle
+}

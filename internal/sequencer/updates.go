@@ -1,0 +1,39 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// updates answers once there are some, or else after a block's time, so that the caller knows that this node lives.
+func (s *sequencer) updates(ctx context.Context, request *protocol.UpdatesRequest) (*protocol.UpdatesReply, error) {
+	var deadline <-chan time.Time
+	for request.OfFollower && s.notes.read().Loss == nil || s.vetCaller(ctx) == nil {
+		grown, reply := s.feed.Grown(), s.feed.Read(request)
+		if len(reply.Updates) > 0 {
+			return reply, nil
+		}
+		if deadline == nil {
+			deadline = time.After(entry.BlockInterval)
+		}
+		select {
+		case <-grown:
+			request.After = max(request.After, reply.Seq) // the caller may have come from a sequencer that is further on
+		case <-deadline:
+			return reply, nil
+		}
+	}
+	return nil, errNotLeader
+}
+
+// outputs needs no quorum, since a settlement that has been applied never changes.
+func (s *sequencer) outputs(ctx context.Context, request *protocol.OutputsRequest, reply func(*protocol.OutputsReply, error)) {
+	if s.vetCaller(ctx) == nil {
+		reply(s.feed.Outputs(request), nil)
+	} else {
+		reply(nil, errNotLeader)
+	}
+}

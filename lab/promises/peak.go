@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/lab/fault"
+	"weft.dev/weft/lab/testnet"
+)
+
+// These scripts are the events that once fed themselves at full load. Add -workload peak and -rate for such a load.
+// They are judged by the usual generous bounds: lab/shocks times them.
+
+// zoneOf returns all the nodes of a node's zone.
+func (s *stage) zoneOf(name string) []string {
+	zone := must(s.network.File.Node(name)).Zone
+	return s.names(func(n cluster.Node) bool { return n.Zone == zone })
+}
+
+func surge(s *stage) {
+	s.during(Fault{What: "a flood of the burner", Class: flood, Flooded: s.burner}, func() { s.flood(200, floodRounds, 20*time.Second) })
+	s.rest(5)
+}
+
+func pauses(s *stage) {
+	s.strike(s.down(s.homes[s.pool]), paused, 10)
+	s.rest(8)
+	s.strike(minor(s.some(1, s.role(cluster.Gateway))...), paused, 3)
+	s.rest(5)
+}
+
+func coldStart(s *stage) {
+	s.strike(s.everything(), killed, 1)
+	s.rest(8)
+}
+
+// lostZone cuts off the leader's zone, and then the lane's. The other zones must stay ready while each catches up.
+func lostZone(s *stage) {
+	for _, holder := range []func() []string{s.leader, s.lane} {
+		zone := s.zoneOf(holder()[0])
+		survivors := s.do(launch.Status, without(s.names(nil), zone...)...)
+		together(
+			func() { s.strike(minor(zone...), cutOff, 20) },
+			func() {
+				s.rest(20)
+				s.keepOn(8, func() {
+					for _, p := range survivors {
+						why := testnet.WhyNotReady(p.Ops)
+						s.record.note("L1", why == "", "as a zone returned, %s was not ready: %s", p.Name, why)
+					}
+					s.rest(0.5)
+				})
+			},
+		)
+	}
+}
+
+// zoneAndReboots is bug 49. The log stands still while the third sequencer is away, and must then go on before the zone is back.
+func zoneAndReboots(s *stage) {
+	s.copyDisks(s.role(cluster.Sequencer)...)
+	zone := s.zoneOf(s.leader()[0])
+	left := s.some(3, without(s.role(cluster.Sequencer), zone...))
+	lasting := cutOff
+	lasting.do = func(s *stage, names []string, d time.Duration) {
+		defer s.board.Part(names, without(s.names(nil), names...))()
+		for i, m := range []mishap{powerless, rolledBack, wiped} {
+			s.wait(d / 4)
+			s.strike(Fault{Class: severe, Nodes: left[i : i+1], QuorumReturns: true}, m, 1)
+		}
+		s.wait(d / 4)
+	}
+	s.strike(minor(zone...), lasting, 28)
+}
+
+func starved(period time.Duration) mishap {
+	return mishap{what: fmt.Sprint("given a twentieth of each ", period), silent: true, do: func(s *stage, names []string, d time.Duration) {
+		for _, p := range s.do(launch.Status, names...) {
+			defer testnet.Starve(p.PID, period)()
+		}
+		s.wait(d)
+	}}
+}
+
+var slowSyncs = mishap{what: "syncs take 400 ms", silent: true, do: func(s *stage, names []string, d time.Duration) {
+	s.board.Set(names, func(c *fault.Condition) { c.SyncsTake = 400 * time.Millisecond })
+	s.wait(d)
+	s.board.Set(names, func(c *fault.Condition) { c.SyncsTake = 0 })
+}}
+
+// sickMachines is bug 244.
+func sickMachines(s *stage) {
+	operator := s.dial()
+	defer operator.Close()
+	coarse, fine := starved(100*time.Millisecond), starved(20*time.Millisecond)
+	for i, m := range []mishap{coarse, pick(s.r, []mishap{coarse, fine}), fine, slowSyncs} {
+		holder := []func() []string{s.leader, s.lane, s.leader, s.leader}[i]
+		victim := holder()[0]
+		together(
+			func() { s.strike(minor(victim), m, 8) },
+			func() {
+				s.wait(anyBound)
+				s.record.note("L1", holder()[0] != victim, "%s keeps its role: %s", victim, m.what)
+				problems := fmt.Sprint(health.NewMonitor(operator).Look().Problems)
+				s.record.note("L1", strings.Contains(problems, victim+" is slow"), "the status does not name %s: %s", victim, problems)
+			},
+		)
+		s.rest(3)
+	}
+}
