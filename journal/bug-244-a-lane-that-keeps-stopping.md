@@ -1,6 +1,12 @@
 # Bug 244: a lane that kept stopping stayed named
 
+<<<<<<< HEAD
 **Fixed,** for pauses of under 150 ms by [a second fix](#the-second-fix-the-lane-says-that-it-keeps-stopping).
+||||||| d9dab741
+**Open in part:** a lane whose pauses are all under 150 ms still stays. It costs time, and no answer is wrong or missing.
+=======
+**Fixed.** The fix below missed pauses under 150 ms, and has been replaced by [the meter and its probe](one-table-of-health.md#after-it-was-merged).
+>>>>>>> faster
 
 ## How it showed
 A tester of the core saw one wait of 5.2 s (L1) under a lane that was paused again and again. A developer of the pool repeated it with the check of the promises: a lane node was paused for 280 ms at a time, with breaks of 2 ms, beside four busy loops.

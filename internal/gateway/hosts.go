@@ -25,6 +25,7 @@ func readyWhileHostsAnswer(ctx context.Context, env *node.Env) {
 		}
 		return ""
 	})
+<<<<<<< HEAD
 	var only outage
 	go env.WatchHosts(ctx, func() { hasReached.Store(true) }, func(silent int) {
 		isSilent := silent >= silentRounds-1 || !hasReached.Load()
@@ -42,6 +43,53 @@ func (o *outage) excuses(isDown bool) bool {
 	isExcused := isDown || o.wasDown
 	o.wasDown = isDown
 	return isExcused
+||||||| d9dab741
+	var answered atomic.Pointer[peers.Member] // in this round
+	for silent := 0; ; {
+		hosts := env.Network.WithRole(cluster.Host)
+		if last := answered.Swap(nil); last != nil {
+			hosts = []*peers.Member{last}
+		}
+		for _, m := range hosts {
+			m.Peer.Ping(func(err error) {
+				if err == nil {
+					answered.Store(m)
+				}
+			})
+		}
+		if !wait.For(ctx, pingEvery) {
+			return
+		}
+		if silent++; answered.Load() != nil {
+			silent = 0
+		}
+		reaches.Store(silent == 0)
+		cutOff.Store(silent >= silentRounds && (env.Network.Groups() > 1 || anotherReachesHosts(env.Network)))
+	}
+=======
+	var answered atomic.Pointer[peers.Member] // in this round
+	for silent := 0; ; {
+		hosts := env.Network.WithRole(cluster.Host)
+		if last := answered.Swap(nil); last != nil {
+			hosts = []*peers.Member{last}
+		}
+		for _, m := range hosts {
+			m.Peer.Ping(func(err error) {
+				if err == nil {
+					answered.Store(m)
+				}
+			})
+		}
+		if !wait.For(ctx, pingEvery) {
+			return
+		}
+		if silent++; answered.Load() != nil {
+			silent = 0
+		}
+		reaches.Store(silent == 0)
+		cutOff.Store(silent >= silentRounds && (len(env.Network.Groups()) > 1 || anotherReachesHosts(env.Network)))
+	}
+>>>>>>> faster
 }
 
 func anotherReachesHosts(n *peers.Network) bool {

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/checkpoint"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
@@ -68,6 +69,7 @@ type historian struct {
 	shared  bool
 	catalog *catalog.Catalog
 	library *Library
+	pledges *checkpoint.Keeper
 	metrics *metrics
 	round   time.Duration
 
@@ -126,8 +128,14 @@ func Run(ctx context.Context, env *node.Env) error {
 	roster, _ := env.Roster()
 	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
+<<<<<<< HEAD
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
 	h.auditors.New = func() any { return NewRunner(env.Cluster.ChainID, h.library) }
+||||||| d9dab741
+	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
+=======
+	h.library, h.pledges, h.metrics = NewLibrary(h.catalog, env.Network), h.newKeeper(), newMetrics(h)
+>>>>>>> faster
 	h.serve()
 	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
 		return h.drop(ctx, request)
@@ -141,6 +149,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.unread.Store(!h.shared)
 	upkeep.Go(func() { h.scrub(ctx) })
 	upkeep.Go(func() { h.keepProof(ctx) })
+	upkeep.Go(func() { h.copyPledges(ctx) })
+	upkeep.Go(func() { h.indexAddresses(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
 	upkeep.Go(func() { h.audit(ctx) })
 	var lag node.Lag

@@ -29,6 +29,7 @@ func (h *historian) prove(ctx context.Context, block uint64) error {
 	return err
 }
 
+<<<<<<< HEAD
 // contradicts reports whether history's hashes show that a batch of this log's name is of another side.
 func (h *historian) contradicts(ctx context.Context, p protocol.Proof) (bool, error) {
 	if p.Seq == 0 || p.Log != h.env.Server.Log.Load() {
@@ -36,6 +37,15 @@ func (h *historian) contradicts(ctx context.Context, p protocol.Proof) (bool, er
 	}
 	side, err := h.catalog.Linked().SideOfHash(ctx, p.Block, p.Hash)
 	return side == segment.OtherSide, err
+||||||| d9dab741
+=======
+// sideOf compares a batch with history's hashes, if it has this log's name.
+func (h *historian) sideOf(ctx context.Context, p protocol.Proof) (segment.Side, error) {
+	if p.Log != h.env.Server.Log.Load() {
+		return segment.Unlinked, nil
+	}
+	return h.catalog.Linked().SideOfHash(ctx, p.Block, p.Hash)
+>>>>>>> faster
 }
 
 // checkEnd returns entry.ErrFork if the relays go on from another batch than the last that is sealed. All that the node
@@ -70,9 +80,12 @@ func (h *historian) anchor(ctx context.Context) {
 // askAbout reports whether some relay's log goes on from a block's last batch. It also names a relay whose log goes on from another.
 func (h *historian) askAbout(end *segment.Block) (goesOn bool, other string) {
 	for name, reply := range health.AskAll(h.env.Network.Relays(), protocol.Tail, &protocol.TailRequest{After: end.Seq}) {
-		switch {
-		case len(reply.Batches) == 0:
-		case reply.Batches[0].Parent == end.Hash:
+		if len(reply.Batches) == 0 {
+			continue
+		}
+		switch next, err := reply.Batches[0].Parse(); {
+		case err != nil:
+		case next.Header.Parent == end.Hash:
 			goesOn = true
 		default:
 			other = name

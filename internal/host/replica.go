@@ -24,11 +24,20 @@ import (
 // watchEvery is how often a host looks at its lag, and so about how much it puts up with.
 const watchEvery = time.Second
 
+<<<<<<< HEAD
 // An engine may take seconds to warm up. So each that follows one which never caught up may lag for twice as many looks, up to these.
 const mostLaggingLooks = 16
 
 // After outrunLooks in a row at which a host has not gained on the log, it copies even unchecked results.
 const outrunLooks = 3
+||||||| d9dab741
+=======
+// A host that is late runs its entries itself, unless a peer has worthCopying more results.
+const worthCopying = 200
+
+// An engine is starved if its next entry has lacked an input at so many looks in a row.
+const starvedLooks = 3
+>>>>>>> faster
 
 var (
 	errCopied    = errors.New("a peer's store has been copied")
@@ -43,6 +52,7 @@ var (
 type replica struct {
 	*host
 	store    *store.Store
+	origin   uint64 // tells this opening of the store from all others: see snapshot.MarkOrigin
 	scrubber *database.Scrubber
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
@@ -52,6 +62,8 @@ type replica struct {
 	refuted  atomic.Pointer[refutation] // why it is disputed, unless by a tie
 	alarm    signal                     // follows each setting of disputed
 	voting   sync.Mutex
+	agreed   atomic.Uint64 // a position up to which a second computation has had the store's results
+	starved  bool          // the last engine could not get an input of its next entry
 
 	mayLagFor    int   // looks, before the engine is left for a peer's results
 	historyLacks error // why the last replay of history failed
@@ -95,8 +107,14 @@ func (r *replica) advance(ctx context.Context) error {
 		if err := errors.Join(r.store.Err(), r.catchUp(ctx, peers)); err != nil {
 			return err
 		}
+<<<<<<< HEAD
 		r.copied = false
 		r.outrun.Store(false)
+||||||| d9dab741
+		r.copied = false
+=======
+		r.copied, r.starved = false, false
+>>>>>>> faster
 		if r.stranded.Load() {
 			if err := r.findLog(ctx, r.position(), false); err != nil {
 				if err := r.bridge(ctx, rpc.CodeOf(err) == rpc.Pruned); err != nil {
@@ -118,7 +136,7 @@ func (r *replica) advance(ctx context.Context) error {
 		err := r.followUntilBehind(ctx)
 		if rpc.CodeOf(err) == rpc.Pruned {
 			r.stranded.Store(true)
-		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {
+		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) && !errors.Is(err, errRunnerDiffers) {
 			return err
 		}
 		r.env.SetNotReady("not following the log, because " + err.Error())
@@ -178,6 +196,7 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.follow(ctx, r.store) })
 	tasks.Go(func() error { return r.watch(ctx) })
+<<<<<<< HEAD
 	tasks.Go(func() error {
 		for !r.disputed.Load() {
 			select {
@@ -188,16 +207,58 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 		}
 		return errDisputed
 	})
+||||||| d9dab741
+=======
+	tasks.Go(func() error { return r.watchReturns(ctx) })
+>>>>>>> faster
 	return tasks.Wait()
 }
 
+// watchReturns has a host that was cut off or paused turn to its peers as soon as it hears the log again.
+// To run what it has missed would take ten times as long as to store their results, and would burden the relays.
+func (r *replica) watchReturns(ctx context.Context) error {
+	for pause := watchEvery; wait.For(ctx, pause); pause = watchEvery / 4 {
+		select {
+		case <-r.late:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if e := r.engine.Load(); e == nil || !e.isLate() {
+			continue
+		}
+		for _, peer := range r.survey(ctx, r.position()) {
+			if peer.usable() && peer.Checked > r.position() && peer.Results > r.store.Count()+worthCopying {
+				return errBehind
+			}
+		}
+	}
+	return ctx.Err()
+}
+
 func (r *replica) watch(ctx context.Context) error {
+<<<<<<< HEAD
 	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(CopyFolder)) })
 	var due entry.Position // the log's end at the previous look
 	var lag entry.Position // behind that
 	var losing int         // the looks since the lag last shrank
 	var lagging int        // and since there was none
 	for wait.For(ctx, watchEvery) {
+||||||| d9dab741
+	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
+	var due entry.Position // the log's end at the previous look
+	for wait.For(ctx, watchEvery) {
+		if r.disputed.Load() {
+			return errDisputed
+		}
+=======
+	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
+	var due, stored entry.Position // as of the previous look
+	lacking := 0
+	for range wait.Every(ctx, watchEvery) {
+		if r.disputed.Load() {
+			return errDisputed
+		}
+>>>>>>> faster
 		e := r.engine.Load()
 		if e == nil {
 			continue
@@ -207,6 +268,7 @@ func (r *replica) watch(ctx context.Context) error {
 				return err
 			}
 		}
+<<<<<<< HEAD
 		before := lag
 		lag = due - min(due, r.position())
 		if losing++; lag == 0 || lag < before {
@@ -219,13 +281,38 @@ func (r *replica) watch(ctx context.Context) error {
 			r.mayLagFor = 0
 			if e.current() {
 				r.noteReplaced()
+||||||| d9dab741
+		// A peer that is no further is slow for the same reason, and of no help.
+		if p := r.position(); p < due {
+			for _, peer := range r.survey(ctx, p) {
+				if peer.Stored >= due && peer.usable() && r.position() < due {
+					return errBehind
+				}
+=======
+		if lacking++; r.position() != stored || !e.awaitsInput() {
+			stored, lacking = r.position(), 0
+		}
+		r.starved = lacking >= starvedLooks
+		// A peer that is no further is slow for the same reason, and of no help.
+		if stored < due {
+			for _, peer := range r.survey(ctx, stored) {
+				if r.reachOf(peer) >= due && peer.usable() && r.position() < due {
+					return errBehind
+				}
+>>>>>>> faster
 			}
 		}
+<<<<<<< HEAD
 		if r.outrun.Store(losing >= outrunLooks); lagging > r.mayLagFor && r.canCopy(ctx, due) {
 			r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
 			return errBehind
 		}
 		due = entry.Position(e.follower.last.Load())
+||||||| d9dab741
+		due = entry.Position(e.follower.last.Load())
+=======
+		due = e.due()
+>>>>>>> faster
 	}
 	return ctx.Err()
 }

@@ -35,8 +35,12 @@ type rig struct {
 }
 
 func newRig(t *testing.T, retentionSeconds int) *rig {
+	return newRigOf(t, cluster.Shape{Sequencers: 3, Relays: 1, Groups: 4}, retentionSeconds)
+}
+
+func newRigOf(t *testing.T, shape cluster.Shape, retentionSeconds int) *rig {
 	t.Parallel()
-	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Relays: 1, Groups: 4})
+	c := nodetest.New(t, shape)
 	c.File.RetentionSeconds = retentionSeconds
 	c.File.AbsentHostMiB = new(uint32) // the tests play the hosts, which would all count as absent
 	r := &rig{Cluster: c, t: t, log: logtest.New(c.File, 1), client: c.Dial(certs.Operator), fed: map[string]*relay.Relay{}}
@@ -73,7 +77,7 @@ func (r *rig) grow(batches, entries int) {
 	for range batches {
 		b := r.log.Grow(entries)
 		for _, embedded := range r.fed {
-			embedded.Append(b)
+			embedded.Append(b.Pack())
 		}
 	}
 }
@@ -138,8 +142,8 @@ func TestFollowersGetEachEntryOnceWhileSourcesFail(t *testing.T) {
 			delete(r.fed, r.sequencers[2])
 		}
 		for _, embedded := range r.fed {
-			embedded.Append(b)
-			embedded.Append(r.log.Batches[i/2]) // as after a restart of the apply loop
+			embedded.Append(b.Pack())
+			embedded.Append(r.log.Batches[i/2].Pack()) // as after a restart of the apply loop
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -196,7 +200,7 @@ func TestARelayFillsItselfAfterLosingItsDisk(t *testing.T) {
 	for loss, lose := range map[string]func(*rig, string){
 		"emptied": func(r *rig, name string) { r.SetFS(name, vfs.NewMem()) },
 		"tables":  func(r *rig, name string) { r.scribble(name, ".sst") },
-		"entries": func(r *rig, name string) { r.scribble(name, ".blob") },
+		"entries": func(r *rig, name string) { r.scribble(name, ".seg") },
 		"catalog": func(r *rig, name string) { r.scribble(name, "MANIFEST") },
 	} {
 		t.Run(loss, func(t *testing.T) {
@@ -225,7 +229,7 @@ func TestARelayFillsItselfWhileTheLogStandsStill(t *testing.T) {
 	name := r.sequencers[0]
 	r.grow(300, 10)
 	r.Stop(name)
-	r.scribble(name, ".blob") // which shows only when a follower reads it
+	r.scribble(name, ".seg") // which shows only when a follower reads it
 	r.embed(name)
 	r.expectLog(name, 0)
 }

@@ -13,8 +13,13 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
+<<<<<<< HEAD
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/raftlog"
+||||||| d9dab741
+	"weft.dev/weft/internal/sequencer/consensus"
+=======
+>>>>>>> faster
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -97,7 +102,7 @@ func readRemains(ctx context.Context, env *node.Env, atCommit func(*deriver)) (r
 		if !isCommitted && d.head().Rules > compat.Version1 {
 			exportTeams()
 		}
-		_, batch, _, err := d.derive(consensus.Record{Data: e.Data}, nil)
+		batch, err := d.batchOf(e.Data)
 		if err != nil {
 			return nil, fmt.Errorf("record %d of the Raft log: %w", e.GetIndex(), err)
 		}

@@ -6,7 +6,8 @@
 //	          │ ▲
 //	          │ └─▶ writer (package raftlog)
 //	          ▼
-//	       applier (package order) ─▶ replies, the embedded relay ─▶ snapshotter
+//	       applier: decode ─▶ rules (package order) ─▶ the embedded relay, the feed, replies
+//	                            └─▶ snapshotter
 //
 // The loop owns the consensus.Node and the open calls; the applier owns the order.Machine.
 package sequencer
@@ -55,6 +56,8 @@ type sequencer struct {
 	writes  chan []*consensus.Write
 	leads   atomic.Bool // for the operator
 
+	turn     chan struct{} // held by whoever changes the roster
+	machines machines
 	progress progress
 	notes    notebook
 	proofs   proofs
@@ -104,6 +107,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s := &sequencer{
 		env: env, log: log, table: table, metrics: newMetrics(env),
 		inbox:  inbox{filled: make(chan struct{}, 1)},
+		turn:   make(chan struct{}, 1),
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
 
@@ -123,8 +127,16 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.standstill.rebooted = memo == nil
 	lost, forgot := log.Lost()
 	s.raft, err = consensus.New(consensus.Config{
+<<<<<<< HEAD
 		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: memo, MayBegin: s.mayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log, Forgot: forgot, Lost: lost,
+||||||| d9dab741
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
+=======
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin, ZoneOf: s.zoneOf,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
+>>>>>>> faster
 	}, stored)
 	if err != nil {
 		return err
@@ -155,10 +167,18 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveOperator()
 	s.serveTime()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
+<<<<<<< HEAD
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.seekNotaries, s.watchLinks, embedded.Wait} {
+||||||| d9dab741
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
+=======
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.watchMachines, s.heal, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
+>>>>>>> faster
 		workers.Go(work)
 	}
-	workers.Go(func() error { return table.Merge(ctx) })
+	for _, work := range []func(context.Context) error{s.applier.pipeline.runRules, s.applier.pipeline.runPublisher, table.Merge} {
+		workers.Go(func() error { return work(ctx) })
+	}
 	workers.Go(func() error { s.lag.Watch(ctx, env, embedded.Has); return nil })
 	workers.Go(func() error { env.SeekRoster(ctx, s.learnInSurvey); return nil })
 	return workers.Wait()
@@ -186,15 +206,17 @@ func (s *sequencer) loop() error {
 			s.resign()
 			return nil
 		}
+		s.progress.loop.begin()
 		for range len(s.events) {
 			(<-s.events)()
 		}
 		s.flush()
-		if s.lead != nil && s.lead.open {
+		if s.lead != nil && s.lead.open && !s.raft.IsResigning() {
 			alarm.Reset(s.propose(time.Now()))
 			s.confirm(time.Now())
 			s.flush()
 		}
+		s.progress.loop.end()
 	}
 }
 
@@ -259,6 +281,7 @@ func (s *sequencer) followStatus() {
 	}
 	if s.lead != nil && (!leading || status.Term != s.status.Term) {
 		s.stepDown()
+		s.applier.relay.SetLeading(false)
 	}
 	if status.Leader != s.status.Leader || status.Term != s.status.Term {
 		s.gap = nil
@@ -280,6 +303,7 @@ func (s *sequencer) followStatus() {
 	}
 	if s.status = status; s.lead == nil && leading {
 		s.stepUp()
+		s.applier.relay.SetLeading(true)
 	}
 }
 
@@ -304,10 +328,24 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(fmt.Sprintf("no log is founded, because the cluster file of %s lists other sequencers than this one's: "+
 			"restart them with the same file", s.nameOf(s.raft.Dissenter())))
 	case len(s.status.Unheard) > 0:
+<<<<<<< HEAD
 		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", s.namesOf(s.status.Unheard)))
 	case len(s.status.Damaged) > 0:
 		s.env.SetNotReady(fmt.Sprintf("the Raft log of %v is damaged, and no sequencer has the records that it lost, "+
 			"so the sequencers may have lost saved transactions; see \"When sequencers wait\" in docs/nodes.md", s.namesOf(s.status.Damaged)))
+||||||| d9dab741
+		var names []string
+		for _, id := range s.status.Unheard {
+			names = append(names, s.nameOf(id))
+		}
+		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", names))
+=======
+		var names []string
+		for _, id := range s.status.Unheard {
+			names = append(names, s.nameOf(id))
+		}
+		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold: start them or, if they are gone for good, see \"weft node give-up\"", names))
+>>>>>>> faster
 	case s.status.Members.Index == 0 && s.status.Leader == 0 && s.standstill.waitsFor != "":
 		s.env.SetNotReady(s.standstill.waitsFor)
 	case s.status.Owed > 0 && s.status.Leader == 0:
@@ -338,11 +376,11 @@ func (s *sequencer) write() error {
 			}
 			s.needWrites(writes)
 			start := time.Now()
-			s.progress.writingSince.Store(int64(uptime()))
+			s.progress.writer.begin()
 			if err := s.log.Write(writes); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
 			}
-			s.progress.writingSince.Store(0)
+			s.progress.writer.end()
 			s.metrics.noteWrite(writes, time.Since(start))
 			s.post(func() {
 				for _, w := range writes {

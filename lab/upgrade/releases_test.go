@@ -28,6 +28,7 @@ import (
 
 // These tests open the stored network of each release. What they expect is what that release answered.
 
+<<<<<<< HEAD:lab/upgrade/releases_test.go
 func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
 		n := resume(t, stored, stored.Dir)
@@ -36,6 +37,27 @@ func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
 		n.expectTeams()
 		n.expectAnswers(stored.LastBlock)
 		n.Operate("verify")
+||||||| d9dab741:lab/upgrade/release1_test.go
+func TestTheFirstReleasesNetworkOpensUnchanged(t *testing.T) {
+	stored := release1.Unpack(t)
+	n := resume(t, stored, stored.Dir)
+	n.expectBlockHashesAcrossTheSwitch()
+	n.expectSavedToRun()
+	n.expectTeams()
+	n.expectAnswers(stored.LastBlock)
+	n.Operate("verify")
+=======
+func TestTheFirstReleasesNetworkOpensUnchanged(t *testing.T) {
+	stored := release1.Unpack(t)
+	n := resume(t, stored, stored.Dir)
+	n.expectBlockHashesAcrossTheSwitch()
+	n.expectSavedToRun()
+	n.expectTeams()
+	n.expectAnswers(stored.LastBlock)
+	n.expectProofs(stored.LastBlock)
+	n.expectAnExplorer()
+	n.Operate("verify")
+>>>>>>> faster:lab/upgrade/release1_test.go
 
 		// After this, the Raft log has records of every version since the release's snapshot.
 		n.Operate("upgrade")
@@ -88,6 +110,7 @@ func TestAGroupOfEachReleasesNetworkIsRebuiltFromHistory(t *testing.T) {
 }
 
 // Only history is left then to answer for the old blocks.
+<<<<<<< HEAD:lab/upgrade/releases_test.go
 func TestEachReleasesBackupRecoversAlone(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
 		if err := os.RemoveAll(stored.Dir); err != nil {
@@ -99,6 +122,31 @@ func TestEachReleasesBackupRecoversAlone(t *testing.T) {
 		n.expectKeys()
 		n.Operate("verify")
 	})
+||||||| d9dab741:lab/upgrade/release1_test.go
+func TestTheFirstReleasesBackupRecoversAlone(t *testing.T) {
+	stored := release1.Unpack(t)
+	if err := os.RemoveAll(stored.Dir); err != nil {
+		t.Fatal(err)
+	}
+	n := resume(t, stored, recoverFrom(t, stored))
+	n.expectBlockHashesAcrossTheSwitch()
+	n.expectAnswers(stored.BackupBlock)
+	n.expectKeys()
+	n.Operate("verify")
+=======
+func TestTheFirstReleasesBackupRecoversAlone(t *testing.T) {
+	stored := release1.Unpack(t)
+	if err := os.RemoveAll(stored.Dir); err != nil {
+		t.Fatal(err)
+	}
+	n := resume(t, stored, recoverFrom(t, stored))
+	n.expectBlockHashesAcrossTheSwitch()
+	n.expectAnswers(stored.BackupBlock)
+	n.expectProofs(stored.BackupBlock)
+	n.expectAnExplorer()
+	n.expectKeys()
+	n.Operate("verify")
+>>>>>>> faster:lab/upgrade/release1_test.go
 }
 
 func TestEachReleasesBackupRecoversWithSurvivors(t *testing.T) {

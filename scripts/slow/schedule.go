@@ -29,6 +29,7 @@ type cost struct{ seconds, cpuSeconds float64 }
 var unknownCost = cost{seconds: 60, cpuSeconds: 60 * coresInSet}
 
 // needsIdleCores matches tests that use little CPU, but whose nodes time each other. A neighbour's burst of work would slow the wrong node.
+<<<<<<< HEAD
 var needsIdleCores = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog|OneHeavyTransaction|ManyWaitsForOneTransaction`)
 
 // needsTwoSets matches tests that bound waits under a load which nearly fills four slow cores.
@@ -37,6 +38,24 @@ var needsTwoSets = regexp.MustCompile(`^Test(CallsThatReadTheBlockDoNotStopAReal
 // shares is how much of its set a test takes. Two tests share a set only if each keeps under 15% of it busy, on average.
 func (t *test) shares() int {
 	if t.expected.cpuSeconds/t.expected.seconds < 0.15*coresInSet && !needsIdleCores.MatchString(t.name) {
+||||||| d9dab741
+// shares is how much of its set a test takes. Tests that share a set keep at most 60% of its cores busy, on average.
+func (c cost) shares() int {
+	switch cores := c.cpuSeconds / c.seconds; {
+	case cores < 0.6:
+		return wholeSet / 4
+	case cores < 1.2:
+=======
+var needsIdleCores = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog`)
+
+// shares is how much of its set a test takes. Tests that share a set keep at most 60% of its cores busy, on average.
+func (t *test) shares() int {
+	switch cores := t.expected.cpuSeconds / t.expected.seconds; {
+	case needsIdleCores.MatchString(t.name):
+	case cores < 0.6:
+		return wholeSet / 4
+	case cores < 1.2:
+>>>>>>> faster
 		return wholeSet / 2
 	}
 	return wholeSet

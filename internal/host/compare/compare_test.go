@@ -91,7 +91,7 @@ func TestWhoIsBlamedForInputs(t *testing.T) {
 		o.Answerer = replica
 		return settle(o, gateway)
 	}
-	told := Result{run(e, 6, 5), map[int]common.Hash{ownKey: {5}}} // it ran on 6, but its own state has 5
+	told := Result{Outcome: run(e, 6, 5), Corrected: map[int]common.Hash{ownKey: {5}}} // it ran on 6, but its own state has 5
 	for name, test := range map[string]struct {
 		ours    Result
 		note    *entry.Settlement
@@ -139,6 +139,7 @@ func TestAnEntryThatIsNeverSettledIsGivenUp(t *testing.T) {
 	}
 }
 
+<<<<<<< HEAD
 func TestOnlyAnotherNodesSettlementConfirmsAResult(t *testing.T) {
 	for name, change := range map[string]func(*entry.Settlement){
 		"it differs":            func(s *entry.Settlement) { s.GasUsed++ },
@@ -159,6 +160,31 @@ func TestOnlyAnotherNodesSettlementConfirmsAResult(t *testing.T) {
 		}
 		if c.Compare(); c.Confirmed(0) != 1 || c.Confirmed(2) < 3 {
 			t.Errorf("%s at position 2, but results are confirmed up to %d, and after it up to %d", name, c.Confirmed(0), c.Confirmed(2))
+||||||| d9dab741
+=======
+func TestOnlyASecondComputationConfirmsAResult(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*entry.Settlement)
+		want   Finding
+	}{
+		"the same":          {func(*entry.Settlement) {}, Confirmed},
+		"a host's answer":   {func(s *entry.Settlement) { s.Answerer = replica }, Unconfirmed},
+		"without writes":    {func(s *entry.Settlement) { s.Writes = 0 }, Unconfirmed},
+		"only a verdict":    {func(s *entry.Settlement) { s.Receipt = 0 }, Unconfirmed},
+		"another digest":    {func(s *entry.Settlement) { s.Digest++ }, Unconfirmed},
+		"another receipt":   {func(s *entry.Settlement) { s.Receipt++ }, Differs},
+		"from other inputs": {func(s *entry.Settlement) { s.Inputs[len(s.Inputs)-1]++ }, Differs},
+	} {
+		c, e, got := New(0), entryAt(2, 1), Awaited
+		c.Found = func(_ entry.Position, finding Finding) { got = finding }
+		note := settle(run(e, 1, 1), gateway)
+		test.change(note)
+		c.Expect(e)
+		c.Settled(note)
+		c.Ran(Result{Outcome: run(e, 1, 1)})
+		if c.Compare(); got != test.want {
+			t.Errorf("%s: found %d, want %d", name, got, test.want)
+>>>>>>> faster
 		}
 	}
 }

@@ -67,9 +67,26 @@ func (s *scout) Read(k *entry.Key, runner *predict.Runner) common.Hash {
 			})
 		})
 	}
+<<<<<<< HEAD
 	if !isWitnessed {
+||||||| d9dab741
+	if c.witnessed && k.Kind == entry.Code && c.value != (common.Hash{}) && s.mayWait(c) {
+		if f := l.fetcher.WantCode(protocol.CodeRef{Address: k.Address, Hash: c.value}); f != nil {
+			s.wait(f)
+		}
+	}
+	if !c.witnessed {
+=======
+	if c.witnessed && k.Kind == entry.Code && entry.IsCodeHash(c.value.load()) && s.mayWait(c) {
+		if f := l.fetcher.WantCode(protocol.CodeRef{Address: k.Address, Hash: c.value.load()}); f != nil {
+			s.wait(f)
+		}
+	}
+	if !c.witnessed {
+>>>>>>> faster
 		runner.Abort()
 	}
+<<<<<<< HEAD
 	return value
 }
 
@@ -96,6 +113,11 @@ func (s *scout) await(f *fetch.Fetch, then func()) {
 	} else {
 		s.lane.fetcher.Await([]*fetch.Fetch{f}, then)
 	}
+||||||| d9dab741
+	return c.value
+=======
+	return c.value.load()
+>>>>>>> faster
 }
 
 func (s *scout) mayWait(c *cell) bool {

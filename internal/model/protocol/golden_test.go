@@ -14,6 +14,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -22,7 +23,22 @@ var rewrite = flag.Bool("rewrite", false, "record the messages anew")
 // TestGoldenMessages makes sure that nobody changes a message without thinking of the release before.
 // Most of what hosts and relays store is one of these types too.
 func TestGoldenMessages(t *testing.T) {
+<<<<<<< HEAD
 	got := slices.Sorted(maps.Values(describeAll()))
+||||||| d9dab741
+	structs := map[string]string{}
+	for _, body := range rpc.Bodies {
+		describe(reflect.TypeOf(body()), structs)
+	}
+	got := slices.Sorted(maps.Values(structs))
+=======
+	structs := map[string]string{}
+	for _, body := range rpc.Bodies {
+		describe(reflect.TypeOf(body()), structs)
+	}
+	describe(reflect.TypeFor[entry.Batch](), structs) // which is sent compressed
+	got := slices.Sorted(maps.Values(structs))
+>>>>>>> faster
 	path := fmt.Sprintf("golden/wire-%d.txt", compat.Wire.Newest)
 	if *rewrite {
 		if err := os.WriteFile(path, []byte(strings.Join(got, "")), 0o644); err != nil {

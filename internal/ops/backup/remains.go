@@ -132,9 +132,15 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		}
 	}
 	if work.in(sequencer.RaftFolders[0]).exists() {
+<<<<<<< HEAD
 		env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
 		r.ledger = func() (*sequencer.LedgerRemains, error) { return sequencer.ReadLedger(ctx, env) }
 		raft, err := sequencer.ReadRemains(ctx, env)
+||||||| d9dab741
+		raft, err := sequencer.ReadRemains(ctx, &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log})
+=======
+		raft, err := b.readRaft(ctx, work)
+>>>>>>> faster
 		switch {
 		case err == nil:
 			r.raft = raft
@@ -260,4 +266,25 @@ func (all remnants) next(head protocol.Head, unsealed ...[]*entry.Batch) (_ []*e
 }
 
 // isFurther compares two Raft logs as an election does.
+<<<<<<< HEAD
 func isFurther(a, b protocol.LogEnd) bool { return b.Behind(a) }
+||||||| d9dab741
+func isFurther(a, b protocol.LogEnd) bool {
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+=======
+func isFurther(a, b protocol.LogEnd) bool {
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+
+// readRaft derives the batches in a copy of a sequencer's folder.
+func (b *Backup) readRaft(ctx context.Context, work folder) (*sequencer.Remains, error) {
+	env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
+	release, err := b.lendImport(ctx, env)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return sequencer.ReadRemains(ctx, env)
+}
+>>>>>>> faster

@@ -70,7 +70,18 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	if err := b.useUpSeed(id, own.Env.Self.Name, seeding); err != nil {
 		return "", err
 	}
+<<<<<<< HEAD
 	if err := sequencer.Seed(ctx, own, l, teams.Export, quarantines[id.Log]); err != nil {
+||||||| d9dab741
+	if err := sequencer.Seed(ctx, own, l, teams.Export); err != nil {
+=======
+	release, err := b.lendImport(ctx, own.Env)
+	if err != nil {
+		return "", err
+	}
+	defer release()
+	if err := sequencer.Seed(ctx, own, l, teams.Export); err != nil {
+>>>>>>> faster
 		return "", err
 	}
 	if err := own.Bind(); err != nil {

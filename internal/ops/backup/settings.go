@@ -55,10 +55,16 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	k.useNodes(roster)
 	stale := k.rereadSettings()
 	file := *k.edited
+<<<<<<< HEAD
 	file.Version, file.Nodes = roster.Version, k.withServedPorts(roster.Nodes)
 	if file.Validate() != nil { // the leader may have another node at such a port
 		file.Nodes = roster.Nodes
 	}
+||||||| d9dab741
+	file.Version, file.Nodes = roster.Version, roster.Nodes
+=======
+	roster.CopyTo(&file)
+>>>>>>> faster
 	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
 		if file.History.Store, err = filepath.Abs(k.Cluster.HistoryStore()); err != nil {
 			return err

@@ -63,9 +63,18 @@ func Run(ctx context.Context, env *node.Env) error {
 			return err
 		}
 	}
+<<<<<<< HEAD
 	if env.Self.Role == cluster.Sequencer && env.Cluster.Groups == 1 { // so that a gateway can tell being cut off from the only group being down
 		go env.WatchHosts(ctx, func() {}, func(int) {})
 	}
+||||||| d9dab741
+=======
+	release, err := env.OpenImport(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+>>>>>>> faster
 	return byName[env.Self.Role](ctx, env)
 }
 

@@ -19,6 +19,9 @@ const (
 	// proofFile holds the newest proof that the node had a moment ago.
 	proofFile      = "reached"
 	saveProofEvery = time.Second
+	// A machine's hosts take turns to save theirs, so that about savingHosts do in each saveProofEvery. None skips more than mostSavingTurns.
+	savingHosts     = 8
+	mostSavingTurns = 10
 	// A node whose proof has not moved for stuckAfter shows it to the sequencers, and again every showAgainAfter.
 	stuckAfter     = 1500 * time.Millisecond
 	showAgainAfter = time.Second
@@ -26,6 +29,8 @@ const (
 	// Latest gives up after 5 s, unless it waits for this node's own disk.
 	leaderOverdue = 6 * time.Second
 	lookEvery     = 250 * time.Millisecond
+	// calmLookEvery replaces lookEvery while all is well. A quiet host wakes that often anyway.
+	calmLookEvery = 2 * lookEvery
 )
 
 // Testify answers protocol.AskProof with a proof.
@@ -65,14 +70,28 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	})
 	tasks.Go(func() { e.showProof(ctx) })
 	tasks.Go(func() {
+<<<<<<< HEAD
 		defer memory.memo.Close()
+||||||| d9dab741
+=======
+		turns := 1
+		if e.Self.Role == cluster.Host {
+			turns = min(max(hostsBeside(e.Self, e.Cluster)/savingHosts, 1), mostSavingTurns)
+		}
+>>>>>>> faster
 		for more := true; more; {
+<<<<<<< HEAD
 			pause := saveProofEvery
 			if saved.Blank && !e.trustsSenders() { // until that is put right, a crash would make the disk pass for empty
 				pause = lookEvery / 5
 			}
 			more = wait.For(ctx, pause)
 			memory.noteTime(e.Server.Log.Load(), &e.reckoning)
+||||||| d9dab741
+			more = wait.For(ctx, saveProofEvery)
+=======
+			more = wait.For(ctx, wait.UntilBeat(time.Duration(turns)*saveProofEvery))
+>>>>>>> faster
 			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
 			if now := current(); (now.Position > saved.Position || now.Blank != saved.Blank) && e.SaveNote(proofFile, now) == nil {
 				saved = now
@@ -111,11 +130,14 @@ type proofNote struct {
 func (e *Env) showProof(ctx context.Context) {
 	var last protocol.Proof
 	var movedAt, shownAt time.Time
-	for began, more := time.Now(), true; more; more = wait.For(ctx, lookEvery) {
+	for began, more, rest := time.Now(), true, lookEvery; more; more = wait.For(ctx, wait.UntilBeat(rest)) {
 		p := e.Network.Reached()
 		due := time.Since(movedAt) > stuckAfter && time.Since(shownAt) > showAgainAfter
 		if p != last {
 			last, movedAt, due = p, time.Now(), time.Since(began) < stuckAfter
+		}
+		if rest = lookEvery; time.Since(began) > stuckAfter && time.Since(movedAt) < stuckAfter-calmLookEvery {
+			rest = calmLookEvery
 		}
 		if !due || p.Seq == 0 {
 			continue

@@ -45,8 +45,17 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 			reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
 		}
 		switch rpc.CodeOf(err) {
+<<<<<<< HEAD
 		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
 			n.search.over.Store(true)
+||||||| d9dab741
+		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
+=======
+		case 0:
+			n.NoteLeader(sequencers[i].Name)
+			return reply, ambiguous, nil
+		case rpc.Invalid, rpc.Denied, rpc.Outdated:
+>>>>>>> faster
 			return reply, ambiguous, err
 		case rpc.NotLeader:
 		default:
@@ -144,6 +153,16 @@ const (
 	headGap   = 800 * time.Microsecond
 	headCalls = 32
 )
+
+// newestBlock returns 0 if no head is known.
+func (h *heads) newestBlock() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.known) == 0 {
+		return 0
+	}
+	return h.known[len(h.known)-1].Block
+}
 
 func (h *heads) remember(head protocol.Head) {
 	h.mu.Lock()

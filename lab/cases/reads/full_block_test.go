@@ -3,9 +3,14 @@
 package reads_test
 
 import (
+<<<<<<< HEAD
 	"encoding/json"
 	"errors"
 	"slices"
+||||||| d9dab741
+=======
+	"strings"
+>>>>>>> faster
 	"testing"
 	"time"
 
@@ -15,7 +20,6 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/lab/hostile"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -82,6 +86,7 @@ func (c *client) sendTogether(codes ...[]byte) map[string]int {
 // Each burst has over 150 MB of logs as JSON.
 func TestEveryBlockFitsInAReply(t *testing.T) {
 	c := start(t, devnet.Config{Shape: smallest}).client(0)
+<<<<<<< HEAD
 	for _, code := range [][]byte{hostile.Log(logsEach, 768), hostile.Log(15, 128<<10)} {
 		for block, count := range c.sendTogether(slices.Repeat([][]byte{code}, 50)...) {
 			if receipts, err := c.Try("eth_getBlockReceipts", block); len(receipts.Get(`#(status=="0x1")#`).Array()) <= count {
@@ -122,5 +127,18 @@ func TestTheReceiptsOfSeveralBlocksFitInAReply(t *testing.T) {
 	}
 	if err != nil {
 		t.Error(err)
+||||||| d9dab741
+	block, logs := c.fillBlock(140_000, 1_000_000)
+	if _, err := c.Try("eth_getBlockReceipts", block); err != nil {
+		t.Errorf("a block with %d logs: %v", logs, err)
+=======
+	block, logs := c.fillBlock(140_000, 400_000)
+	for method, argument := range map[string]any{"eth_getBlockReceipts": block, "eth_getLogs": object{"fromBlock": block, "toBlock": block}} {
+		began := time.Now()
+		found, err := c.Try(method, argument)
+		if t.Logf("%s: %d bytes in %v", method, len(found.Raw), time.Since(began)); strings.Count(found.Raw, "logIndex") != 1+logs {
+			t.Errorf("%s of a block with %d logs: %v", method, logs, err)
+		}
+>>>>>>> faster
 	}
 }
