@@ -47,7 +47,7 @@ The figures above are of swaps alone, and overstate A. On 20,000 sealed records 
 That is within the budget of 12 µs, so cost alone does not rule A out. It is still a sixth more work for history, or 0.9 cores at 100,000 tx/s, on every network, whether or not anybody asks for a proof. C stays, for these reasons too:
 
 - Today a block has exactly one checkpoint, whoever signs it and whenever. So two different checkpoints with one number prove that the key has signed two histories. A chain must begin anew after a gap, and after the first release's blocks, and honest nodes can have different gaps.
-- A chain mends neither bug below. A signer that has forgotten its pledge has forgotten the chain's end too.
+- A chain mends neither bug below. A signer that has forgotten its vow has forgotten the chain's end too.
 - A signed block must be in a store. So to sign every second is to seal every second: 86,400 segments a day on every network, which is three times bug 368 at its worst.
 
 ## Times
@@ -74,19 +74,19 @@ Two things give a block's number other contents.
 **A recovery** begins a log with a new name. The key is derived from the secret and that name, so the new log has another signer even if the operator copies the old secret.
 The first idea was to put the name in the signed message. But then every verifier must remember to check it, whereas nobody forgets to check the signer.
 
-**A fork, or a log that has gone back,** keeps the name, and history may have sealed the wrong side: the manual has the operator move those segments away. So a node first *pledges* the key to its last block's last batch, whose hash covers
-all of the log before it. It writes the pledge to over half of the stores, reads back all their pledges, and signs only if its own history has every one. Two majorities share a store, so of two nodes on different sides at least one refuses.
-That takes one round for each new segment that is asked about, and none for older blocks. Nodes copy one another's pledges, so those outlast the replacement of disks.
+**A fork, or a log that has gone back,** keeps the name, and history may have sealed the wrong side: the manual has the operator move those segments away. So a node first *vows* the key to its last block's last batch, whose hash covers
+all of the log before it. It writes the vow to over half of the stores, reads back all their vows, and signs only if its own history has every one. Two majorities share a store, so of two nodes on different sides at least one refuses.
+That takes one round for each new segment that is asked about, and none for older blocks. Nodes copy one another's vows, so those outlast the replacement of disks.
 
 | Rejected | Because |
 |---|---|
 | A note on the signing node's disk | Another node, or the same node with a new disk, would sign the other side |
 | A key for each node | Each replaced node would change every bridge |
-| Pledges in the log | The log is what forks |
+| Vows in the log | The log is what forks |
 | Signing only what the relays have pruned | A withdrawal would wait for the retention, and a log can go back further |
 
-A store that has lost its pledges was [bug 367](#bug-367-a-quorum-that-has-lost-its-pledges). If two sides pledge at the same moment, neither may sign until the key is replaced.
-The hashes in pledges catch accidents, and no node that lies.
+A store that has lost its vows was [bug 367](#bug-367-a-quorum-that-has-lost-its-vows). If two sides vow at the same moment, neither may sign until the key is replaced.
+The hashes in vows catch accidents, and no node that lies.
 
 ## A wrong guess
 
@@ -98,37 +98,37 @@ The first tree took every leaf to have 32 bytes or more, and panicked otherwise.
 - An operator's folder that had lost `checkpoints.secret` silently got another, so the next history node would have had another signer. The folder now notes that it has had a secret, and commands that make certificates refuse until the secret is back or the note is deleted.
 - On anvil, the Solidity verifier also refuses another index, a path that is cut short, and a true receipt with another transaction's path, which would have been paid twice.
 
-### Bug 367: a quorum that has lost its pledges
+### Bug 367: a quorum that has lost its vows
 
-It takes less than was said above. Of three stores, two have a pledge. One of those loses its disk while the other is out of reach, and the third has another side of a fork. Then the key signs both sides.
+It takes less than was said above. Of three stores, two have a vow. One of those loses its disk while the other is out of reach, and the third has another side of a fork. Then the key signs both sides.
 
 The root is that any store's answer counted, although a store can't know what it has forgotten. There were three ways in: an empty disk, an old copy of a disk, and nodes that only one side had added,
 since the list of nodes comes from the log and forks with it. Majorities of three nodes and of five need not share a node.
 
 | Option | An empty disk | An old copy | Added nodes | With one node of three down |
 |---|---|---|---|---|
-| A mark in the store, written once it has copied the others' pledges | safe, given a way to tell a new network | **unsafe:** the copy has the mark | unsafe | signs |
-| Every pledge asks all nodes | safe | safe | safe | **never signs** |
-| A node counts once it has copied from most nodes that count, or from all | safe, if a restart during a pledge is noticed too | likewise | needs joint majorities | signs until another restarts |
+| A mark in the store, written once it has copied the others' vows | safe, given a way to tell a new network | **unsafe:** the copy has the mark | unsafe | signs |
+| Every vow asks all nodes | safe | safe | safe | **never signs** |
+| A node counts once it has copied from most nodes that count, or from all | safe, if a restart during a vow is noticed too | likewise | needs joint majorities | signs until another restarts |
 | **A node counts once it has copied from all, since it started** | safe | safe | safe | signs until another restarts |
 
 The last rule is `checkpoint.Keeper`. It needs no mark, and a new network is no special case. The third rule differs from it only with five nodes or more.
 
-- A node that counts has every pledge in memory too. So a store that is emptied under a running node loses nothing, and the node writes the pledges again.
+- A node that counts has every vow in memory too. So a store that is emptied under a running node loses nothing, and the node writes the vows again.
 - Each answer has the node's list of history nodes. Only answers with the asker's list count, and a node whose list changes stops counting until it has heard from all on the new list.
-- A signer gives its pledge to its own store first. So a node that takes the pledge, loses it and copies again finds it at the signer, even if the pledge is still on its way to the rest.
+- A signer gives its vow to its own store first. So a node that takes the vow, loses it and copies again finds it at the signer, even if the vow is still on its way to the rest.
 
-Why that suffices: two quorums of one list share a node. Either that node's process took the first pledge and remembers it, or it started later and has copied from every store, of which one has the pledge.
+Why that suffices: two quorums of one list share a node. Either that node's process took the first vow and remembers it, or it started later and has copied from every store, of which one has the vow.
 
 **What it costs.** While one node of three is down, a restart of a second node, or a change of the list, stops proofs until the first is back or removed. The error names that node. From the outside that state is exactly the bug's, so no rule could sign in it.
-Healing never removes a history node. Transactions pay nothing, and each node lists its small directory of pledges twice more every 2 s.
+Healing never removes a history node. Transactions pay nothing, and each node lists its small directory of vows twice more every 2 s.
 
-**What no system escapes.** Suppose that every store which had a pledge has lost it, or has been removed by the operator, and that no process remembers it. The remaining nodes then have, bit for bit, what they would have if nobody had ever asked for that proof.
+**What no system escapes.** Suppose that every store which had a vow has lost it, or has been removed by the operator, and that no process remembers it. The remaining nodes then have, bit for bit, what they would have if nobody had ever asked for that proof.
 In that second world they must sign, or no network could sign its first checkpoint. So they sign in the first world too. A chain of checkpoints does not help, since a signer that has forgotten the chain's end begins a second branch at the last link that it has.
-Only the bridge still remembers. A shared store is a single store, so there one loss suffices, unless a node within reach has been running since the pledge.
-`TestOneMemoryOfAPledgeIsEnough` asserts what is kept, and `TestOnlyOneSideIsSignedWhileAnyStoreHasAPledge` draws restarts, lost disks and partitions for three to five nodes.
+Only the bridge still remembers. A shared store is a single store, so there one loss suffices, unless a node within reach has been running since the vow.
+`TestOneMemoryOfAVowIsEnough` asserts what is kept, and `TestOnlyOneSideIsSignedWhileAnyStoreHasAVow` draws restarts, lost disks and partitions for three to five nodes.
 
-**A replaced test.** `TestSigningTakesMostStoresAndPledgesOutlastADisk` ended by demanding a signature from one old store and one empty store while the third was down, which is the bug. It now demands a refusal there, and a signature once the third is back.
+**A replaced test.** `TestSigningTakesMostStoresAndVowsOutlastADisk` ended by demanding a signature from one old store and one empty store while the third was down, which is the bug. It now demands a refusal there, and a signature once the third is back.
 
 ### Bug 368: small segments on demand
 

@@ -11,9 +11,15 @@ var ErrCrashed = errors.New("the EVM crashed on this transaction, which is a bug
 
 // Predict is Run for a caller that must outlive a panic of the EVM. The result then has ErrCrashed,
 // and the keys that led there, as reads. A panic of state is the caller's own, and goes on.
-func (m *Machine) Predict(env Env, msg *Message, state State) (result *Result) {
+func (m *Machine) Predict(env Env, msg *Message, state State) *Result {
+	return m.runSafely(env, msg, state, nil)
+}
+
+// runSafely is to run what Predict is to Run.
+func (m *Machine) runSafely(env Env, msg *Message, state State, recorded *cells) (result *Result) {
+	hasEnded := false
 	defer func() {
-		if result != nil || m.answers.asking {
+		if hasEnded || m.world.asking {
 			return
 		}
 		result = &Result{Err: fmt.Errorf("%w: %v", ErrCrashed, recover()), GasUsed: msg.Gas, PeakGas: msg.Gas, Accesses: m.world.copyAccesses()}
@@ -23,7 +29,8 @@ func (m *Machine) Predict(env Env, msg *Message, state State) (result *Result) {
 		}
 		m.renew()
 	}()
-	return m.Run(env, msg, state)
+	result, hasEnded = m.run(env, msg, state, recorded), true
+	return result
 }
 
 // Crashed reports whether the result has ErrCrashed.

@@ -98,10 +98,9 @@ type Result struct {
 	Stack    []byte   // where it has crashed, if it has
 }
 
-// Untraceable says why a tracer's output means nothing after a finished run, or returns nil:
-// the message is invalid and never started, or the run stopped in the middle of its calls.
+// Untraceable says why a tracer's output means nothing after a finished run, or returns nil: the message is invalid, and never started.
 func (r *Result) Untraceable() error {
-	if r.PeakGas == 0 || r.Err == ErrTooMuchCode {
+	if r.PeakGas == 0 {
 		return r.Err
 	}
 	return nil
@@ -129,14 +128,14 @@ var jumpDests = core.NewJumpDestCache()
 
 // NewMachine returns a Machine for the given chain.
 func NewMachine(chainID uint64) *Machine {
-	m := &Machine{chainID: chainID}
+	m := &Machine{chainID: chainID, traces: Traces}
 	m.renew()
 	return m
 }
 
 // renew drops all that earlier runs have left.
 func (m *Machine) renew() {
-	*m = Machine{Interprets: m.Interprets, chainID: m.chainID}
+	*m = Machine{Interprets: m.Interprets, chainID: m.chainID, traces: m.traces}
 	m.meter.world = &m.world
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
@@ -150,19 +149,9 @@ func (m *Machine) renew() {
 		Random:      new(common.Hash),
 	}, &m.world, ChainConfig(m.chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
-<<<<<<< HEAD
-	m.evm.SetPrecompiles(precompiles)
-	m.use(Traces)
-||||||| d9dab741
-	m.evm.SetPrecompiles(precompiles)
-	m.use(Traces)
-	return m
-=======
 	m.world.precompiles = rememberedPrecompiles(&m.world.verified)
 	m.evm.SetPrecompiles(m.world.precompiles)
-	m.UseTraces(Traces)
-	return m
->>>>>>> faster
+	m.UseTraces(m.traces)
 }
 
 // Recycle takes back a result's Accesses, its largest part, for a later run to use.

@@ -23,11 +23,11 @@ type accessValue struct {
 }
 
 // Record runs msg, which needs a Budget, and records what depends on the keys that vary. It returns nothing if the
-// run does not end by STOP, RETURN or REVERT, if it needs the interpreter, or if too much depends on those keys.
+// run does not end by STOP, RETURN or REVERT, if it needs the interpreter or crashes the EVM, or if too much depends on those keys.
 func (m *Machine) Record(env Env, msg *Message, state State, varies func(*entry.Key) bool) (*Recording, *Result) {
 	c := cells{world: &m.world, varies: varies}
-	result := m.run(env, msg, state, &c)
-	if result == nil || !m.traces.On() {
+	result := m.runSafely(env, msg, state, &c)
+	if result == nil || result.Crashed() || !m.traces.On() {
 		return nil, nil
 	}
 	inSlice := make([]struct{ isInput, isOutput bool }, len(result.Accesses))

@@ -28,30 +28,17 @@ const checkOneIn = 256
 //
 // The first run through any trace is repeated on the interpreter, and so is a random sample of
 // the others. The interpreter's result is the one that counts, and a difference turns traces off.
-<<<<<<< HEAD
-func (m *Machine) Run(env Env, msg *Message, state State) *Result {
-	m.answers.reset(state)
-	if m.Interprets || !m.traces.On() {
-		return m.Trace(env, msg, &m.answers, nil)
-	}
-	quick := m.runCompiled(env, msg)
-||||||| d9dab741
-func (m *Machine) Run(env Env, msg *Message, state State) *Result {
-	if !m.traces.On() {
-		return m.Trace(env, msg, state, nil)
-	}
-	m.answers.reset(state)
-	quick := m.runCompiled(env, msg)
-=======
 func (m *Machine) Run(env Env, msg *Message, state State) *Result { return m.run(env, msg, state, nil) }
 
 // run is Run, and records a slice unless recorded is nil. A run that leaves no slice then has no result.
 func (m *Machine) run(env Env, msg *Message, state State, recorded *cells) *Result {
-	if !m.traces.On() {
+	if m.Interprets || !m.traces.On() {
+		if recorded != nil {
+			return nil
+		}
 		return m.Trace(env, msg, state, nil)
 	}
 	quick := m.runCompiled(env, msg, state, recorded)
->>>>>>> faster
 	if quick != nil && quick.returned() {
 		m.traces.Hits.Add(1)
 	} else if recorded != nil {

@@ -104,26 +104,14 @@ type abort struct{}
 
 func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.state, w.hooks = state, hooks
-<<<<<<< HEAD
-	w.sender, w.senderNonce, w.signed, w.buyingGas = msg.From, msg.Nonce, !msg.Call, false
-	w.firstNonce, w.reverts = msg.Nonce, 0
-	w.accounts.reset()
-	w.slots.reset()
-||||||| d9dab741
-	w.sender, w.senderNonce, w.signed, w.buyingGas = msg.From, msg.Nonce, !msg.Call, false
-	w.firstNonce = msg.Nonce
-	w.accounts.reset()
-	w.slots.reset()
-=======
 	w.sender, w.senderNonce, w.firstNonce, w.buyingGas = msg.From, msg.Nonce, msg.Nonce, false
-	w.lacksCode, w.forbidden = !msg.Call && !msg.Delegations.SenderHasDelegated(), nil
+	w.lacksCode, w.forbidden, w.reverts = !msg.Call && !msg.Delegations.SenderHasDelegated(), nil, 0
 	w.accountKeys.reset()
 	w.slotKeys.reset()
 	w.accounts, w.slots, w.otherAnswers, w.asking = emptied(w.accounts), emptied(w.slots), emptied(w.otherAnswers), false
 	if w.logTopics, w.logData = emptied(w.logTopics), w.logData[:0]; cap(w.logData) > 32*maxKeptRows {
 		w.logData = nil
 	}
->>>>>>> faster
 	w.accesses, w.journal, w.snapshots = emptied(w.accesses), emptied(w.journal), emptied(w.snapshots)
 	w.logs, w.refund, w.codes, w.verified = emptied(w.logs), 0, codeCount{}, nil
 }
@@ -369,14 +357,7 @@ func (w *world) finish(r *Result) {
 			access.After = common.Hash{}
 		}
 	}
-<<<<<<< HEAD
-	r.Accesses, r.FailedFrames = w.copyAccesses(), w.reverts
-	r.Logs = append([]entry.Log(nil), w.logs...)
-||||||| d9dab741
-	r.Accesses = w.copyAccesses()
-	r.Logs = append([]entry.Log(nil), w.logs...)
-=======
-	r.Accesses, r.Logs = w.copyAccesses(), w.copyLogs()
+	r.Accesses, r.Logs, r.FailedFrames = w.copyAccesses(), w.copyLogs(), w.reverts
 }
 
 // copyLogs makes three allocations, however many logs there are.
@@ -395,7 +376,6 @@ func (w *world) copyLogs() []entry.Log {
 		}
 	}
 	return logs
->>>>>>> faster
 }
 
 func (w *world) copyAccesses() (accesses []Access) {

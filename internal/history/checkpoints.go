@@ -43,7 +43,7 @@ func (h *historian) serveProofs(sealSoon func(block uint64)) {
 	} else {
 		h.env.Log.Info("signs checkpoints", "signer", crypto.PubkeyToAddress(key.PublicKey))
 	}
-	prover := checkpoint.New(h.env.Cluster.ChainID, h.catalog, checkpoint.Others{Pledges: h.pledges.Exchange, CheckEnd: h.checkEnd})
+	prover := checkpoint.New(h.env.Cluster.ChainID, h.catalog, checkpoint.Others{Vows: h.vows.Exchange, CheckEnd: h.checkEnd})
 	handle(h, protocol.ProveReceipt, func(ctx context.Context, request *protocol.ProveReceiptRequest) (*protocol.ProveReceiptReply, error) {
 		sealSoon(request.Block)
 		key, err := h.signingKey()
@@ -52,8 +52,8 @@ func (h *historian) serveProofs(sealSoon func(block uint64)) {
 		}
 		return prover.Prove(ctx, key, request)
 	})
-	// Not through handle: a node that has found a fork must still tell of its pledges.
-	protocol.Pledges.Handle(h.env.Server, h.pledges.Answer)
+	// Not through handle: a node that has found a fork must still tell of its vows.
+	protocol.Vows.Handle(h.env.Server, h.vows.Answer)
 }
 
 // signingKey reads the secret each time, so that an operator can supply, replace or withdraw it without a restart.
@@ -77,15 +77,15 @@ func (h *historian) newKeeper() *checkpoint.Keeper {
 			slices.Sort(names)
 			return names
 		},
-		AskOthers: func(request *protocol.PledgesRequest) map[string]*protocol.PledgesReply {
-			return health.AskAll(network.Others(network.History()), protocol.Pledges, request)
+		AskOthers: func(request *protocol.VowsRequest) map[string]*protocol.VowsReply {
+			return health.AskAll(network.Others(network.History()), protocol.Vows, request)
 		},
 	}
 }
 
-// copyPledges lets the node count toward a quorum, and makes the pledges outlast the replacement of one disk after another.
-func (h *historian) copyPledges(ctx context.Context) {
+// copyVows lets the node count toward a quorum, and makes the vows outlast the replacement of one disk after another.
+func (h *historian) copyVows(ctx context.Context) {
 	for ok := !h.shared; ok; ok = wait.For(ctx, h.round) {
-		_ = h.pledges.Copy(ctx) // or else at the next round. The node's loop reports a store that fails
+		_ = h.vows.Copy(ctx) // or else at the next round. The node's loop reports a store that fails
 	}
 }

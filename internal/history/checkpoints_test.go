@@ -74,14 +74,14 @@ func TestEveryBlockHasEthereumsRoots(t *testing.T) {
 	}
 }
 
-func TestSigningTakesMostStoresAndPledgesOutlastADisk(t *testing.T) {
+func TestSigningTakesMostStoresAndVowsOutlastADisk(t *testing.T) {
 	n := start(t, 3, cluster.HistorySettings{})
 	pay := func() gjson.Result { return n.send(newSender()(&common.Address{1}, nil)) }
 	first := pay()
 	signed := n.awaitProof(first).Checkpoint
 	for _, m := range n.Dial("history-0").History() {
 		n.until(m.Name+" has heard from the others", func() bool {
-			reply, err := protocol.Pledges.Call(t.Context(), m.Peer, &protocol.PledgesRequest{})
+			reply, err := protocol.Vows.Call(t.Context(), m.Peer, &protocol.VowsRequest{})
 			return err == nil && reply.Counts
 		})
 	}
@@ -106,11 +106,11 @@ func TestSigningTakesMostStoresAndPledgesOutlastADisk(t *testing.T) {
 	disk := vfs.NewMem()
 	n.SetFS("history-0", disk)
 	n.run("history-0")
-	n.until("the new disk has the pledge", func() bool {
-		pledges, _ := disk.List(disk.PathJoin(nodetest.Dir, history.OwnStore, checkpoint.PledgesDirectory))
-		return len(pledges) > 0
+	n.until("the new disk has the vow", func() bool {
+		vows, _ := disk.List(disk.PathJoin(nodetest.Dir, history.OwnStore, checkpoint.VowsDirectory))
+		return len(vows) > 0
 	})
-	awaitRefusal("must bring back history-1,") // which may be alone in having a pledge that the lost disk had
+	awaitRefusal("must bring back history-1,") // which may be alone in having a vow that the lost disk had
 	n.run("history-1")
 	n.awaitProof(second)
 }

@@ -69,7 +69,7 @@ type historian struct {
 	shared  bool
 	catalog *catalog.Catalog
 	library *Library
-	pledges *checkpoint.Keeper
+	vows *checkpoint.Keeper
 	metrics *metrics
 	round   time.Duration
 
@@ -134,7 +134,7 @@ func Run(ctx context.Context, env *node.Env) error {
 ||||||| d9dab741
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
 =======
-	h.library, h.pledges, h.metrics = NewLibrary(h.catalog, env.Network), h.newKeeper(), newMetrics(h)
+	h.library, h.vows, h.metrics = NewLibrary(h.catalog, env.Network), h.newKeeper(), newMetrics(h)
 >>>>>>> faster
 	h.serve()
 	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
@@ -149,7 +149,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.unread.Store(!h.shared)
 	upkeep.Go(func() { h.scrub(ctx) })
 	upkeep.Go(func() { h.keepProof(ctx) })
-	upkeep.Go(func() { h.copyPledges(ctx) })
+	upkeep.Go(func() { h.copyVows(ctx) })
 	upkeep.Go(func() { h.indexAddresses(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
 	upkeep.Go(func() { h.audit(ctx) })

@@ -60,7 +60,7 @@ func rehearse(file *cluster.File, nonces *table.Table, records []*pb.Entry, gave
 			continue
 		}
 		_, batch, _, err := d.derive(consensus.Record{Data: e.Data}, nil)
-		if err != nil || batch.Rules >= compat.Version3 {
+		if err != nil || batch.Rules.Has(compat.LoggedAnonymousQuota) {
 			return hash, err
 		}
 		own := protocol.ProofOf(batch)

@@ -34,16 +34,10 @@ type Executor struct {
 // New returns an executor.
 func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
 
-<<<<<<< HEAD
-// Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up or the EVM crashed.
-||||||| d9dab741
-// Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up.
-=======
 // UseTraces is evm.Machine.UseTraces.
 func (x *Executor) UseTraces(traces *compiled.Cache) { x.machine.UseTraces(traces) }
 
-// Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up.
->>>>>>> faster
+// Run returns the outcome of an entry whose inputs are all known, or nil if the library gave up or the EVM crashed.
 // msg is the entry's transaction; an entry that holds none is void.
 func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.Outcome {
 	o, _ := x.RunWithin(0, t, msg, library)
@@ -65,21 +59,15 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		if claimBinds {
 			env.Budget = e.GasClaim
 		}
-<<<<<<< HEAD
+		if msg.Delegations != e.Delegations { // the signed bytes lack them
+			msg = new(*msg)
+			msg.Delegations = e.Delegations
+		}
 		r := x.machine.Predict(env, msg, s)
 		if r.Crashed() {
 			x.Crash = r
 			return nil, false
 		}
-||||||| d9dab741
-		r := x.machine.Run(env, msg, s)
-=======
-		if msg.Delegations != e.Delegations { // the signed bytes lack them
-			msg = new(*msg)
-			msg.Delegations = e.Delegations
-		}
-		r := x.machine.Run(env, msg, s)
->>>>>>> faster
 		if r.OverBudget && !claimBinds {
 			return nil, true
 		}
@@ -133,7 +121,7 @@ func changesOf(t *entry.Work, after []common.Hash, isVoid bool) []entry.Change {
 
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.
 func reasonOf(r *evm.Result, rules compat.Version) []byte {
-	if r.Err == evm.ErrExecutionReverted || rules < compat.Version2 {
+	if r.Err == evm.ErrExecutionReverted || !rules.Has(compat.OnlyRevertOutput) {
 		return r.Output
 	}
 	return nil
@@ -141,10 +129,13 @@ func reasonOf(r *evm.Result, rules compat.Version) []byte {
 
 func (x *Executor) digest(o entry.Outcome, rules compat.Version) uint64 {
 	o.Digest = 0
-	if rules == compat.Version1 {
-		x.encoded, _ = stored.OutcomeTo1(&o).MarshalMsg(x.encoded[:0])
-	} else {
+	switch {
+	case rules.Has(compat.DigestWithoutGroups):
 		x.encoded = appendDigested(x.encoded[:0], &o)
+	case rules == compat.Version1:
+		x.encoded, _ = stored.OutcomeTo1(&o).MarshalMsg(x.encoded[:0])
+	default:
+		x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
 	}
 	return xxhash.Sum64(x.encoded)
 }
@@ -252,10 +243,10 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 	if r.Aborted || r.OverBudget {
 		return nil, false
 	}
-	if s.entry.Rules >= compat.Version2 && len(r.Logs) > int(s.entry.LogRoom()) {
+	if s.entry.Rules.Has(compat.CountedLogs) && len(r.Logs) > int(s.entry.LogRoom()) {
 		return nil, false
 	}
-	if s.entry.Rules >= compat.Version3 && entry.SizeOfLogs(r.Logs) > entry.ClaimedSize(s.entry.LogClaim) {
+	if s.entry.Rules.Has(compat.SizedLogClaims) && entry.SizeOfLogs(r.Logs) > entry.ClaimedSize(s.entry.LogClaim) {
 		return nil, false
 	}
 	s.after = append(s.after, s.inputs...)
@@ -282,13 +273,7 @@ func (s *state) withinClaims(r *evm.Result) ([]common.Hash, bool) {
 // group in the log. That it happens to be one is not enough: placement must decide no verdict.
 func (s *state) mayLog(log *entry.Log) bool {
 	for i := range s.entry.Claims {
-<<<<<<< HEAD
-		if c := &s.entry.Claims[i]; c.Address == log.Address && c.AllowsLogs() {
-||||||| d9dab741
-		if c := &s.entry.Claims[i]; c.Address == log.Address && (c.Write || c.Kind == entry.Logs) {
-=======
-		if c := &s.entry.Claims[i]; (c.Write || c.Kind == entry.Logs) && entry.SameAddress(&c.Address, &log.Address) {
->>>>>>> faster
+		if c := &s.entry.Claims[i]; c.AllowsLogs() && entry.SameAddress(&c.Address, &log.Address) {
 			log.Group = c.Group
 			return true
 		}

@@ -35,7 +35,7 @@ func (r *receipt) omitLongReason() {
 
 // mayHaveReverted is false for a deployment under rules 1 that used all its gas. If it failed to store its code, its outcome has that code as output.
 func (r receipt) mayHaveReverted() bool {
-	return r.place.Rules >= compat.Version2 || r.tx.To != nil || r.outcome.GasUsed != r.tx.Gas
+	return r.place.Rules.Has(compat.OnlyRevertOutput) || r.tx.To != nil || r.outcome.GasUsed != r.tx.Gas
 }
 
 // MarshalJSON implements json.Marshaler.

@@ -4,7 +4,7 @@
 // every release have them. See journal/checkpoints.md.
 //
 // One key signs only one history. A recovery begins a new log, which has another key: see Key. The two sides of a
-// fork have the same key, and pledges keep it to one of them: see Prover.pledge.
+// fork have the same key, and vows keep it to one of them: see Prover.vow.
 package checkpoint
 
 import (
@@ -54,9 +54,9 @@ type Prover struct {
 	cached lru.BasicLRU[catalog.BlockEnd, *trees]
 	held   int // the transactions of the cached trees
 
-	pledging *semaphore.Weighted // a lock
-	// pledged is the last pledge that a quorum has taken from this prover, without having a pledge of another side.
-	pledged atomic.Pointer[protocol.Pledge]
+	vowing *semaphore.Weighted // a lock
+	// vowed is the last vow that a quorum has taken from this prover, without having a vow of another side.
+	vowed atomic.Pointer[protocol.Vow]
 }
 
 // New returns the prover of a history.
@@ -65,7 +65,7 @@ func New(chainID uint64, history *catalog.Catalog, others Others) *Prover {
 		chainID: chainID, history: history.Linked(), others: others,
 		cores:    semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))),
 		cached:   lru.NewBasicLRU[catalog.BlockEnd, *trees](cachedBlocks),
-		pledging: semaphore.NewWeighted(1),
+		vowing: semaphore.NewWeighted(1),
 	}
 }
 

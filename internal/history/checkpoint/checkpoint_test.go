@@ -55,7 +55,7 @@ type node struct {
 
 	listed    []*node // the history nodes, as far as this one knows
 	reaches   []*node
-	beforeAdd func() // runs once, between the two steps of a pledge
+	beforeAdd func() // runs once, between the two steps of a vow
 	endErr    error
 }
 
@@ -82,7 +82,7 @@ func list(nodes ...*node) {
 	connect(nodes...)
 }
 
-// connect lets some nodes reach only one another, and has each copy the others' pledges.
+// connect lets some nodes reach only one another, and has each copy the others' vows.
 func connect(nodes ...*node) {
 	for _, n := range nodes {
 		n.reaches = nodes
@@ -100,7 +100,7 @@ func twoSides(t testing.TB, rightEnd uint64) (a, b, c *node) {
 
 func (n *node) restart() {
 	n.keeper = &checkpoint.Keeper{Name: n.name, Store: n.store, Nodes: n.names, AskOthers: n.askOthers}
-	n.prover = checkpoint.New(chainID, n.catalog, checkpoint.Others{Pledges: n.exchange, CheckEnd: func(context.Context) error { return n.endErr }})
+	n.prover = checkpoint.New(chainID, n.catalog, checkpoint.Others{Vows: n.exchange, CheckEnd: func(context.Context) error { return n.endErr }})
 	must(n, n.keeper.Copy(n.Context()))
 }
 
@@ -111,8 +111,8 @@ func (n *node) names() (names []string) {
 	return names
 }
 
-func (n *node) askOthers(request *protocol.PledgesRequest) map[string]*protocol.PledgesReply {
-	replies := map[string]*protocol.PledgesReply{}
+func (n *node) askOthers(request *protocol.VowsRequest) map[string]*protocol.VowsReply {
+	replies := map[string]*protocol.VowsReply{}
 	for _, other := range n.reaches {
 		if other != n && slices.Contains(n.listed, other) {
 			reply, err := other.keeper.Answer(n.Context(), request)
@@ -123,7 +123,7 @@ func (n *node) askOthers(request *protocol.PledgesRequest) map[string]*protocol.
 	return replies
 }
 
-func (n *node) exchange(ctx context.Context, request *protocol.PledgesRequest) ([]protocol.Pledge, error) {
+func (n *node) exchange(ctx context.Context, request *protocol.VowsRequest) ([]protocol.Vow, error) {
 	if interfere := n.beforeAdd; interfere != nil && len(request.Add) > 0 {
 		n.beforeAdd = nil
 		interfere()
@@ -274,24 +274,24 @@ func TestNodesWithDifferentSidesDoNotBothSign(t *testing.T) {
 	a, b, c := twoSides(t, 30)
 	a.signs(15)
 	c.refuses(15, forked)
-	a.seal(left, 21, 40).signs(35) // the refusal has left no pledge behind
+	a.seal(left, 21, 40).signs(35) // the refusal has left no vow behind
 	c.refuses(15, "does not have block 40 yet")
-	if reply, err := b.keeper.Answer(t.Context(), new(protocol.PledgesRequest)); err != nil || len(reply.Pledges) != 1 {
-		t.Errorf("a node has the pledges %v, %v; want only the last", reply, err)
+	if reply, err := b.keeper.Answer(t.Context(), new(protocol.VowsRequest)); err != nil || len(reply.Vows) != 1 {
+		t.Errorf("a node has the vows %v, %v; want only the last", reply, err)
 	}
 }
 
-func TestOfTwoNodesThatPledgeAtOnceOnlyOneSigns(t *testing.T) {
+func TestOfTwoNodesThatVowAtOnceOnlyOneSigns(t *testing.T) {
 	for _, end := range []uint64{18, 20, 30} {
 		a, _, c := twoSides(t, end)
 		c.beforeAdd = func() { a.signs(15) }
 		if c.refuses(15, "block 20"); c.beforeAdd != nil {
-			t.Fatal("the pledges did not overlap")
+			t.Fatal("the vows did not overlap")
 		}
 	}
 }
 
-func TestAKeyIsNotPledgedToASideThatTheLogHasLeft(t *testing.T) {
+func TestAKeyIsNotVowedToASideThatTheLogHasLeft(t *testing.T) {
 	nodes := newNodes(t, 2)
 	a, b := nodes[0].seal(left, 1, 20), nodes[1].seal(right, 1, 20)
 	a.endErr = entry.ErrFork
@@ -299,11 +299,11 @@ func TestAKeyIsNotPledgedToASideThatTheLogHasLeft(t *testing.T) {
 	b.signs(15)
 }
 
-func TestAPledgeInAGapNeedsTheOperatorsWord(t *testing.T) {
+func TestAVowInAGapNeedsTheOperatorsWord(t *testing.T) {
 	n := newNode(t).seal(left, 1, 20)
 	n.signs(15)
-	pledged := n.catalog.End()
-	n.seal(left, 21, 30).drop(pledged)
+	vowed := n.catalog.End()
+	n.seal(left, 21, 30).drop(vowed)
 	n.refuses(25, "nothing shows that block 20")
 	n.catalog = catalog.New(n.store, &cluster.File{History: cluster.HistorySettings{VouchedBeforeBlock: 21}})
 	must(t, n.catalog.Refresh(t.Context(), true))

@@ -11,15 +11,15 @@ import (
 	"weft.dev/weft/internal/history/segment/segmenttest"
 )
 
-func (n *node) storedPledges() []objects.Object {
-	listed, err := n.store.List(n.Context(), checkpoint.PledgesDirectory, "")
+func (n *node) storedVows() []objects.Object {
+	listed, err := n.store.List(n.Context(), checkpoint.VowsDirectory, "")
 	must(n, err)
 	return listed
 }
 
-// putBack leaves only these pledges in the node's store.
+// putBack leaves only these vows in the node's store.
 func (n *node) putBack(old []objects.Object) {
-	for _, o := range n.storedPledges() {
+	for _, o := range n.storedVows() {
 		must(n, n.store.Delete(n.Context(), o.Name))
 	}
 	for _, o := range old {
@@ -33,7 +33,7 @@ func (n *node) forget() {
 }
 
 // Bug 367.
-func TestAStoreThatHasLostItsPledgesLetsNoOtherSideBeSigned(t *testing.T) {
+func TestAStoreThatHasLostItsVowsLetsNoOtherSideBeSigned(t *testing.T) {
 	a, b, c := twoSides(t, 30)
 	a.signs(15)
 	b.reaches = []*node{c}
@@ -50,7 +50,7 @@ func TestAnOldCopyOfAStoreLetsNoOtherSideBeSigned(t *testing.T) {
 	nodes := newNodes(t, 3)
 	a, b, c := nodes[0].seal(left, 1, 10), nodes[1], nodes[2].seal(left, 1, 10).seal(right, 11, 30)
 	a.signs(5)
-	old := b.storedPledges()
+	old := b.storedVows()
 	a.reaches, b.reaches, c.reaches = []*node{b}, []*node{c}, []*node{b}
 	a.seal(left, 11, 20).signs(15)
 	b.putBack(old)
@@ -82,8 +82,8 @@ func TestSigningGoesOnOnceALostNodeIsRemoved(t *testing.T) {
 	a.signs(35)
 }
 
-// This is a limit of the promises. Nodes that have all forgotten a pledge are as they would be had it never been made.
-func TestOneMemoryOfAPledgeIsEnough(t *testing.T) {
+// This is a limit of the promises. Nodes that have all forgotten a vow are as they would be had it never been made.
+func TestOneMemoryOfAVowIsEnough(t *testing.T) {
 	for _, memory := range []string{"a process", "a store"} {
 		a, b, c := twoSides(t, 30)
 		a.signs(15)
@@ -101,8 +101,8 @@ func TestOneMemoryOfAPledgeIsEnough(t *testing.T) {
 		connect(a, b, c)
 		c.refuses(15, forked)
 		for _, n := range []*node{a, b, c} {
-			if len(n.storedPledges()) != 1 {
-				t.Errorf("%s has not stored the pledge that %s had kept", n.name, memory)
+			if len(n.storedVows()) != 1 {
+				t.Errorf("%s has not stored the vow that %s had kept", n.name, memory)
 			}
 		}
 	}
@@ -118,7 +118,7 @@ func TestNodesRememberWhatASharedStoreHasLost(t *testing.T) {
 	c.refuses(15, forked)
 }
 
-func TestOnlyOneSideIsSignedWhileAnyStoreHasAPledge(t *testing.T) {
+func TestOnlyOneSideIsSignedWhileAnyStoreHasAVow(t *testing.T) {
 	signings := 0
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -137,7 +137,7 @@ func TestOnlyOneSideIsSignedWhileAnyStoreHasAPledge(t *testing.T) {
 			case 1:
 				n.restart()
 			case 2:
-				if slices.ContainsFunc(nodes, func(other *node) bool { return other != n && len(other.storedPledges()) > 0 }) {
+				if slices.ContainsFunc(nodes, func(other *node) bool { return other != n && len(other.storedVows()) > 0 }) {
 					n.forget()
 				}
 			default:

@@ -1,9 +1,9 @@
 // Package compat lists the versions that this binary knows of everything that outlasts it or
 // leaves it: the log's rules, the wire protocol and the formats on disk.
 //
-// A release knows its own versions and those of the release before. From version 2 on, it writes and sends
-// nothing new until the log has switched to its rules, so that until then any node can go back. The step from
-// version 1 needs all nodes stopped, and has no way back. docs/upgrades.md says how to make a change of each kind.
+// A release opens what all earlier releases stored. The step to version 4 needs all nodes stopped, and has no way back.
+// A later release is to write and send nothing new until the log has switched to its rules, so that until then any
+// node can go back. docs/upgrades.md says how to make a change of each kind.
 package compat
 
 import (
@@ -13,7 +13,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Span
-//msgp:ignore Format
+//msgp:ignore Format Step
 
 // A Version counts from 1. 0 stands for what was made before there were versions.
 type Version uint8
@@ -28,7 +28,7 @@ const (
 
 // Written is the version in which this binary writes every format, and the oldest rules under which it makes records.
 // A log that still follows older rules is switched by its first leader that runs this binary.
-const Written = Version2
+const Written = Version4
 
 // A Span is the versions from Oldest to Newest, both included.
 type Span struct {
@@ -59,16 +59,17 @@ var (
 	// Rules decide which batches the Raft log's records yield, and which outcome each entry has.
 	Rules = Format{"the log's rules", Span{1, 4}}
 	// Wire is the encoding of every call between nodes.
-	Wire = Format{"the wire protocol", Span{2, 4}}
+	Wire = Format{"the wire protocol", Span{4, 4}}
 
-	Label             = Format{"a node's label", Span{1, 2}}
-	RaftLog           = Format{"the Raft log's format", Span{1, 2}}
-	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 2}}
-	Archive           = Format{"the archive's format", Span{1, 2}}
-	Store             = Format{"the store's format", Span{1, 2}}
-	Segment           = Format{"the format of history's segments", Span{1, 2}}
-	Unsealed          = Format{"the format of history's unsealed batches", Span{1, 2}}
-	Backup            = Format{"the backup's format", Span{1, 2}}
+	// No format has a version 3: that release wrote version 2.
+	Label             = Format{"a node's label", Span{1, 4}}
+	RaftLog           = Format{"the Raft log's format", Span{1, 4}}
+	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 4}}
+	Archive           = Format{"the archive's format", Span{1, 4}}
+	Store             = Format{"the store's format", Span{1, 4}}
+	Segment           = Format{"the format of history's segments", Span{1, 4}}
+	Unsealed          = Format{"the format of history's unsealed batches", Span{1, 4}}
+	Backup            = Format{"the backup's format", Span{1, 4}}
 )
 
 // PastRules are those under which this binary can run an entry again. History is never rewritten, so they

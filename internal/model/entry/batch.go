@@ -70,6 +70,9 @@ func readList[Element ~[]byte](r *packing.Reader) []Element {
 // Bytes returns what ParseBatch takes.
 func (b *PackedBatch) Bytes() []byte { return b.data }
 
+// HasNews is as for a Batch. That of the Header knows nothing of the entries and settlements.
+func (b *PackedBatch) HasNews() bool { return len(b.Entries)+len(b.Settled)+len(b.Header.Teams) > 0 }
+
 // Entry unpacks an element of Entries. See PackedEntry.Unpack.
 func (b *PackedBatch) Entry(i int) (*Entry, error) {
 	return b.Entries[i].Unpack(new(b.Header.BlockInfo()))
@@ -117,7 +120,7 @@ func (b *PackedBatch) UnmarshalMsg(from []byte) ([]byte, error) {
 	return rest, nil
 }
 
-// Pack encodes the batch with the Hash that it has, which for a batch of version 1 covers that version's encoding.
+// Pack encodes the batch with the Hash that it has, which before compat.PackedLog covers another encoding.
 func (b *Batch) Pack() *PackedBatch {
 	d := new(BatchBuilder).Begin(b.Last - Position(len(b.Entries)))
 	for _, e := range b.Entries {
@@ -126,7 +129,7 @@ func (b *Batch) Pack() *PackedBatch {
 	for i := range b.Settled {
 		d.AddSettlement(&b.Settled[i], b.Settled[i].Note())
 	}
-	d.Seal(*b)
+	d.close(*b)
 	d.Header.Hash = b.Hash
 	return d.Batch()
 }

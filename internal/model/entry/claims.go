@@ -11,7 +11,7 @@ import (
 )
 
 // Claims are most of the log's bytes, so they have an encoding of their own: an address is written once for a run of claims,
-// and words lose their leading zeros. What the sequencers stamp on the claims follows them all, so stamping changes none of their bytes.
+// and words lose their leading zeros.
 const (
 	kindMask    = 0x07
 	writeFlag   = 0x08
@@ -38,9 +38,28 @@ func (cs Claims) Find(k Key) *Claim {
 // Msgsize implements msgp.Sizer.
 func (cs Claims) Msgsize() int { return msgp.BytesPrefixSize + 3 + len(cs)*maxClaimBytes }
 
-// MarshalMsg implements msgp.Marshaler.
+// MarshalMsg implements msgp.Marshaler. Stored entries and old batches' hashes depend on this layout, so it never changes.
 func (cs Claims) MarshalMsg(b []byte) ([]byte, error) {
-	return packing.AppendBinary(b, func(b []byte) []byte { return cs.appendStamps(cs.appendUnstamped(b), 0) }), nil
+	return packing.AppendBinary(b, cs.appendWhole), nil
+}
+
+func (cs Claims) appendWhole(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(cs)))
+	for i := range cs {
+		c := &cs[i]
+		if i > 0 && c.Address == cs[i-1].Address && c.Group == cs[i-1].Group {
+			b = append(b, c.flags())
+		} else {
+			b = binary.AppendUvarint(append(append(b, c.flags()|addressFlag), c.Address[:]...), uint64(c.Group))
+		}
+		if b = c.appendWords(b); c.AsOf != Forever {
+			b = binary.AppendUvarint(b, uint64(c.AsOf))
+		}
+		if b = binary.AppendUvarint(b, uint64(c.Writer)); c.Writer != 0 {
+			b = binary.AppendUvarint(b, uint64(c.Lead))
+		}
+	}
+	return b
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
@@ -50,11 +69,58 @@ func (cs *Claims) UnmarshalMsg(b []byte) ([]byte, error) {
 		return b, err
 	}
 	r := packing.Read(body)
-	*cs = readUnstamped(&r, nil)
-	cs.readStamps(&r, 0)
+	*cs = packing.Resize(Claims(nil), countClaims(&r))
+	var address common.Address
+	var group Group
+	for i := range *cs {
+		c, flags := &(*cs)[i], r.Byte()
+		if flags&addressFlag != 0 {
+			copy(address[:], r.Take(len(address)))
+			group = Group(r.Number())
+		}
+		c.Address, c.Group, c.AsOf = address, group, Forever
+		if c.readWords(&r, flags); flags&foreverFlag == 0 {
+			c.AsOf = Position(r.Number())
+		}
+		if c.Writer = Position(r.Number()); c.Writer != 0 {
+			c.Lead = Group(r.Number())
+		}
+	}
 	return rest, r.Close()
 }
 
+func (c *Claim) flags() byte {
+	return byte(c.Kind) | packing.Flag(c.Write, writeFlag) | packing.Flag(c.AsOf == Forever, foreverFlag)
+}
+
+func (c *Claim) appendWords(b []byte) []byte {
+	if c.Kind == Storage {
+		b = packing.AppendWord(b, &c.Slot)
+	}
+	return packing.AppendWord(b, &c.Value)
+}
+
+// readWords reverses appendWords, and sets Kind and Write too.
+func (c *Claim) readWords(r *packing.Reader, flags byte) {
+	c.Kind, c.Write, c.Slot = Kind(flags&kindMask), flags&writeFlag != 0, common.Hash{}
+	if c.Kind == Storage {
+		r.Word(&c.Slot)
+	} else if c.Kind > Logs {
+		r.Fail()
+	}
+	r.Word(&c.Value)
+}
+
+func countClaims(r *packing.Reader) int {
+	n := r.Count(minClaimBytes)
+	if n > MaxClaims {
+		r.Fail()
+		return 0
+	}
+	return n
+}
+
+// The rest is the layout in a packed attempt or entry. There all that the sequencers stamp follows the claims, so stamping changes none of their bytes.
 // Positions that are near each other share their high bits, so one is written as its exclusive or with the other.
 
 func (cs Claims) appendUnstamped(b []byte) []byte {
@@ -62,17 +128,13 @@ func (cs Claims) appendUnstamped(b []byte) []byte {
 	var asOf Position
 	for i := range cs {
 		c := &cs[i]
-		flags := byte(c.Kind) | packing.Flag(c.Write, writeFlag) | packing.Flag(c.AsOf == Forever, foreverFlag)
+		flags := c.flags()
 		if i > 0 && c.Address == cs[i-1].Address {
 			b = append(b, flags)
 		} else {
 			b = append(append(b, flags|addressFlag), c.Address[:]...)
 		}
-		if c.Kind == Storage {
-			b = packing.AppendWord(b, &c.Slot)
-		}
-		b = packing.AppendWord(b, &c.Value)
-		if c.AsOf != Forever {
+		if b = c.appendWords(b); c.AsOf != Forever {
 			b, asOf = binary.AppendUvarint(b, uint64(c.AsOf^asOf)), c.AsOf
 		}
 	}
@@ -81,12 +143,7 @@ func (cs Claims) appendUnstamped(b []byte) []byte {
 
 // readUnstamped uses the memory of the given claims, if that has room.
 func readUnstamped(r *packing.Reader, cs Claims) Claims {
-	n := r.Count(minClaimBytes)
-	if n > MaxClaims {
-		r.Fail()
-		return nil
-	}
-	cs = packing.Resize(cs, n)
+	cs = packing.Resize(cs, countClaims(r))
 	var address common.Address
 	var asOf Position
 	for i := range cs {
@@ -94,15 +151,8 @@ func readUnstamped(r *packing.Reader, cs Claims) Claims {
 		if flags&addressFlag != 0 {
 			copy(address[:], r.Take(len(address)))
 		}
-		c.Address, c.Kind, c.Write = address, Kind(flags&kindMask), flags&writeFlag != 0
-		c.Slot, c.AsOf, c.Group, c.Writer, c.Lead = common.Hash{}, Forever, 0, 0, 0
-		if c.Kind == Storage {
-			r.Word(&c.Slot)
-		} else if c.Kind > Logs {
-			r.Fail()
-		}
-		r.Word(&c.Value)
-		if flags&foreverFlag == 0 {
+		c.Address, c.AsOf, c.Group, c.Writer, c.Lead = address, Forever, 0, 0, 0
+		if c.readWords(r, flags); flags&foreverFlag == 0 {
 			asOf ^= Position(r.Number())
 			c.AsOf = asOf
 		}

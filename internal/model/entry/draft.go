@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/packing"
 )
 
@@ -122,16 +123,34 @@ func (d *Draft) AddSettlement(s *Settlement, note Piece) {
 // Seal gives the header a Hash of all the batch's other bytes, by way of the pieces' sums. So two machines whose rules differ part ways at
 // the first batch that shows it, and never meet again. The hash guards against mistakes, not against lies, and so need not be cryptographic.
 func (d *Draft) Seal(header Batch) {
+	if d.close(header); !header.Rules.Has(compat.PackedLog) {
+		d.Header.Hash = d.hashWhole()
+		return
+	}
+	var sum hasher
+	sum.Reset()
+	for _, part := range [...][]byte{d.builder.header, d.builder.entries.stamps, d.builder.settled.stamps} {
+		sum.add(part)
+	}
+	d.Header.Hash = sum.Sum64()
+}
+
+// close is Seal without the Hash.
+func (d *Draft) close(header Batch) {
 	b := d.builder
 	header.Entries, header.Settled, header.Hash = nil, nil, 0
 	d.Header = header
 	b.header = packing.AppendMessage(b.header[:0], &d.Header)
-	var sum hasher
-	sum.Reset()
-	for _, part := range [...][]byte{b.header, b.entries.stamps, b.settled.stamps} {
-		sum.add(part)
+	d.size = len(b.header) + b.entries.bytes + b.settled.bytes + 2*binary.MaxVarintLen32 + 8
+}
+
+// hashWhole returns the hash that rules 2 and 3 give a closed draft: that of the unpacked batch's generated encoding.
+func (d *Draft) hashWhole() uint64 {
+	whole, err := d.join().Unpack()
+	if err != nil {
+		panic(err) // the rules have decoded every piece
 	}
-	d.Header.Hash, d.size = sum.Sum64(), len(b.header)+b.entries.bytes+b.settled.bytes+2*binary.MaxVarintLen32+8
+	return xxhash.Sum64(packing.AppendMessage(nil, whole))
 }
 
 // Size is a little more than the bytes of the sealed batch.
@@ -139,15 +158,17 @@ func (d *Draft) Size() int { return d.size }
 
 // Batch returns the sealed batch.
 func (d *Draft) Batch() *PackedBatch {
-	d.joining.Do(func() {
-		b, packed := d.builder, &PackedBatch{Header: d.Header, HasMoves: d.hasMoves}
-		data := append(make([]byte, 0, d.size), b.header...)
-		data, packed.Entries = appendTo[PackedEntry](data, &b.entries, appendEntry)
-		data, packed.Settled = appendTo[PackedSettlement](data, &b.settled, appendSettlement)
-		packed.data = binary.LittleEndian.AppendUint64(data, d.Header.Hash)
-		d.builder, d.joined = nil, packed
-	})
+	d.joining.Do(func() { d.joined, d.builder = d.join(), nil })
 	return d.joined
+}
+
+func (d *Draft) join() *PackedBatch {
+	b, packed := d.builder, &PackedBatch{Header: d.Header, HasMoves: d.hasMoves}
+	data := append(make([]byte, 0, d.size), b.header...)
+	data, packed.Entries = appendTo[PackedEntry](data, &b.entries, appendEntry)
+	data, packed.Settled = appendTo[PackedSettlement](data, &b.settled, appendSettlement)
+	packed.data = binary.LittleEndian.AppendUint64(data, d.Header.Hash)
+	return packed
 }
 
 // Entry returns the entry at a position, whether or not the draft is sealed. The bytes never change.

@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
-//msgp:tuple Key Witness Attempt Place Entry Settlement Batch Change Log Outcome
+//msgp:tuple Key Witness Place Entry Batch Change Log Outcome
 //msgp:ignore Update Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
 //msgp:replace compat.Version with:uint8
@@ -72,16 +72,10 @@ type Claim struct {
 	Lead   Group    // with a Writer: its participant that is likeliest to finish first
 }
 
-<<<<<<< HEAD
 // AllowsLogs reports whether the claim lets its entry emit events from its address. An entry that emits one without such a claim is void.
 func (c *Claim) AllowsLogs() bool { return c.Write || c.Kind == Logs }
 
-// MayCreate reports whether the claim allows a contract to be created at its address, unless that has sent. One without code gets only a nonce.
-||||||| d9dab741
-// MayCreate reports whether the claim allows a contract to be created at its address, unless that has sent. One without code gets only a nonce.
-=======
 // MayCreate reports whether the claim allows a contract to be created at its address, unless that has sent or is delegating. One without code gets only a nonce.
->>>>>>> faster
 func (c *Claim) MayCreate() bool { return c.Write && (c.Kind == Code || c.Kind == Nonce) }
 
 // Claims lists each key at most once.
@@ -189,10 +183,13 @@ type Settlement struct {
 	Writes   uint64
 	Source   NodeID // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
 	Answerer NodeID // the host that told Source the outcome; 0 if Source ran the entry itself
+
+	// The rest is empty before compat.PackedLog.
+
 	// Digest is the outcome's, if Source ran the entry itself, and else 0. It covers all that a host stores of the outcome,
 	// so a host whose own run has the same digest may give its result to its replicas.
 	Digest uint64
-	// Groups are the participants of the entry, as the sequencer stamps them. Rules 1 have none, and only relays need them.
+	// Groups are the participants of the entry, as the sequencer stamps them. Only relays need them.
 	Groups []Group
 }
 
@@ -258,7 +255,7 @@ type Outcome struct {
 	// Inputs and Outputs are for the settlement: see PackInputs and PackOutputs. Neither Digest nor a host's disk has them.
 	Inputs, Outputs []byte
 	// Digest covers the whole outcome as it was first computed, so that
-	// participants can compare even the parts that they do not keep. Only under rules 1 does it cover the groups.
+	// participants can compare even the parts that they do not keep. Before compat.DigestWithoutGroups it covers the groups too.
 	Digest uint64
 	// Answerer is the host that told the outcome to another node. It is set only in that answer.
 	Answerer NodeID

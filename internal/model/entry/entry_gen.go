@@ -116,7 +116,7 @@ func (z Ancestry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *AttemptFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
 	o = append(o, 0x98)
@@ -136,67 +136,96 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *AttemptFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Sender")
-		return
-	}
-	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
-	if err != nil {
-		err = msgp.WrapError(err, "Raw")
-		return
-	}
-	bts, err = z.Claims.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Claims")
-		return
-	}
-	z.GasClaim, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GasClaim")
-		return
-	}
-	z.LogClaim, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LogClaim")
-		return
-	}
-	{
-		var zb0002 string
-		zb0002, bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Delegations")
+			err = msgp.WrapError(err, "Hash")
 			return
 		}
-		z.Delegations = Delegations(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Sender")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
+		if err != nil {
+			err = msgp.WrapError(err, "Raw")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Claims.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasClaim, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasClaim")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LogClaim, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogClaim")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delegations")
+				return
+			}
+			z.Delegations = Delegations(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Attempt) Msgsize() (s int) {
+func (z *AttemptFields) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Raw) + z.Claims.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(string(z.Delegations))
 	return
 }
@@ -1704,7 +1733,7 @@ func (z Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RangeFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -1718,63 +1747,77 @@ func (z *Range) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *RangeFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.First)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Last)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Share")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.First)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Share", "Index")
+			err = msgp.WrapError(err, "First")
 			return
 		}
-		z.Share.Index = Group(zb0003)
-	}
-	z.Share.Of, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Share", "Of")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Last)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Share")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Share", "Index")
+				return
+			}
+			z.Share.Index = Group(zb0003)
+		}
+		z.Share.Of, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Share", "Of")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Range) Msgsize() (s int) {
+func (z *RangeFields) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 1 + msgp.Uint16Size + msgp.Uint16Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SettlementFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 13
 	o = append(o, 0x9d)
@@ -1798,113 +1841,157 @@ func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *SettlementFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = Position(zb0002)
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Sender")
-		return
-	}
-	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Verdict")
-			return
-		}
-		z.Verdict = Verdict(zb0003)
-	}
-	z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GasUsed")
-		return
-	}
-	z.Receipt, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Receipt")
-		return
-	}
-	z.Inputs, bts, err = msgp.ReadBytesBytes(bts, z.Inputs)
-	if err != nil {
-		err = msgp.WrapError(err, "Inputs")
-		return
-	}
-	z.Outputs, bts, err = msgp.ReadBytesBytes(bts, z.Outputs)
-	if err != nil {
-		err = msgp.WrapError(err, "Outputs")
-		return
-	}
-	z.Writes, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Writes")
-		return
-	}
-	{
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Source")
-			return
-		}
-		z.Source = NodeID(zb0004)
-	}
-	{
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Answerer")
-			return
-		}
-		z.Answerer = NodeID(zb0005)
-	}
-	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Digest")
-		return
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Groups")
-		return
-	}
-	if cap(z.Groups) >= int(zb0006) {
-		z.Groups = (z.Groups)[:zb0006]
-	} else {
-		z.Groups = make([]Group, zb0006)
-	}
-	for za0002 := range z.Groups {
+	for zb0001 > 0 {
 		{
-			var zb0007 uint16
-			zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Groups", za0002)
+				err = msgp.WrapError(err, "Position")
 				return
 			}
-			z.Groups[za0002] = Group(zb0007)
+			z.Position = Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Sender")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdict")
+				return
+			}
+			z.Verdict = Verdict(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasUsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Receipt, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Inputs, bts, err = msgp.ReadBytesBytes(bts, z.Inputs)
+		if err != nil {
+			err = msgp.WrapError(err, "Inputs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Outputs, bts, err = msgp.ReadBytesBytes(bts, z.Outputs)
+		if err != nil {
+			err = msgp.WrapError(err, "Outputs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Writes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+			z.Source = NodeID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Answerer")
+				return
+			}
+			z.Answerer = NodeID(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if cap(z.Groups) >= int(zb0006) {
+			z.Groups = (z.Groups)[:zb0006]
+		} else {
+			z.Groups = make([]Group, zb0006)
+		}
+		for za0002 := range z.Groups {
+			{
+				var zb0007 uint16
+				zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0002)
+					return
+				}
+				z.Groups[za0002] = Group(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1912,7 +1999,7 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Settlement) Msgsize() (s int) {
+func (z *SettlementFields) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
 	return
 }

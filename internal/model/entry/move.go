@@ -10,7 +10,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 )
 
-//msgp:tuple Range Share Move Placement
+//msgp:tuple Share Move Placement
 
 // A Range is the addresses from First to Last, both included. If it names a share, it has only the addresses of that share.
 type Range struct {

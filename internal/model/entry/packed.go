@@ -235,7 +235,7 @@ func (p PackedSettlement) Note() Piece {
 // Position returns that of the settlement's entry.
 func (p PackedSettlement) Position() Position { return positionOf(p) }
 
-// Groups yields the participants of the settlement's entry. Under rules 1 it yields none.
+// Groups yields the participants of the settlement's entry. Before compat.PackedLog it yields none.
 func (p PackedSettlement) Groups() iter.Seq[Group] { return groupsOf(p) }
 
 // Verdict returns the settlement's.

@@ -23,7 +23,7 @@ type SystemTransaction struct {
 // Voided returns what a block shows for a void entry, so that its indices have no gap.
 // Its nonce is 0, since some indexers keep nonces in 31 bits. The position in its input makes its hash unique.
 func Voided(rules compat.Version, p Position) SystemTransaction {
-	if rules < compat.Version2 {
+	if !rules.Has(compat.VoidsWithoutNonce) {
 		return SystemTransaction(version1.Voided(uint64(p)))
 	}
 	return signAsSystem(SystemAddress, binary.BigEndian.AppendUint64([]byte("void"), uint64(p)))

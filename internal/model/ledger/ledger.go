@@ -123,6 +123,9 @@ func (l *Ledger) addAttempt(e *entry.Entry, verdict entry.Verdict) {
 	switch {
 	case verdict != entry.Void:
 		l.Nonces[e.Sender] = e.Nonce + 1
+		if l.Delegated == nil { // as in an earlier release's ledger
+			l.Delegated = map[common.Address]bool{}
+		}
 		if e.Delegations.SenderHasDelegated() { // perhaps before an import
 			l.Delegated[e.Sender] = true
 		}

@@ -13,8 +13,8 @@ var (
 	// ProveReceipt signs a block's checkpoint, and gives the paths from it to one transaction and its receipt.
 	// If the block is not sealed yet, the answer is rpc.NotReady, and the writer seals it early.
 	ProveReceipt = rpc.Define[ProveReceiptRequest, ProveReceiptReply](145, "ProveReceipt", gateway, operator)
-	// Pledges changes the pledges in the node's store, durably, and then lists them all.
-	Pledges = rpc.Define[PledgesRequest, PledgesReply](146, "Pledges", history)
+	// Vows changes the vows in the node's store, durably, and then lists them all.
+	Vows = rpc.Define[VowsRequest, VowsReply](146, "Vows", history)
 )
 
 // A ProveReceiptRequest names a transaction by its place.
@@ -51,21 +51,21 @@ func (r *ProveReceiptReply) Proof(chainID uint64, request *ProveReceiptRequest) 
 	}
 }
 
-// A Pledge binds a signer of checkpoints to the side of the log that has this block.
-type Pledge struct {
+// A Vow binds a signer of checkpoints to the side of the log that has this block.
+type Vow struct {
 	Signer common.Address
 	Block  uint64
 	Hash   uint64 // of the block's last batch, which covers all of the log before it
 }
 
-// A PledgesRequest drops pledges only once those to add are durable. The caller has checked that the added ones imply the dropped ones.
-type PledgesRequest struct {
-	Add, Drop []Pledge
+// A VowsRequest drops vows only once those to add are durable. The caller has checked that the added ones imply the dropped ones.
+type VowsRequest struct {
+	Add, Drop []Vow
 }
 
-// A PledgesReply lists those of all signers.
-type PledgesReply struct {
-	Pledges []Pledge
-	Nodes   []string // the sorted names of the history nodes, as far as this node knows
-	Counts  bool     // toward a quorum of those nodes, since it has copied the pledges of them all
+// A VowsReply lists those of all signers.
+type VowsReply struct {
+	Vows   []Vow
+	Nodes  []string // the sorted names of the history nodes, as far as this node knows
+	Counts bool     // toward a quorum of those nodes, since it has copied the vows of them all
 }

@@ -15,6 +15,7 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -23,22 +24,7 @@ var rewrite = flag.Bool("rewrite", false, "record the messages anew")
 // TestGoldenMessages makes sure that nobody changes a message without thinking of the release before.
 // Most of what hosts and relays store is one of these types too.
 func TestGoldenMessages(t *testing.T) {
-<<<<<<< HEAD
 	got := slices.Sorted(maps.Values(describeAll()))
-||||||| d9dab741
-	structs := map[string]string{}
-	for _, body := range rpc.Bodies {
-		describe(reflect.TypeOf(body()), structs)
-	}
-	got := slices.Sorted(maps.Values(structs))
-=======
-	structs := map[string]string{}
-	for _, body := range rpc.Bodies {
-		describe(reflect.TypeOf(body()), structs)
-	}
-	describe(reflect.TypeFor[entry.Batch](), structs) // which is sent compressed
-	got := slices.Sorted(maps.Values(structs))
->>>>>>> faster
 	path := fmt.Sprintf("golden/wire-%d.txt", compat.Wire.Newest)
 	if *rewrite {
 		if err := os.WriteFile(path, []byte(strings.Join(got, "")), 0o644); err != nil {
@@ -55,30 +41,52 @@ func TestGoldenMessages(t *testing.T) {
 	}
 }
 
-// Nodes of an earlier release take part in a rolling upgrade, and refuse a message with more or fewer fields.
-// So a field that was added since must be left out while it is empty. Each file is a release's, and is never recorded again.
+// Each file that the next two tests read has the encodings of one release's empty messages, and is never recorded again.
+
+// Nodes of an earlier release that shares a wire protocol with this one take part in a rolling upgrade, and refuse
+// a message with more or fewer fields. So a field that was added since must be left out while it is empty.
 func TestEmptyMessagesAreThoseOfTheReleaseBefore(t *testing.T) {
-	now := map[string]string{}
-	for kind := range describeAll() {
-		if message, ok := reflect.New(kind).Interface().(msgp.Marshaler); ok {
-			encoded, err := message.MarshalMsg(nil)
-			if err != nil {
-				t.Fatal(err)
-			}
-			now[kind.String()] = hex.EncodeToString(encoded)
-		}
+	if compat.Wire.Oldest == compat.Wire.Newest {
+		t.Skip("no earlier release talks to this one")
 	}
 	for version := compat.Wire.Oldest; version < compat.Wire.Newest; version++ {
-		text, err := os.ReadFile(fmt.Sprintf("golden/empty-%d.txt", version))
-		if err != nil {
-			t.Fatal(err)
+		expectEmpty(t, version, describeAll())
+	}
+}
+
+// The live types read what versions 2 and later have stored, and their hashes cover those bytes.
+func TestEmptyStoredTypesAreThoseOfEveryRelease(t *testing.T) {
+	structs := map[reflect.Type]string{}
+	for _, stored := range []any{Proposal{}, entry.Batch{}, entry.Placement{}, Result{}, Head{}, Proof{}, Roster{}, MoveState{}, Lane{}} {
+		describe(reflect.TypeOf(stored), structs)
+	}
+	for version := compat.Version2; version < compat.Wire.Newest; version++ {
+		if compared := expectEmpty(t, version, structs); compared < 30 {
+			t.Errorf("only %d types of release %d were compared", compared, version)
 		}
-		for line := range strings.Lines(string(text)) {
-			if name, then, _ := strings.Cut(strings.TrimSpace(line), " "); now[name] != then {
-				t.Errorf("an empty %s is %q, but release %d sends and expects %q: see docs/upgrades.md", name, now[name], version, then)
+	}
+}
+
+// expectEmpty returns how many of the types the release had.
+func expectEmpty(t *testing.T, version compat.Version, structs map[reflect.Type]string) (compared int) {
+	text, err := os.ReadFile(fmt.Sprintf("golden/empty-%d.txt", version))
+	if err != nil {
+		t.Fatal(err)
+	}
+	released := map[string]string{}
+	for line := range strings.Lines(string(text)) {
+		name, encoded, _ := strings.Cut(strings.TrimSpace(line), " ")
+		released[name] = encoded
+	}
+	for kind := range structs {
+		message, encodes := reflect.New(kind).Interface().(msgp.Marshaler)
+		if then, had := released[kind.String()]; had && encodes {
+			if compared++; hex.EncodeToString(packing.AppendMessage(nil, message)) != then {
+				t.Errorf("an empty %v is %x, but release %d has %s: see docs/upgrades.md", kind, packing.AppendMessage(nil, message), version, then)
 			}
 		}
 	}
+	return compared
 }
 
 func describeAll() map[reflect.Type]string {
@@ -86,6 +94,7 @@ func describeAll() map[reflect.Type]string {
 	for _, body := range rpc.Bodies {
 		describe(reflect.TypeOf(body()), structs)
 	}
+	describe(reflect.TypeFor[entry.Batch](), structs) // which is sent compressed
 	return structs
 }
 

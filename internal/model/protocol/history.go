@@ -27,19 +27,12 @@ var (
 	// ReadThrough has the node read some blocks' segments from its store, and compare them with their checksums.
 	// Whoever is about to delete another copy of those blocks asks for that first.
 	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, host, operator)
-<<<<<<< HEAD
 	// DropHistory has the node give up the blocks before one, and delete their segments. The caller repeats it until it is done.
 	DropHistory = rpc.Define[DropRequest, DropReply](138, "DropHistory", operator)
 	// CompareBatch looks up a batch whose hash the relays no longer have.
 	CompareBatch = rpc.Define[Proof, CompareBatchReply](143, "CompareBatch", sequencer, relay)
-||||||| d9dab741
-=======
-	// CompareBatch looks up the hash of a batch that the relays have pruned.
-	CompareBatch = rpc.Define[Proof, CompareBatchReply](140, "CompareBatch", sequencer, relay)
->>>>>>> faster
 )
 
-<<<<<<< HEAD
 // A CompareBatchReply says whether history has all hashes of the batch's block, and the batch's is not among them.
 type CompareBatchReply struct {
 	OtherSide bool
@@ -53,13 +46,6 @@ type DropRequest struct {
 // A DropReply says whether the segments are gone.
 type DropReply struct {
 	Done bool
-||||||| d9dab741
-=======
-// A CompareBatchReply has neither flag if history can't tell.
-type CompareBatchReply struct {
-	SameSide  bool // history has the batch's hash
-	OtherSide bool // history has all hashes of the batch's block, and the batch's is not among them
->>>>>>> faster
 }
 
 // A SealedReply says how much of the log a history node's store has.

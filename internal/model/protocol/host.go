@@ -21,7 +21,7 @@ var (
 	// Read returns keys exactly as of a position.
 	Read = rpc.Define[ReadRequest, ReadReply](61, "Read", gateway, lane, operator)
 	// Reads is several Reads in one message. A read that would fail, or hold up the others, gets no values.
-	Reads = rpc.Define[ReadsRequest, ReadsReply](79, "Reads", gateway, operator)
+	Reads = rpc.Define[ReadsRequest, ReadsReply](80, "Reads", gateway, operator)
 	// Await returns an entry's outcome.
 	Await = rpc.Define[AwaitRequest, entry.Outcome](62, "Await", host, gateway, lane, operator)
 	// Logs returns events of the group's own contracts.
@@ -85,12 +85,11 @@ type ReadReply struct {
 	Values []common.Hash
 }
 
-<<<<<<< HEAD
 // An OwnersReply has each key's owner, as of the request's At or later. That of a key which is zero means nothing.
 type OwnersReply struct {
 	Owners []uint16
-||||||| d9dab741
-=======
+}
+
 // A ReadsRequest has reads of one group, each at its own position.
 type ReadsRequest struct {
 	Reads []ReadRequest
@@ -102,7 +101,6 @@ type ReadsRequest struct {
 type ReadsReply struct {
 	Replies []ReadReply
 	Late    []uint32 // the indices of those that have no values only because the host has stopped waiting
->>>>>>> faster
 }
 
 // A Part is what a caller wants of an outcome, besides its verdict, gas, state bytes and digest.
@@ -237,8 +235,6 @@ func ResultOf(e *entry.Entry, o *entry.Outcome, g entry.Group) Result {
 // first waits until it has run everything up to there, and stops there.
 type OutcomesRequest struct {
 	After, Last entry.Position
-	// OnlyChecked has the host answer as if its store ended at StockReply.Checked.
-	OnlyChecked bool
 	// Packed asks for the reply's Packed in place of its Results.
 	Packed bool
 }
@@ -318,8 +314,6 @@ type StockReply struct {
 	Stranded       bool // the log no longer reaches back to Stored
 	Following      bool // the log, so that Stored will soon grow
 	Damaged        bool // so it gives no snapshot
-	// Checked is the position up to which two computations agree on every stored result.
-	Checked entry.Position
 
 	At    entry.Position // as asked, but within Oldest and Stored
 	Tally Tally

@@ -3,6 +3,7 @@ package protocol
 import (
 	"testing"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/version1"
 )
@@ -25,6 +26,9 @@ func TestOnlyTransactionsMovesAndTeamsAreIrreplaceable(t *testing.T) {
 			record, err := (&Proposal{Requests: requests}).MarshalMsg(nil)
 			if got := IsIrreplaceable(record); err != nil || got != c.want {
 				t.Errorf("%s among %d requests: got %v, %v", name, len(requests), got, err)
+			}
+			if got := IsIrreplaceable(new(ProposalEncoder).Encode(&Proposal{Rules: compat.Written, Requests: requests})); got != c.want {
+				t.Errorf("%s among %d packed requests: got %v", name, len(requests), got)
 			}
 			if !IsIrreplaceable(record[:len(record)-1]) {
 				t.Errorf("%s: a record that is cut short passes for replaceable", name)

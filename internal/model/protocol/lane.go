@@ -113,32 +113,6 @@ type Finished struct {
 type Reason uint8
 
 const (
-<<<<<<< HEAD
-	TryAgain     Reason = iota // nothing is wrong with the transaction
-	NonceTaken                 // it, or a rival, seems to have an attempt already
-	NonceOffered               // it, or a rival, is at the lane already
-	NonceEarly                 // the nonce before it has not come
-	GroupAbsent                // it needs a group that is suspected to be down
-	OverBudget                 // it is heavy, and was not offered as such
-	CodeMissing                // the log lacks some of its code
-	KeysMove                   // it has held up the lane for too long
-	LogFull                    // the log takes no new transactions
-	NotAdmitted                // its run adds more than was Admitted
-	KeyRevoked                 // the log has turned it down as Revoked
-	NextBlock                  // the log has turned it down as BlockFull
-||||||| d9dab741
-	TryAgain     Reason = iota // nothing is wrong with the transaction
-	NonceTaken                 // it, or a rival, seems to have an attempt already
-	NonceOffered               // it, or a rival, is at the lane already
-	NonceEarly                 // the nonce before it has not come
-	GroupAbsent                // it needs a group that is suspected to be down
-	OverBudget                 // it is heavy, and was not offered as such
-	CodeMissing                // the log lacks some of its code
-	KeysMove                   // it has held up the lane for too long
-	LogFull                    // the log takes no new transactions
-	NotAdmitted                // its run adds more than was Admitted
-	KeyRevoked                 // the log has turned it down as Revoked
-=======
 	TryAgain      Reason = iota // nothing is wrong with the transaction
 	NonceTaken                  // it, or a rival, seems to have an attempt already
 	NonceOffered                // it, or a rival, is at the lane already
@@ -150,8 +124,8 @@ const (
 	LogFull                     // the log takes no new transactions
 	NotAdmitted                 // its run adds more than was Admitted
 	KeyRevoked                  // the log has turned it down as Revoked
-	AuthorityHeld               // likewise, as NonceHeld
->>>>>>> faster
+	NextBlock                   // the log has turned it down as BlockFull
+	AuthorityHeld               // the log has turned it down as NonceHeld
 )
 
 // Returned says that the lane will make no further attempt at an offer.

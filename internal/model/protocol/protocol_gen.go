@@ -2194,7 +2194,6 @@ func (z *CodeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z CompareBatchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
 	// map header, size 1
 	// string "OtherSide"
 	o = append(o, 0x81, 0xa9, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x53, 0x69, 0x64, 0x65)
@@ -2241,63 +2240,6 @@ func (z *CompareBatchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CompareBatchReply) Msgsize() (s int) {
 	s = 1 + 10 + msgp.BoolSize
-||||||| d9dab741
-=======
-	// map header, size 2
-	// string "SameSide"
-	o = append(o, 0x82, 0xa8, 0x53, 0x61, 0x6d, 0x65, 0x53, 0x69, 0x64, 0x65)
-	o = msgp.AppendBool(o, z.SameSide)
-	// string "OtherSide"
-	o = append(o, 0xa9, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x53, 0x69, 0x64, 0x65)
-	o = msgp.AppendBool(o, z.OtherSide)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CompareBatchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "SameSide":
-			z.SameSide, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SameSide")
-				return
-			}
-		case "OtherSide":
-			z.OtherSide, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OtherSide")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CompareBatchReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
@@ -2464,7 +2406,6 @@ func (z *ConfirmedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ConfirmedRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize
->>>>>>> faster
 	return
 }
 
@@ -4929,8 +4870,9 @@ func (z *Finished) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Fitness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Hangs)
 	o = msgp.AppendBool(o, z.Full)
 	o = msgp.AppendInt(o, z.Gateways)
 	return
@@ -4944,8 +4886,13 @@ func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Hangs, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hangs")
 		return
 	}
 	z.Full, bts, err = msgp.ReadBoolBytes(bts)
@@ -4964,7 +4911,7 @@ func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Fitness) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.IntSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 
@@ -6508,92 +6455,17 @@ func (z *Head) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Addrs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
-||||||| d9dab741
-	// map header, size 30
-	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x1e, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
-	o = msgp.AppendString(o, z.NotReady)
-	// string "Forked"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Forked)
-	// string "Progress"
-	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendFloat64(o, z.Progress)
-	// string "UptimeMs"
-	o = append(o, 0xa8, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.UptimeMs)
-	// string "MemoryBytes"
-	o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.MemoryBytes)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.DiskBytes)
-	// string "FreeBytes"
-	o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.FreeBytes)
-	// string "DiskWarning"
-	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.DiskWarning)
-	// string "Release"
-	o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendString(o, z.Release)
-	// string "Rules"
-	o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o, err = z.Rules.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Rules")
-		return
-=======
-	// map header, size 33
-	// string "NotReady"
-	o = append(o, 0xde, 0x0, 0x21, 0xa8, 0x4e, 0x6f, 0x74, 0x52, 0x65, 0x61, 0x64, 0x79)
-	o = msgp.AppendString(o, z.NotReady)
-	// string "Forked"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Forked)
-	// string "Progress"
-	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendFloat64(o, z.Progress)
-	// string "UptimeMs"
-	o = append(o, 0xa8, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.UptimeMs)
-	// string "WaitedMs"
-	o = append(o, 0xa8, 0x57, 0x61, 0x69, 0x74, 0x65, 0x64, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.WaitedMs)
-	// string "MemoryBytes"
-	o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.MemoryBytes)
-	// string "DiskBytes"
-	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.DiskBytes)
-	// string "FreeBytes"
-	o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendUint64(o, z.FreeBytes)
-	// string "DiskWarning"
-	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.DiskWarning)
-	// string "Release"
-	o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendString(o, z.Release)
-	// string "Rules"
-	o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o, err = z.Rules.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Rules")
-		return
->>>>>>> faster
+		zb0001Mask |= 0x200
 	}
 	if z.Life == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6612,6 +6484,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "UptimeMs"
 		o = append(o, 0xa8, 0x55, 0x70, 0x74, 0x69, 0x6d, 0x65, 0x4d, 0x73)
 		o = msgp.AppendInt64(o, z.UptimeMs)
+		// string "WaitedMs"
+		o = append(o, 0xa8, 0x57, 0x61, 0x69, 0x74, 0x65, 0x64, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.WaitedMs)
 		// string "MemoryBytes"
 		o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x6f, 0x72, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendUint64(o, z.MemoryBytes)
@@ -6624,7 +6499,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "DiskWarning"
 		o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.DiskWarning)
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Addrs"
 			o = append(o, 0xa5, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -6649,7 +6524,6 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Wire")
 			return
 		}
-<<<<<<< HEAD
 		// string "Position"
 		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint64(o, uint64(z.Position))
@@ -6669,82 +6543,6 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Log")
 				return
 			}
-||||||| d9dab741
-	}
-	// string "Full"
-	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
-	o = msgp.AppendString(o, z.Full)
-	// string "UnsealedMs"
-	o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.UnsealedMs)
-	// string "OldestBlock"
-	o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.OldestBlock)
-	// string "Largest"
-	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-	for za0002 := range z.Largest {
-		// map header, size 2
-		// string "Address"
-		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBytes(o, (z.Largest[za0002].Address)[:])
-		// string "Bytes"
-		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendUint64(o, z.Largest[za0002].Bytes)
-	}
-	// string "Objections"
-	o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-	for za0004 := range z.Objections {
-		o, err = z.Objections[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Objections", za0004)
-			return
-=======
-	}
-	// string "Healing"
-	o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x6c, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Healing)))
-	for za0002 := range z.Healing {
-		o = msgp.AppendString(o, z.Healing[za0002])
-	}
-	// string "Full"
-	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
-	o = msgp.AppendString(o, z.Full)
-	// string "UnsealedMs"
-	o = append(o, 0xaa, 0x55, 0x6e, 0x73, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.UnsealedMs)
-	// string "OldestBlock"
-	o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.OldestBlock)
-	// string "StateBytes"
-	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	if z.StateBytes == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendUint64(o, *z.StateBytes)
-	}
-	// string "Largest"
-	o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-	for za0003 := range z.Largest {
-		// map header, size 2
-		// string "Address"
-		o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendBytes(o, (z.Largest[za0003].Address)[:])
-		// string "Bytes"
-		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-		o = msgp.AppendUint64(o, z.Largest[za0003].Bytes)
-	}
-	// string "Objections"
-	o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-	for za0005 := range z.Objections {
-		o, err = z.Objections[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Objections", za0005)
-			return
->>>>>>> faster
 		}
 		// string "Quarantined"
 		o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x64)
@@ -6756,6 +6554,12 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		// string "Healing"
+		o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x6c, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Healing)))
+		for za0003 := range z.Healing {
+			o = msgp.AppendString(o, z.Healing[za0003])
+		}
 		// string "Full"
 		o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
 		o = msgp.AppendString(o, z.Full)
@@ -6765,25 +6569,32 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "OldestBlock"
 		o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 		o = msgp.AppendUint64(o, z.OldestBlock)
+		// string "StateBytes"
+		o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		if z.StateBytes == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendUint64(o, *z.StateBytes)
+		}
 		// string "Largest"
 		o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-		for za0003 := range z.Largest {
+		for za0004 := range z.Largest {
 			// map header, size 2
 			// string "Address"
 			o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-			o = msgp.AppendBytes(o, (z.Largest[za0003].Address)[:])
+			o = msgp.AppendBytes(o, (z.Largest[za0004].Address)[:])
 			// string "Bytes"
 			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-			o = msgp.AppendUint64(o, z.Largest[za0003].Bytes)
+			o = msgp.AppendUint64(o, z.Largest[za0004].Bytes)
 		}
 		// string "Objections"
 		o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-		for za0005 := range z.Objections {
-			o, err = z.Objections[za0005].MarshalMsg(o)
+		for za0006 := range z.Objections {
+			o, err = z.Objections[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Objections", za0005)
+				err = msgp.WrapError(err, "Objections", za0006)
 				return
 			}
 		}
@@ -6798,7 +6609,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -6812,14 +6623,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waits"
 		o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-		for za0006 := range z.Waits {
+		for za0007 := range z.Waits {
 			// map header, size 2
 			// string "UpToMs"
 			o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-			o = msgp.AppendFloat64(o, z.Waits[za0006].UpToMs)
+			o = msgp.AppendFloat64(o, z.Waits[za0007].UpToMs)
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendUint64(o, z.Waits[za0006].Count)
+			o = msgp.AppendUint64(o, z.Waits[za0007].Count)
 		}
 		// string "InFlight"
 		o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -6827,9 +6638,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "States"
 		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-		for za0007, za0008 := range z.States {
-			o = msgp.AppendString(o, za0007)
-			o = msgp.AppendInt(o, za0008)
+		for za0008, za0009 := range z.States {
+			o = msgp.AppendString(o, za0008)
+			o = msgp.AppendInt(o, za0009)
 		}
 		// string "Backlog"
 		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
@@ -6837,126 +6648,22 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waiting"
 		o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-		for za0009 := range z.Waiting {
+		for za0010 := range z.Waiting {
 			// map header, size 2
 			// string "Group"
 			o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-			o = msgp.AppendUint16(o, uint16(z.Waiting[za0009].Group))
+			o = msgp.AppendUint16(o, uint16(z.Waiting[za0010].Group))
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendInt(o, z.Waiting[za0009].Count)
+			o = msgp.AppendInt(o, z.Waiting[za0010].Count)
 		}
 		// string "HeldUp"
 		o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
 		o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-		for za0010, za0011 := range z.HeldUp {
-			o = msgp.AppendString(o, za0010)
-			o = msgp.AppendInt(o, za0011)
+		for za0011, za0012 := range z.HeldUp {
+			o = msgp.AppendString(o, za0011)
+			o = msgp.AppendInt(o, za0012)
 		}
-<<<<<<< HEAD
-||||||| d9dab741
-	}
-	// string "ReachesHosts"
-	o = append(o, 0xac, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x48, 0x6f, 0x73, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.ReachesHosts)
-	// string "TeamsVersion"
-	o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.TeamsVersion)
-	// string "Waits"
-	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-	for za0005 := range z.Waits {
-		// map header, size 2
-		// string "UpToMs"
-		o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-		o = msgp.AppendFloat64(o, z.Waits[za0005].UpToMs)
-		// string "Count"
-		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendUint64(o, z.Waits[za0005].Count)
-	}
-	// string "InFlight"
-	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendInt(o, z.InFlight)
-	// string "States"
-	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-	for za0006, za0007 := range z.States {
-		o = msgp.AppendString(o, za0006)
-		o = msgp.AppendInt(o, za0007)
-	}
-	// string "Backlog"
-	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
-	o = msgp.AppendInt(o, z.Backlog)
-	// string "Waiting"
-	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0008 := range z.Waiting {
-		// map header, size 2
-		// string "Group"
-		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Waiting[za0008].Group))
-		// string "Count"
-		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendInt(o, z.Waiting[za0008].Count)
-	}
-	// string "HeldUp"
-	o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
-	o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-	for za0009, za0010 := range z.HeldUp {
-		o = msgp.AppendString(o, za0009)
-		o = msgp.AppendInt(o, za0010)
-=======
-	}
-	// string "ReachesHosts"
-	o = append(o, 0xac, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x48, 0x6f, 0x73, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.ReachesHosts)
-	// string "TeamsVersion"
-	o = append(o, 0xac, 0x54, 0x65, 0x61, 0x6d, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.TeamsVersion)
-	// string "Waits"
-	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-	for za0006 := range z.Waits {
-		// map header, size 2
-		// string "UpToMs"
-		o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-		o = msgp.AppendFloat64(o, z.Waits[za0006].UpToMs)
-		// string "Count"
-		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendUint64(o, z.Waits[za0006].Count)
-	}
-	// string "InFlight"
-	o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendInt(o, z.InFlight)
-	// string "States"
-	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-	for za0007, za0008 := range z.States {
-		o = msgp.AppendString(o, za0007)
-		o = msgp.AppendInt(o, za0008)
-	}
-	// string "Backlog"
-	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
-	o = msgp.AppendInt(o, z.Backlog)
-	// string "Waiting"
-	o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-	for za0009 := range z.Waiting {
-		// map header, size 2
-		// string "Group"
-		o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-		o = msgp.AppendUint16(o, uint16(z.Waiting[za0009].Group))
-		// string "Count"
-		o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-		o = msgp.AppendInt(o, z.Waiting[za0009].Count)
-	}
-	// string "HeldUp"
-	o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
-	o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-	for za0010, za0011 := range z.HeldUp {
-		o = msgp.AppendString(o, za0010)
-		o = msgp.AppendInt(o, za0011)
->>>>>>> faster
 	}
 	return
 }
@@ -7129,21 +6836,21 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Healing":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Healing")
 				return
 			}
-			if cap(z.Healing) >= int(zb0004) {
-				z.Healing = (z.Healing)[:zb0004]
+			if cap(z.Healing) >= int(zb0005) {
+				z.Healing = (z.Healing)[:zb0005]
 			} else {
-				z.Healing = make([]string, zb0004)
+				z.Healing = make([]string, zb0005)
 			}
-			for za0002 := range z.Healing {
-				z.Healing[za0002], bts, err = msgp.ReadStringBytes(bts)
+			for za0003 := range z.Healing {
+				z.Healing[za0003], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Healing", za0002)
+					err = msgp.WrapError(err, "Healing", za0003)
 					return
 				}
 			}
@@ -7183,69 +6890,69 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Largest":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Largest")
 				return
 			}
-			if cap(z.Largest) >= int(zb0005) {
-				z.Largest = (z.Largest)[:zb0005]
+			if cap(z.Largest) >= int(zb0006) {
+				z.Largest = (z.Largest)[:zb0006]
 			} else {
-				z.Largest = make([]ContractSize, zb0005)
+				z.Largest = make([]ContractSize, zb0006)
 			}
-			for za0003 := range z.Largest {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0004 := range z.Largest {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Largest", za0003)
+					err = msgp.WrapError(err, "Largest", za0004)
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Largest", za0003)
+						err = msgp.WrapError(err, "Largest", za0004)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Address":
-						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0003].Address)[:])
+						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0004].Address)[:])
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0003, "Address")
+							err = msgp.WrapError(err, "Largest", za0004, "Address")
 							return
 						}
 					case "Bytes":
-						z.Largest[za0003].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Largest[za0004].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0003, "Bytes")
+							err = msgp.WrapError(err, "Largest", za0004, "Bytes")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0003)
+							err = msgp.WrapError(err, "Largest", za0004)
 							return
 						}
 					}
 				}
 			}
 		case "Objections":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Objections")
 				return
 			}
-			if cap(z.Objections) >= int(zb0007) {
-				z.Objections = (z.Objections)[:zb0007]
+			if cap(z.Objections) >= int(zb0008) {
+				z.Objections = (z.Objections)[:zb0008]
 			} else {
-				z.Objections = make([]Objection, zb0007)
+				z.Objections = make([]Objection, zb0008)
 			}
-			for za0005 := range z.Objections {
-				bts, err = z.Objections[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Objections {
+				bts, err = z.Objections[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Objections", za0005)
+					err = msgp.WrapError(err, "Objections", za0006)
 					return
 				}
 			}
@@ -7285,48 +6992,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0008) {
-				z.Waits = (z.Waits)[:zb0008]
+			if cap(z.Waits) >= int(zb0009) {
+				z.Waits = (z.Waits)[:zb0009]
 			} else {
-				z.Waits = make([]Bucket, zb0008)
+				z.Waits = make([]Bucket, zb0009)
 			}
-			for za0006 := range z.Waits {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Waits {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0006)
+					err = msgp.WrapError(err, "Waits", za0007)
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0006)
+						err = msgp.WrapError(err, "Waits", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0006].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0007].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0006, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0007, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0006].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0007].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0006, "Count")
+							err = msgp.WrapError(err, "Waits", za0007, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0006)
+							err = msgp.WrapError(err, "Waits", za0007)
 							return
 						}
 					}
@@ -7339,32 +7046,32 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0010)
+				z.States = make(map[string]int, zb0011)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0010 > 0 {
-				var za0008 int
-				zb0010--
-				var za0007 string
-				za0007, bts, err = msgp.ReadStringBytes(bts)
+			for zb0011 > 0 {
+				var za0009 int
+				zb0011--
+				var za0008 string
+				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "States")
 					return
 				}
-				za0008, bts, err = msgp.ReadIntBytes(bts)
+				za0009, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "States", za0007)
+					err = msgp.WrapError(err, "States", za0008)
 					return
 				}
-				z.States[za0007] = za0008
+				z.States[za0008] = za0009
 			}
 		case "Backlog":
 			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
@@ -7373,84 +7080,84 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0011) {
-				z.Waiting = (z.Waiting)[:zb0011]
+			if cap(z.Waiting) >= int(zb0012) {
+				z.Waiting = (z.Waiting)[:zb0012]
 			} else {
-				z.Waiting = make([]GroupCount, zb0011)
+				z.Waiting = make([]GroupCount, zb0012)
 			}
-			for za0009 := range z.Waiting {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0010 := range z.Waiting {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0009)
+					err = msgp.WrapError(err, "Waiting", za0010)
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0009)
+						err = msgp.WrapError(err, "Waiting", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0013 uint16
-							zb0013, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0014 uint16
+							zb0014, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0009, "Group")
+								err = msgp.WrapError(err, "Waiting", za0010, "Group")
 								return
 							}
-							z.Waiting[za0009].Group = entry.Group(zb0013)
+							z.Waiting[za0010].Group = entry.Group(zb0014)
 						}
 					case "Count":
-						z.Waiting[za0009].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0010].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0009, "Count")
+							err = msgp.WrapError(err, "Waiting", za0010, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0009)
+							err = msgp.WrapError(err, "Waiting", za0010)
 							return
 						}
 					}
 				}
 			}
 		case "HeldUp":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0014)
+				z.HeldUp = make(map[string]int, zb0015)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0014 > 0 {
-				var za0011 int
-				zb0014--
-				var za0010 string
-				za0010, bts, err = msgp.ReadStringBytes(bts)
+			for zb0015 > 0 {
+				var za0012 int
+				zb0015--
+				var za0011 string
+				za0011, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HeldUp")
 					return
 				}
-				za0011, bts, err = msgp.ReadIntBytes(bts)
+				za0012, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HeldUp", za0010)
+					err = msgp.WrapError(err, "HeldUp", za0011)
 					return
 				}
-				z.HeldUp[za0010] = za0011
+				z.HeldUp[za0011] = za0012
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -7466,17 +7173,11 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HealthReply) Msgsize() (s int) {
-<<<<<<< HEAD
-	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0001])
 	}
 	s += 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
-||||||| d9dab741
-	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
-=======
-	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
->>>>>>> faster
 	if z.Log == nil {
 		s += msgp.NilSize
 	} else {
@@ -7486,16 +7187,9 @@ func (z *HealthReply) Msgsize() (s int) {
 	for za0002 := range z.Quarantined {
 		s += z.Quarantined[za0002].Msgsize()
 	}
-<<<<<<< HEAD
-	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
-||||||| d9dab741
-	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
-	for za0004 := range z.Objections {
-		s += z.Objections[za0004].Msgsize()
-=======
 	s += 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Healing {
-		s += msgp.StringPrefixSize + len(z.Healing[za0002])
+	for za0003 := range z.Healing {
+		s += msgp.StringPrefixSize + len(z.Healing[za0003])
 	}
 	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 11
 	if z.StateBytes == nil {
@@ -7504,9 +7198,8 @@ func (z *HealthReply) Msgsize() (s int) {
 		s += msgp.Uint64Size
 	}
 	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
->>>>>>> faster
-	for za0005 := range z.Objections {
-		s += z.Objections[za0005].Msgsize()
+	for za0006 := range z.Objections {
+		s += z.Objections[za0006].Msgsize()
 	}
 	s += 5
 	if z.Lane == nil {
@@ -7516,16 +7209,16 @@ func (z *HealthReply) Msgsize() (s int) {
 	}
 	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
-		for za0007, za0008 := range z.States {
-			_ = za0008
-			s += msgp.StringPrefixSize + len(za0007) + msgp.IntSize
+		for za0008, za0009 := range z.States {
+			_ = za0009
+			s += msgp.StringPrefixSize + len(za0008) + msgp.IntSize
 		}
 	}
 	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
 	if z.HeldUp != nil {
-		for za0010, za0011 := range z.HeldUp {
-			_ = za0011
-			s += msgp.StringPrefixSize + len(za0010) + msgp.IntSize
+		for za0011, za0012 := range z.HeldUp {
+			_ = za0012
+			s += msgp.StringPrefixSize + len(za0011) + msgp.IntSize
 		}
 	}
 	return
@@ -10680,7 +10373,6 @@ func (z MovesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-<<<<<<< HEAD
 	// check for omitted fields
 	zb0001Len := uint32(3)
 	var zb0001Mask uint8 /* 3 bits */
@@ -10701,10 +10393,11 @@ func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
 		for za0001 := range z.Nonces {
-			// array header, size 2
-			o = append(o, 0x92)
+			// array header, size 3
+			o = append(o, 0x93)
 			o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
 			o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
+			o = msgp.AppendBool(o, z.Nonces[za0001].HasDelegated)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "Ended"
@@ -10714,34 +10407,6 @@ func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Ended[za0002])
 			}
 		}
-||||||| d9dab741
-	// map header, size 2
-	// string "Seq"
-	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "Nonces"
-	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
-	for za0001 := range z.Nonces {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
-		o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
-=======
-	// map header, size 2
-	// string "Seq"
-	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "Nonces"
-	o = append(o, 0xa6, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
-	for za0001 := range z.Nonces {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Nonces[za0001].Free)
-		o = msgp.AppendUint64(o, z.Nonces[za0001].Next)
-		o = msgp.AppendBool(o, z.Nonces[za0001].HasDelegated)
->>>>>>> faster
 	}
 	return
 }
@@ -10842,13 +10507,7 @@ func (z *NoncesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NoncesReply) Msgsize() (s int) {
-<<<<<<< HEAD
-	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Ended) * (msgp.Uint64Size))
-||||||| d9dab741
-	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (11 + msgp.Uint64Size + msgp.Uint64Size))
-=======
-	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (24 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
->>>>>>> faster
+	s = 1 + 4 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Nonces) * (24 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Ended) * (msgp.Uint64Size))
 	return
 }
 
@@ -11871,18 +11530,15 @@ func (z *OutcomesReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *OutcomesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z OutcomesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 3
 	// string "After"
-	o = append(o, 0x84, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = append(o, 0x83, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.After))
 	// string "Last"
 	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Last))
-	// string "OnlyChecked"
-	o = append(o, 0xab, 0x4f, 0x6e, 0x6c, 0x79, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.OnlyChecked)
 	// string "Packed"
 	o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Packed)
@@ -11927,12 +11583,6 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Last = entry.Position(zb0003)
 			}
-		case "OnlyChecked":
-			z.OnlyChecked, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OnlyChecked")
-				return
-			}
 		case "Packed":
 			z.Packed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -11952,8 +11602,8 @@ func (z *OutcomesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *OutcomesRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 12 + msgp.BoolSize + 7 + msgp.BoolSize
+func (z OutcomesRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + msgp.BoolSize
 	return
 }
 
@@ -12592,7 +12242,97 @@ func (z *PendingAttempt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-<<<<<<< HEAD
+func (z *PlannedMove) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Range"
+	o = append(o, 0x84, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendUint16(o, uint16(z.From))
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendUint16(o, uint16(z.To))
+	// string "About"
+	o = append(o, 0xa5, 0x41, 0x62, 0x6f, 0x75, 0x74)
+	o = msgp.AppendString(o, z.About)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlannedMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "From":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From")
+					return
+				}
+				z.From = entry.Group(zb0002)
+			}
+		case "To":
+			{
+				var zb0003 uint16
+				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To")
+					return
+				}
+				z.To = entry.Group(zb0003)
+			}
+		case "About":
+			z.About, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "About")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PlannedMove) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint16Size + 3 + msgp.Uint16Size + 6 + msgp.StringPrefixSize + len(z.About)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Pledge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -13029,394 +12769,6 @@ func (z *Pledges) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Held.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ProgressReply) MarshalMsg(b []byte) (o []byte, err error) {
-||||||| d9dab741
-func (z ProgressReply) MarshalMsg(b []byte) (o []byte, err error) {
-=======
-func (z *PlannedMove) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Range"
-	o = append(o, 0x84, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	// string "From"
-	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
-	o = msgp.AppendUint16(o, uint16(z.From))
-	// string "To"
-	o = append(o, 0xa2, 0x54, 0x6f)
-	o = msgp.AppendUint16(o, uint16(z.To))
-	// string "About"
-	o = append(o, 0xa5, 0x41, 0x62, 0x6f, 0x75, 0x74)
-	o = msgp.AppendString(o, z.About)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PlannedMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Range":
-			bts, err = z.Range.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Range")
-				return
-			}
-		case "From":
-			{
-				var zb0002 uint16
-				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "From")
-					return
-				}
-				z.From = entry.Group(zb0002)
-			}
-		case "To":
-			{
-				var zb0003 uint16
-				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "To")
-					return
-				}
-				z.To = entry.Group(zb0003)
-			}
-		case "About":
-			z.About, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "About")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PlannedMove) Msgsize() (s int) {
-	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.Uint16Size + 3 + msgp.Uint16Size + 6 + msgp.StringPrefixSize + len(z.About)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Pledge) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Signer"
-	o = append(o, 0x83, 0xa6, 0x53, 0x69, 0x67, 0x6e, 0x65, 0x72)
-	o = msgp.AppendBytes(o, (z.Signer)[:])
-	// string "Block"
-	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendUint64(o, z.Block)
-	// string "Hash"
-	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
-	o = msgp.AppendUint64(o, z.Hash)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Pledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Signer":
-			bts, err = msgp.ReadExactBytes(bts, (z.Signer)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Signer")
-				return
-			}
-		case "Block":
-			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Block")
-				return
-			}
-		case "Hash":
-			z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Hash")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Pledge) Msgsize() (s int) {
-	s = 1 + 7 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *PledgesReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Pledges"
-	o = append(o, 0x83, 0xa7, 0x50, 0x6c, 0x65, 0x64, 0x67, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pledges)))
-	for za0001 := range z.Pledges {
-		o, err = z.Pledges[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pledges", za0001)
-			return
-		}
-	}
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0002 := range z.Nodes {
-		o = msgp.AppendString(o, z.Nodes[za0002])
-	}
-	// string "Counts"
-	o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.Counts)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PledgesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Pledges":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pledges")
-				return
-			}
-			if cap(z.Pledges) >= int(zb0002) {
-				z.Pledges = (z.Pledges)[:zb0002]
-			} else {
-				z.Pledges = make([]Pledge, zb0002)
-			}
-			for za0001 := range z.Pledges {
-				bts, err = z.Pledges[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pledges", za0001)
-					return
-				}
-			}
-		case "Nodes":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nodes")
-				return
-			}
-			if cap(z.Nodes) >= int(zb0003) {
-				z.Nodes = (z.Nodes)[:zb0003]
-			} else {
-				z.Nodes = make([]string, zb0003)
-			}
-			for za0002 := range z.Nodes {
-				z.Nodes[za0002], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0002)
-					return
-				}
-			}
-		case "Counts":
-			z.Counts, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Counts")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PledgesReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Pledges {
-		s += z.Pledges[za0001].Msgsize()
-	}
-	s += 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Nodes {
-		s += msgp.StringPrefixSize + len(z.Nodes[za0002])
-	}
-	s += 7 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *PledgesRequest) MarshalMsg(b []byte) (o []byte, err error) {
->>>>>>> faster
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Add"
-	o = append(o, 0x82, 0xa3, 0x41, 0x64, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Add)))
-	for za0001 := range z.Add {
-		o, err = z.Add[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Add", za0001)
-			return
-		}
-	}
-	// string "Drop"
-	o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Drop)))
-	for za0002 := range z.Drop {
-		o, err = z.Drop[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Drop", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PledgesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Add":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Add")
-				return
-			}
-			if cap(z.Add) >= int(zb0002) {
-				z.Add = (z.Add)[:zb0002]
-			} else {
-				z.Add = make([]Pledge, zb0002)
-			}
-			for za0001 := range z.Add {
-				bts, err = z.Add[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Add", za0001)
-					return
-				}
-			}
-		case "Drop":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Drop")
-				return
-			}
-			if cap(z.Drop) >= int(zb0003) {
-				z.Drop = (z.Drop)[:zb0003]
-			} else {
-				z.Drop = make([]Pledge, zb0003)
-			}
-			for za0002 := range z.Drop {
-				bts, err = z.Drop[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Drop", za0002)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PledgesRequest) Msgsize() (s int) {
-	s = 1 + 4 + msgp.ArrayHeaderSize
-	for za0001 := range z.Add {
-		s += z.Add[za0001].Msgsize()
-	}
-	s += 5 + msgp.ArrayHeaderSize
-	for za0002 := range z.Drop {
-		s += z.Drop[za0002].Msgsize()
 	}
 	return
 }
@@ -14140,23 +13492,20 @@ func (z *Quarantines) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.From)
 	o, err = z.Clocks.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Clocks")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Fitness.Hangs)
 	o = msgp.AppendBool(o, z.Fitness.Full)
 	o = msgp.AppendInt(o, z.Fitness.Gateways)
 	o = msgp.AppendBytes(o, z.Raft)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.For)))
-	for za0001 := range z.For {
-		o = msgp.AppendUint64(o, z.For[za0001])
-	}
 	if z.Survey == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -14164,7 +13513,7 @@ func (z *RaftRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Survey.Life)
 		o = msgp.AppendUint64(o, z.Survey.Round)
-		o = msgp.AppendUint64(o, z.Survey.Fence)
+		o = msgp.AppendBool(o, z.Survey.Recovered)
 	}
 	if z.Report == nil {
 		o = msgp.AppendNil(o)
@@ -14186,8 +13535,8 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.From, bts, err = msgp.ReadUint64Bytes(bts)
@@ -14206,8 +13555,13 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fitness")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Fitness.Hangs, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness", "Hangs")
 		return
 	}
 	z.Fitness.Full, bts, err = msgp.ReadBoolBytes(bts)
@@ -14225,24 +13579,6 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Raft")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "For")
-		return
-	}
-	if cap(z.For) >= int(zb0003) {
-		z.For = (z.For)[:zb0003]
-	} else {
-		z.For = make([]uint64, zb0003)
-	}
-	for za0001 := range z.For {
-		z.For[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "For", za0001)
-			return
-		}
-	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -14253,14 +13589,14 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Survey == nil {
 			z.Survey = new(Survey)
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Survey")
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 			return
 		}
 		z.Survey.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -14273,9 +13609,9 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Survey", "Round")
 			return
 		}
-		z.Survey.Fence, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Survey.Recovered, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Survey", "Fence")
+			err = msgp.WrapError(err, "Survey", "Recovered")
 			return
 		}
 	}
@@ -14301,11 +13637,11 @@ func (z *RaftRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RaftRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Clocks.Msgsize() + 1 + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft) + msgp.ArrayHeaderSize + (len(z.For) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + z.Clocks.Msgsize() + 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Raft)
 	if z.Survey == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	}
 	if z.Report == nil {
 		s += msgp.NilSize
@@ -15680,8 +15016,8 @@ func (z *ReplayRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendUint64(o, z.OwnLife)
@@ -15702,9 +15038,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Members")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Counted)
 	o = msgp.AppendBool(o, z.Steady)
 	o = msgp.AppendBool(o, z.Forgot)
-	o = msgp.AppendBool(o, z.Established)
+	o = msgp.AppendUint64(o, z.VotersSince)
 	return
 }
 
@@ -15716,8 +15053,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.Life, bts, err = msgp.ReadUint64Bytes(bts)
@@ -15800,6 +15137,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Members")
 		return
 	}
+	z.Counted, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Counted")
+		return
+	}
 	z.Steady, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Steady")
@@ -15810,9 +15152,9 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Forgot")
 		return
 	}
-	z.Established, bts, err = msgp.ReadBoolBytes(bts)
+	z.VotersSince, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Established")
+		err = msgp.WrapError(err, "VotersSince")
 		return
 	}
 	o = bts
@@ -15821,7 +15163,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -16516,16 +15858,8 @@ func (z *Returned) Msgsize() (s int) {
 func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-<<<<<<< HEAD
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
-||||||| d9dab741
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
-=======
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
->>>>>>> faster
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Past == nil {
 		zb0001Len--
@@ -16545,7 +15879,7 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.AgeMs == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -16633,7 +15967,7 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Names)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "AgeMs"
 			o = append(o, 0xa5, 0x41, 0x67, 0x65, 0x4d, 0x73)
 			o = msgp.AppendInt64(o, z.AgeMs)
@@ -19653,9 +18987,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 10
 	// string "Oldest"
-	o = append(o, 0x8b, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x8a, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -19678,9 +19012,6 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Damaged)
-	// string "Checked"
-	o = append(o, 0xa7, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.Checked))
 	// string "At"
 	o = append(o, 0xa2, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.At))
@@ -19773,35 +19104,25 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Damaged")
 				return
 			}
-		case "Checked":
+		case "At":
 			{
 				var zb0004 uint64
 				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Checked")
-					return
-				}
-				z.Checked = entry.Position(zb0004)
-			}
-		case "At":
-			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
 					err = msgp.WrapError(err, "At")
 					return
 				}
-				z.At = entry.Position(zb0005)
+				z.At = entry.Position(zb0004)
 			}
 		case "Tally":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tally")
 				return
 			}
-			for zb0006 > 0 {
-				zb0006--
+			for zb0005 > 0 {
+				zb0005--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tally")
@@ -19848,7 +19169,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 
@@ -20063,6 +19384,540 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Submission) Msgsize() (s int) {
 	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Payer.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SubmitFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
+	o = msgp.AppendString(o, z.Gateway)
+	o = msgp.AppendBool(o, z.LaneOnly)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
+	for za0001 := range z.Code {
+		o = msgp.AppendBytes(o, z.Code[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled)))
+	for za0002 := range z.Settled {
+		o, err = z.Settled[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grown)))
+	for za0003 := range z.Grown {
+		o, err = z.Grown[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Grown", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Misleading)))
+	for za0004 := range z.Misleading {
+		o, err = z.Misleading[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Misleading", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
+	for za0005 := range z.Reserved {
+		o, err = z.Reserved[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Delayed)))
+	for za0006 := range z.Delayed {
+		o = msgp.AppendUint64(o, uint64(z.Delayed[za0006]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Submissions)))
+	for za0007 := range z.Submissions {
+		o, err = z.Submissions[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Submissions", za0007)
+			return
+		}
+	}
+	if z.Move == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Move.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Move")
+			return
+		}
+	}
+	if z.Team == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Team.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Team")
+			return
+		}
+	}
+	if z.Refusals == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Refusals.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals")
+			return
+		}
+	}
+	if z.Credits == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Credits.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Credits")
+			return
+		}
+	}
+	if z.Cursor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Cursor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+	}
+	if z.Trust == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Trust.Roster)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Trust.Vouchers)))
+		for za0008 := range z.Trust.Vouchers {
+			o = msgp.AppendString(o, z.Trust.Vouchers[za0008])
+		}
+	}
+	o = msgp.AppendUint32(o, z.WaitedMs)
+	o = msgp.AppendBytes(o, z.Packed)
+	o = msgp.AppendBool(o, z.IsCompressed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SubmitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Gateway, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gateway")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaneOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Code")
+			return
+		}
+		if cap(z.Code) >= int(zb0002) {
+			z.Code = (z.Code)[:zb0002]
+		} else {
+			z.Code = make([][]byte, zb0002)
+		}
+		for za0001 := range z.Code {
+			z.Code[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "Code", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled")
+			return
+		}
+		if cap(z.Settled) >= int(zb0003) {
+			z.Settled = (z.Settled)[:zb0003]
+		} else {
+			z.Settled = make([]entry.Settlement, zb0003)
+		}
+		for za0002 := range z.Settled {
+			bts, err = z.Settled[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settled", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grown")
+			return
+		}
+		if cap(z.Grown) >= int(zb0004) {
+			z.Grown = (z.Grown)[:zb0004]
+		} else {
+			z.Grown = make([]entry.Growth, zb0004)
+		}
+		for za0003 := range z.Grown {
+			bts, err = z.Grown[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grown", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Misleading")
+			return
+		}
+		if cap(z.Misleading) >= int(zb0005) {
+			z.Misleading = (z.Misleading)[:zb0005]
+		} else {
+			z.Misleading = make([]entry.Key, zb0005)
+		}
+		for za0004 := range z.Misleading {
+			bts, err = z.Misleading[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Misleading", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if cap(z.Reserved) >= int(zb0006) {
+			z.Reserved = (z.Reserved)[:zb0006]
+		} else {
+			z.Reserved = make([]entry.Key, zb0006)
+		}
+		for za0005 := range z.Reserved {
+			bts, err = z.Reserved[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reserved", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delayed")
+			return
+		}
+		if cap(z.Delayed) >= int(zb0007) {
+			z.Delayed = (z.Delayed)[:zb0007]
+		} else {
+			z.Delayed = make([]entry.Position, zb0007)
+		}
+		for za0006 := range z.Delayed {
+			{
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delayed", za0006)
+					return
+				}
+				z.Delayed[za0006] = entry.Position(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Submissions")
+			return
+		}
+		if cap(z.Submissions) >= int(zb0009) {
+			z.Submissions = (z.Submissions)[:zb0009]
+		} else {
+			z.Submissions = make([]Submission, zb0009)
+		}
+		for za0007 := range z.Submissions {
+			bts, err = z.Submissions[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Submissions", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Move = nil
+		} else {
+			if z.Move == nil {
+				z.Move = new(MoveRequest)
+			}
+			bts, err = z.Move.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Move")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Team = nil
+		} else {
+			if z.Team == nil {
+				z.Team = new(TeamChange)
+			}
+			bts, err = z.Team.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Team")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Refusals = nil
+		} else {
+			if z.Refusals == nil {
+				z.Refusals = new(RefusalReport)
+			}
+			bts, err = z.Refusals.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refusals")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Credits = nil
+		} else {
+			if z.Credits == nil {
+				z.Credits = new(CreditReport)
+			}
+			bts, err = z.Credits.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Credits")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Cursor = nil
+		} else {
+			if z.Cursor == nil {
+				z.Cursor = new(CursorChange)
+			}
+			bts, err = z.Cursor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Trust = nil
+		} else {
+			if z.Trust == nil {
+				z.Trust = new(Trust)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trust")
+				return
+			}
+			if zb0010 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+				return
+			}
+			z.Trust.Roster, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trust", "Roster")
+				return
+			}
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trust", "Vouchers")
+				return
+			}
+			if cap(z.Trust.Vouchers) >= int(zb0011) {
+				z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0011]
+			} else {
+				z.Trust.Vouchers = make([]string, zb0011)
+			}
+			for za0008 := range z.Trust.Vouchers {
+				z.Trust.Vouchers[za0008], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trust", "Vouchers", za0008)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaitedMs, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitedMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Packed, bts, err = msgp.ReadBytesBytes(bts, z.Packed)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCompressed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCompressed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SubmitFields) Msgsize() (s int) {
+	s = 3 + msgp.StringPrefixSize + len(z.Gateway) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Code {
+		s += msgp.BytesPrefixSize + len(z.Code[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Settled {
+		s += z.Settled[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Grown {
+		s += z.Grown[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Misleading {
+		s += z.Misleading[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Reserved {
+		s += z.Reserved[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Delayed) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0007 := range z.Submissions {
+		s += z.Submissions[za0007].Msgsize()
+	}
+	if z.Move == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Move.Msgsize()
+	}
+	if z.Team == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Team.Msgsize()
+	}
+	if z.Refusals == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refusals.Msgsize()
+	}
+	if z.Credits == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Credits.Msgsize()
+	}
+	if z.Cursor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cursor.Msgsize()
+	}
+	if z.Trust == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+		for za0008 := range z.Trust.Vouchers {
+			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0008])
+		}
+	}
+	s += msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Packed) + msgp.BoolSize
 	return
 }
 
@@ -20291,481 +20146,6 @@ func (z *SubmitReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *SubmitRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
-	o = msgp.AppendString(o, z.Gateway)
-	o = msgp.AppendBool(o, z.LaneOnly)
-	o = msgp.AppendUint32(o, z.WaitedMs)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
-	for za0001 := range z.Code {
-		o = msgp.AppendBytes(o, z.Code[za0001])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled)))
-	for za0002 := range z.Settled {
-		o, err = z.Settled[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Settled", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Grown)))
-	for za0003 := range z.Grown {
-		o, err = z.Grown[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Grown", za0003)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Misleading)))
-	for za0004 := range z.Misleading {
-		o, err = z.Misleading[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Misleading", za0004)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
-	for za0005 := range z.Reserved {
-		o, err = z.Reserved[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Reserved", za0005)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Delayed)))
-	for za0006 := range z.Delayed {
-		o = msgp.AppendUint64(o, uint64(z.Delayed[za0006]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Submissions)))
-	for za0007 := range z.Submissions {
-		o, err = z.Submissions[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0007)
-			return
-		}
-	}
-	if z.Move == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Move.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Move")
-			return
-		}
-	}
-	if z.Team == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Team.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Team")
-			return
-		}
-	}
-	if z.Refusals == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Refusals.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusals")
-			return
-		}
-	}
-	if z.Credits == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Credits.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Credits")
-			return
-		}
-	}
-	if z.Cursor == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Cursor.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Cursor")
-			return
-		}
-	}
-	if z.Trust == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Trust.Roster)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Trust.Vouchers)))
-		for za0008 := range z.Trust.Vouchers {
-			o = msgp.AppendString(o, z.Trust.Vouchers[za0008])
-		}
-	}
-	o = msgp.AppendBytes(o, z.Packed)
-	o = msgp.AppendBool(o, z.IsCompressed)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *SubmitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 18 {
-		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
-		return
-	}
-	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gateway")
-		return
-	}
-	z.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LaneOnly")
-		return
-	}
-	z.WaitedMs, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WaitedMs")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Code")
-		return
-	}
-	if cap(z.Code) >= int(zb0002) {
-		z.Code = (z.Code)[:zb0002]
-	} else {
-		z.Code = make([][]byte, zb0002)
-	}
-	for za0001 := range z.Code {
-		z.Code[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0001])
-		if err != nil {
-			err = msgp.WrapError(err, "Code", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settled")
-		return
-	}
-	if cap(z.Settled) >= int(zb0003) {
-		z.Settled = (z.Settled)[:zb0003]
-	} else {
-		z.Settled = make([]entry.Settlement, zb0003)
-	}
-	for za0002 := range z.Settled {
-		bts, err = z.Settled[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Settled", za0002)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Grown")
-		return
-	}
-	if cap(z.Grown) >= int(zb0004) {
-		z.Grown = (z.Grown)[:zb0004]
-	} else {
-		z.Grown = make([]entry.Growth, zb0004)
-	}
-	for za0003 := range z.Grown {
-		bts, err = z.Grown[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grown", za0003)
-			return
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Misleading")
-		return
-	}
-	if cap(z.Misleading) >= int(zb0005) {
-		z.Misleading = (z.Misleading)[:zb0005]
-	} else {
-		z.Misleading = make([]entry.Key, zb0005)
-	}
-	for za0004 := range z.Misleading {
-		bts, err = z.Misleading[za0004].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Misleading", za0004)
-			return
-		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reserved")
-		return
-	}
-	if cap(z.Reserved) >= int(zb0006) {
-		z.Reserved = (z.Reserved)[:zb0006]
-	} else {
-		z.Reserved = make([]entry.Key, zb0006)
-	}
-	for za0005 := range z.Reserved {
-		bts, err = z.Reserved[za0005].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reserved", za0005)
-			return
-		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Delayed")
-		return
-	}
-	if cap(z.Delayed) >= int(zb0007) {
-		z.Delayed = (z.Delayed)[:zb0007]
-	} else {
-		z.Delayed = make([]entry.Position, zb0007)
-	}
-	for za0006 := range z.Delayed {
-		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Delayed", za0006)
-				return
-			}
-			z.Delayed[za0006] = entry.Position(zb0008)
-		}
-	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Submissions")
-		return
-	}
-	if cap(z.Submissions) >= int(zb0009) {
-		z.Submissions = (z.Submissions)[:zb0009]
-	} else {
-		z.Submissions = make([]Submission, zb0009)
-	}
-	for za0007 := range z.Submissions {
-		bts, err = z.Submissions[za0007].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Submissions", za0007)
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Move = nil
-	} else {
-		if z.Move == nil {
-			z.Move = new(MoveRequest)
-		}
-		bts, err = z.Move.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Move")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Team = nil
-	} else {
-		if z.Team == nil {
-			z.Team = new(TeamChange)
-		}
-		bts, err = z.Team.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Team")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Refusals = nil
-	} else {
-		if z.Refusals == nil {
-			z.Refusals = new(RefusalReport)
-		}
-		bts, err = z.Refusals.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Refusals")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Credits = nil
-	} else {
-		if z.Credits == nil {
-			z.Credits = new(CreditReport)
-		}
-		bts, err = z.Credits.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Credits")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Cursor = nil
-	} else {
-		if z.Cursor == nil {
-			z.Cursor = new(CursorChange)
-		}
-		bts, err = z.Cursor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Cursor")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Trust = nil
-	} else {
-		if z.Trust == nil {
-			z.Trust = new(Trust)
-		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Trust")
-			return
-		}
-		if zb0010 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
-			return
-		}
-		z.Trust.Roster, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Trust", "Roster")
-			return
-		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Trust", "Vouchers")
-			return
-		}
-		if cap(z.Trust.Vouchers) >= int(zb0011) {
-			z.Trust.Vouchers = (z.Trust.Vouchers)[:zb0011]
-		} else {
-			z.Trust.Vouchers = make([]string, zb0011)
-		}
-		for za0008 := range z.Trust.Vouchers {
-			z.Trust.Vouchers[za0008], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Trust", "Vouchers", za0008)
-				return
-			}
-		}
-	}
-	z.Packed, bts, err = msgp.ReadBytesBytes(bts, z.Packed)
-	if err != nil {
-		err = msgp.WrapError(err, "Packed")
-		return
-	}
-	z.IsCompressed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsCompressed")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *SubmitRequest) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Gateway) + msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Code {
-		s += msgp.BytesPrefixSize + len(z.Code[za0001])
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Settled {
-		s += z.Settled[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Grown {
-		s += z.Grown[za0003].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Misleading {
-		s += z.Misleading[za0004].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Reserved {
-		s += z.Reserved[za0005].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Delayed) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0007 := range z.Submissions {
-		s += z.Submissions[za0007].Msgsize()
-	}
-	if z.Move == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Move.Msgsize()
-	}
-	if z.Team == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Team.Msgsize()
-	}
-	if z.Refusals == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Refusals.Msgsize()
-	}
-	if z.Credits == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Credits.Msgsize()
-	}
-	if z.Cursor == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Cursor.Msgsize()
-	}
-	if z.Trust == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-		for za0008 := range z.Trust.Vouchers {
-			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0008])
-		}
-	}
-	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 8
@@ -20899,7 +20279,7 @@ func (z Survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Life)
 	o = msgp.AppendUint64(o, z.Round)
-	o = msgp.AppendUint64(o, z.Fence)
+	o = msgp.AppendBool(o, z.Recovered)
 	return
 }
 
@@ -20925,9 +20305,9 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Round")
 		return
 	}
-	z.Fence, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Recovered, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence")
+		err = msgp.WrapError(err, "Recovered")
 		return
 	}
 	o = bts
@@ -20936,7 +20316,7 @@ func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Survey) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -23133,6 +22513,298 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Vow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Signer"
+	o = append(o, 0x83, 0xa6, 0x53, 0x69, 0x67, 0x6e, 0x65, 0x72)
+	o = msgp.AppendBytes(o, (z.Signer)[:])
+	// string "Block"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Block)
+	// string "Hash"
+	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+	o = msgp.AppendUint64(o, z.Hash)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Vow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Signer":
+			bts, err = msgp.ReadExactBytes(bts, (z.Signer)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Signer")
+				return
+			}
+		case "Block":
+			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		case "Hash":
+			z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Vow) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VowsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Vows"
+	o = append(o, 0x83, 0xa4, 0x56, 0x6f, 0x77, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Vows)))
+	for za0001 := range z.Vows {
+		o, err = z.Vows[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vows", za0001)
+			return
+		}
+	}
+	// string "Nodes"
+	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+	for za0002 := range z.Nodes {
+		o = msgp.AppendString(o, z.Nodes[za0002])
+	}
+	// string "Counts"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.Counts)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VowsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Vows":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vows")
+				return
+			}
+			if cap(z.Vows) >= int(zb0002) {
+				z.Vows = (z.Vows)[:zb0002]
+			} else {
+				z.Vows = make([]Vow, zb0002)
+			}
+			for za0001 := range z.Vows {
+				bts, err = z.Vows[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vows", za0001)
+					return
+				}
+			}
+		case "Nodes":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes")
+				return
+			}
+			if cap(z.Nodes) >= int(zb0003) {
+				z.Nodes = (z.Nodes)[:zb0003]
+			} else {
+				z.Nodes = make([]string, zb0003)
+			}
+			for za0002 := range z.Nodes {
+				z.Nodes[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0002)
+					return
+				}
+			}
+		case "Counts":
+			z.Counts, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VowsReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Vows {
+		s += z.Vows[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Nodes {
+		s += msgp.StringPrefixSize + len(z.Nodes[za0002])
+	}
+	s += 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VowsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Add"
+	o = append(o, 0x82, 0xa3, 0x41, 0x64, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Add)))
+	for za0001 := range z.Add {
+		o, err = z.Add[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Add", za0001)
+			return
+		}
+	}
+	// string "Drop"
+	o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Drop)))
+	for za0002 := range z.Drop {
+		o, err = z.Drop[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Drop", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VowsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Add":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Add")
+				return
+			}
+			if cap(z.Add) >= int(zb0002) {
+				z.Add = (z.Add)[:zb0002]
+			} else {
+				z.Add = make([]Vow, zb0002)
+			}
+			for za0001 := range z.Add {
+				bts, err = z.Add[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Add", za0001)
+					return
+				}
+			}
+		case "Drop":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drop")
+				return
+			}
+			if cap(z.Drop) >= int(zb0003) {
+				z.Drop = (z.Drop)[:zb0003]
+			} else {
+				z.Drop = make([]Vow, zb0003)
+			}
+			for za0002 := range z.Drop {
+				bts, err = z.Drop[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drop", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VowsRequest) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize
+	for za0001 := range z.Add {
+		s += z.Add[za0001].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Drop {
+		s += z.Drop[za0002].Msgsize()
+	}
 	return
 }
 

@@ -49,15 +49,15 @@ type RaftRequest struct {
 	From    uint64
 	Clocks  Clocks
 	Fitness Fitness
-	Raft    []byte   // a raftpb.Message
-	For     []uint64 // if set, the sequencers that Raft is for. The receiver passes it on to those besides itself
+	Raft    []byte // a raftpb.Message
 	Survey  *Survey
 	Report  *Report
 }
 
-// A Fitness says how well a sequencer could lead. How fast it works is in the report that comes with its replies.
+// A Fitness says how well a sequencer could lead.
 type Fitness struct {
-	Full bool // it has too little room for new transactions
+	Hangs bool // a write, or the applying of a record, has taken seconds
+	Full  bool // it has too little room for new transactions
 	// Gateways is how many have lately both reached it and heard its answer.
 	Gateways int
 }
@@ -77,8 +77,8 @@ func (e LogEnd) Behind(other LogEnd) bool {
 type Survey struct {
 	Life  uint64 // drawn anew at each start
 	Round uint64 // the next begins once every voter has answered
-	// Fence, if set, is a term that the peer must move to before it answers.
-	Fence uint64
+	// Recovered says that the sender has not just started. It asks only to be counted.
+	Recovered bool
 }
 
 // A Report answers a Survey.
@@ -93,24 +93,11 @@ type Report struct {
 	Surveyed bool   // the sender has finished its own survey
 	Floor    LogEnd // what that found. Until then, the last record that damage has taken from its disk, if any
 	Members  Membership
-<<<<<<< HEAD
 	Counted  uint64 // how many lives of the asker have surveyed this life of the sender. One that returns counts again
 	Steady   bool   // the sender has recovered, and has no change of voters under way
 	Forgot   bool   // the sender's disk was found damaged, empty or old, and has not caught up
 	// VotersSince is a record after which, as far as the sender has applied the log, the voters have not changed. If it is 0, take Members.Index.
 	VotersSince uint64
-||||||| d9dab741
-	Counted  uint64 // how many lives of the asker have surveyed this life of the sender. One that returns counts again
-	Steady   bool   // the sender has recovered, and has no change of voters under way
-	Forgot   bool   // the sender's disk was found empty or old, and has not caught up
-	// VotersSince is a record after which, as far as the sender has applied the log, the voters have not changed. If it is 0, take Members.Index.
-	VotersSince uint64
-=======
-	Steady   bool // the sender has recovered, and has no change of voters under way
-	Forgot   bool // the sender's disk was found empty or old, and has not caught up
-	// Established says that the voters in Members have committed a record which was made after they became the voters.
-	Established bool
->>>>>>> faster
 }
 
 // A Membership is Raft's configuration.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/packing"
@@ -27,7 +28,8 @@ const (
 	leastSubmissionBytes = 64
 )
 
-// Pack returns the request with its Settled, Grown and Submissions encoded in Packed. A request without any is returned as it is.
+// Pack returns the request with its Settled, Grown and Submissions encoded in Packed, which begins with the number of submissions.
+// A request without any is returned as it is.
 func (r *SubmitRequest) Pack() *SubmitRequest {
 	if !r.hasLists() {
 		return r
@@ -37,13 +39,12 @@ func (r *SubmitRequest) Pack() *SubmitRequest {
 		size += 128 + len(r.Submissions[i].Attempt.Raw) + 56*len(r.Submissions[i].Attempt.Claims)
 	}
 	// A request that has both forms is malformed, and stays so.
-	b := binary.AppendUvarint(append(make([]byte, 0, size), r.Packed...), uint64(len(r.Settled)))
+	b := packing.AppendNumbers(append(make([]byte, 0, size), r.Packed...), uint64(len(r.Submissions)), uint64(len(r.Settled)))
 	item := make([]byte, 0, 2048)
 	for i := range r.Settled {
 		item = r.Settled[i].AppendPacked(item[:0])
 		b = appendGrowth(packing.AppendBytes(b, item), new(r.GrowthOf(i)))
 	}
-	b = binary.AppendUvarint(b, uint64(len(r.Submissions)))
 	previous := new(Submission)
 	for i := range r.Submissions {
 		s := &r.Submissions[i]
@@ -145,22 +146,25 @@ func (s *Submission) readConditions(r *packing.Reader, previous *Submission) {
 
 // A ProposalEncoder makes the records of the Raft log. Its zero value is ready.
 //
-// A record is the proposal without its requests, and then the packed requests, compressed together. They repeat each other's
-// contracts, code hashes and calldata. The proposal's Seed is a secret, so it is not compressed with what clients have chosen.
+// A record is the proposal without its requests, a byte for IsIrreplaceable, and then the packed requests, compressed together. They repeat
+// each other's contracts, code hashes and calldata. The proposal's Seed is a secret, so it is not compressed with what clients have chosen.
+// Before compat.PackedLog a record was the whole proposal in its generated encoding, and nothing more.
 type ProposalEncoder struct{ requests, record []byte }
 
 // Encode returns a record, which is good until the next call.
 func (e *ProposalEncoder) Encode(p *Proposal) []byte {
 	e.requests = e.requests[:0]
+	var flags byte
 	for _, request := range p.Requests {
 		header := *request.Pack()
+		flags |= packing.Flag(header.isIrreplaceable(), irreplaceableFlag)
 		packed := header.Packed
 		header.Packed = nil // so that the decoder need not copy it
 		e.requests = packing.AppendBytes(packing.AppendMessage(e.requests, &header), packed)
 	}
 	header := *p
 	header.Requests = nil
-	e.record = packing.Compress(packing.AppendMessage(e.record[:0], &header), e.requests)
+	e.record = packing.Compress(append(packing.AppendMessage(e.record[:0], &header), flags), e.requests)
 	return e.record
 }
 
@@ -183,14 +187,19 @@ type ProposalDecoder struct {
 // Decode fails only if the bytes are no record at all.
 func (d *ProposalDecoder) Decode(record []byte) (err error) {
 	r := packing.Read(record)
-	if r.Message(&d.Proposal); r.Failed() || len(d.Requests) > 0 {
+	d.Requests = nil // a whole proposal would be decoded into the last record's requests
+	r.Message(&d.Proposal)
+	d.Attempts, d.settled, d.grown, d.submissions = d.Attempts[:0], d.settled[:0], d.grown[:0], d.submissions[:0]
+	d.Notes, d.claims, d.claimCount = d.Notes[:0], d.claims[:0], 0
+	if isWhole := !r.Failed() && r.Left() == 0; isWhole && !d.Rules.Has(compat.PackedLog) {
+		return d.packPieces()
+	}
+	if r.Byte(); r.Failed() || len(d.Requests) > 0 {
 		return fmt.Errorf("a record's header: %w", packing.ErrMalformed)
 	}
 	if d.requests, err = packing.Decompress(d.requests, r.Rest(), limits.RecordBytes); err != nil {
 		return fmt.Errorf("a record's requests: %w", err)
 	}
-	d.Attempts, d.settled, d.grown, d.submissions = d.Attempts[:0], d.settled[:0], d.grown[:0], d.submissions[:0]
-	d.Notes, d.claims, d.claimCount = d.Notes[:0], d.claims[:0], 0
 	for r = packing.Read(d.requests); r.Left() > 0; {
 		request, attempts, notes := new(SubmitRequest), len(d.Attempts), len(d.Notes)
 		r.Message(request)
@@ -202,9 +211,33 @@ func (d *ProposalDecoder) Decode(record []byte) (err error) {
 	return r.Close()
 }
 
+// packPieces makes a whole proposal what unpack would have made of it, but under no limit, since its release had none.
+func (d *ProposalDecoder) packPieces() error {
+	d.requests = d.requests[:0]
+	for _, request := range d.Requests {
+		if request == nil {
+			continue
+		}
+		grown := make([]entry.Growth, len(request.Settled))
+		for i := range request.Settled {
+			grown[i], d.Notes = request.GrowthOf(i), append(d.Notes, request.Settled[i].Note())
+		}
+		request.Grown = grown
+		for i := range request.Submissions {
+			attempt := &request.Submissions[i].Attempt
+			packed := entry.PackedAttempt(attempt.AppendPacked(nil))
+			if err := packed.UnpackInto(attempt); err != nil { // which takes any stamps off its claims
+				return err
+			}
+			d.Attempts, d.claimCount = append(d.Attempts, entry.PieceOf(packed)), d.claimCount+len(attempt.Claims)
+		}
+	}
+	return nil
+}
+
 func (d *ProposalDecoder) unpack(packed []byte, request *SubmitRequest) (err error) {
 	r := packing.Read(packed)
-	n := r.Count(leastSettlementBytes)
+	submissions, n := r.Count(leastSubmissionBytes), r.Count(leastSettlementBytes)
 	request.Settled, request.Grown = packing.Carve(&d.settled, n), packing.Carve(&d.grown, n)
 	for i := range n {
 		settlement := entry.PackedSettlement(r.Bytes())
@@ -214,7 +247,7 @@ func (d *ProposalDecoder) unpack(packed []byte, request *SubmitRequest) (err err
 		d.Notes = append(d.Notes, settlement.Note())
 		readGrowth(&r, &request.Grown[i])
 	}
-	request.Submissions = packing.Carve(&d.submissions, r.Count(leastSubmissionBytes))
+	request.Submissions = packing.Carve(&d.submissions, submissions)
 	previous, mostClaims := new(Submission), d.claimCount+limits.SubmitClaims
 	for i := range request.Submissions {
 		s, attempt := &request.Submissions[i], entry.PackedAttempt(r.Bytes())

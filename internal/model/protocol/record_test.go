@@ -93,7 +93,7 @@ func (d *ProposalDecoder) wellFormed() *ProposalDecoder {
 }
 
 func TestARecordIsNotDecompressedBeyondItsLimit(t *testing.T) {
-	record := binary.AppendUvarint(packing.AppendMessage(nil, new(Proposal)), 1<<30)
+	record := binary.AppendUvarint(append(packing.AppendMessage(nil, new(Proposal)), 0), 1<<30)
 	var err error
 	if n := allocatedBy(func() { err = new(ProposalDecoder).Decode(record) }); err == nil || n > 1<<20 {
 		t.Errorf("it took %d bytes, and gave %v", n, err)

@@ -10,11 +10,13 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple SubmitRequest Trust Submission SubmitReply Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Source Output
-//msgp:ignore Admission
+//msgp:tuple Trust Submission SubmitReply Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Source Output
+//msgp:vartuple SubmitFields
+//msgp:ignore Admission SubmitRequest
 
 // Only the leader answers these; the others say rpc.NotLeader.
 var (
@@ -55,19 +57,12 @@ type Head struct {
 type SubmitRequest struct {
 	Gateway     string // or lane
 	LaneOnly    bool   // the node serves no clients
-	WaitedMs    uint32 // from the node's detector.Meter. The lane goes to a node that works fast
 	Code        [][]byte
 	Settled     []entry.Settlement
 	Grown       []entry.Growth   // for each of Settled
 	Misleading  []entry.Key      // whose writers have spoiled a prediction. They are passed on in updates
 	Reserved    []entry.Key      // whose writers are to go to the lane for a moment. Likewise
-<<<<<<< HEAD
-	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output and AllDelayed
-||||||| d9dab741
-	Delayed     []entry.Position // the node's entries whose outcomes wait for hosts. See Output
-=======
 	Delayed     []entry.Position // the node's entries whose outcomes it has asked hosts for. See Output
->>>>>>> faster
 	Submissions []Submission
 	Move        *MoveRequest   // comes alone, and not from a gateway
 	Team        *TeamChange    // likewise
@@ -76,13 +71,36 @@ type SubmitRequest struct {
 	Cursor      *CursorChange  // likewise
 	// Trust is checked by the leader, and does not go in the log. Every gateway and lane sets it.
 	Trust *Trust
+
+	// Records from before version 4 lack the rest.
+
+	WaitedMs uint32 // from the node's detector.Meter. The lane goes to a node that works fast
 	// Packed stands for Settled, Grown and Submissions, once Pack has encoded them. The leader puts it in the log as it is.
 	Packed []byte
 	// IsCompressed says that Packed is compressed for its way to the leader, which expands it again.
 	IsCompressed bool
 }
 
-// AllDelayed, among a request's Delayed, says that the node's process keeps stopping. Rules before version 3 ignore it.
+// SubmitFields are those of a SubmitRequest, with their generated encoding.
+type SubmitFields SubmitRequest
+
+var submitTuple = packing.GrownTuple{Released: 15, Added: 3, Empty: "\x00\xc4\x00\xc2"}
+
+// Msgsize implements msgp.Sizer.
+func (r *SubmitRequest) Msgsize() int { return (*SubmitFields)(r).Msgsize() }
+
+// MarshalMsg implements msgp.Marshaler.
+func (r *SubmitRequest) MarshalMsg(b []byte) ([]byte, error) {
+	return submitTuple.Append(b, (*SubmitFields)(r), r.WaitedMs != 0 || len(r.Packed) > 0 || r.IsCompressed)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (r *SubmitRequest) UnmarshalMsg(b []byte) ([]byte, error) {
+	r.WaitedMs, r.Packed, r.IsCompressed = 0, nil, false
+	return submitTuple.Read(b, (*SubmitFields)(r))
+}
+
+// AllDelayed, among a request's Delayed, said that the node's process kept stopping. Only stored records have it: see compat.ReportedStops.
 const AllDelayed = entry.Forever
 
 // Trust says whom a node has believed in making a request. The log does not check signatures, so a request that
@@ -171,34 +189,6 @@ type SubmitReply struct {
 type Status uint8
 
 const (
-<<<<<<< HEAD
-	Placed      Status = iota + 1 // it has a new position, or an earlier copy of this very submission got one
-	Duplicate                     // another attempt at the same transaction has one
-	NonceUsed                     // the nonce has run, or another transaction holds it
-	NonceGap                      // an earlier nonce has no live attempt
-	Stale                         // a witness is older than the sequencer's memory
-	UnknownCode                   // send the code of Missing along
-	OtherBlock                    // it was predicted for an earlier or a later block
-	Spoiled                       // a submission that it was to follow has no position
-	Inexact                       // only an exact attempt will do: the transaction has often been void or claims very many logs, or the log is crowded
-	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
-	Full                          // the log takes no new transactions until it has room again
-	Revoked                       // the transaction is not saved, and its Payer's key has been revoked
-	BlockFull                     // the open block has no room for its logs or its bytes, or none for its Payer's
-||||||| d9dab741
-	Placed      Status = iota + 1 // it has a new position, or an earlier copy of this very submission got one
-	Duplicate                     // another attempt at the same transaction has one
-	NonceUsed                     // the nonce has run, or another transaction holds it
-	NonceGap                      // an earlier nonce has no live attempt
-	Stale                         // a witness is older than the sequencer's memory
-	UnknownCode                   // send the code of Missing along
-	OtherBlock                    // it was predicted for an earlier or a later block
-	Spoiled                       // a submission that it was to follow has no position
-	Inexact                       // only an exact attempt will do: the transaction has often been void or claims very many logs, or the log is crowded
-	Dependent                     // it was to be independent, and an input comes from an entry that is not settled
-	Full                          // the log takes no new transactions until it has room again
-	Revoked                       // the transaction is not saved, and its Payer's key has been revoked
-=======
 	Placed           Status = iota + 1 // it has a new position, or an earlier copy of this very submission got one
 	Duplicate                          // another attempt at the same transaction has one
 	NonceUsed                          // the nonce has run, or another transaction holds it
@@ -211,9 +201,9 @@ const (
 	Dependent                          // it was to be independent, and an input comes from an entry that is not settled
 	Full                               // the log takes no new transactions until it has room again
 	Revoked                            // the transaction is not saved, and its Payer's key has been revoked
+	BlockFull                          // the open block has no room for its logs or its bytes, or none for its Payer's
 	OtherDelegations                   // predict it again, with the admission's Delegations
 	NonceHeld                          // an unfinished transaction may use its sender's nonce by an authorization, or the nonce of one of its own authorizations
->>>>>>> faster
 )
 
 // ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).

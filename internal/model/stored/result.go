@@ -37,7 +37,11 @@ func AppendResult(b []byte, r *protocol.Result) []byte {
 
 // Result decodes a host's result, which then refers to b.
 func Result(b []byte, r *protocol.Result) error {
-	if !isCurrent(b) {
+	if hasVersion(b, compat.Version2) {
+		*r = protocol.Result{}
+		return Whole(r.UnmarshalMsg(b[1:]))
+	}
+	if !isLive(b) {
 		return older(b, r, resultFrom1)
 	}
 	*r = protocol.Result{Outcome: new(entry.Outcome)}

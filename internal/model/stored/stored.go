@@ -3,8 +3,9 @@
 // One folder may hold values of several versions, so each value begins with its version. Those of version 1
 // have none. They begin with the header of a MessagePack array or map, which is above every version.
 //
-// A value of version 1 is decoded into its frozen type, and converted by version1.go. To add a field to a stored type,
-// add it to the live type alone. If zero is not its right value in old data, give it that value in version1.go.
+// A value of version 1 is decoded into its frozen type, and converted by version1.go. Later values are decoded by the live types.
+// To add a field to a stored type, add it to the live type alone: to a tuple as its last, by packing.GrownTuple.
+// It is zero in old data.
 package stored
 
 import (
@@ -24,7 +25,7 @@ func Begin(b []byte) []byte { return append(b, byte(compat.Written)) }
 
 // Entry decodes an entry.
 func Entry(b []byte, e *entry.Entry) error {
-	if isCurrent(b) {
+	if isLive(b) {
 		return Whole(e.UnmarshalMsg(b[1:]))
 	}
 	return older(b, e, EntryFrom1)
@@ -32,7 +33,7 @@ func Entry(b []byte, e *entry.Entry) error {
 
 // Batch decodes a batch.
 func Batch(b []byte, batch *entry.Batch) error {
-	if isCurrent(b) {
+	if isLive(b) {
 		return Whole(batch.UnmarshalMsg(b[1:]))
 	}
 	return older(b, batch, BatchFrom1)
@@ -40,7 +41,7 @@ func Batch(b []byte, batch *entry.Batch) error {
 
 // Placement decodes a placement.
 func Placement(b []byte, p *entry.Placement) error {
-	if isCurrent(b) {
+	if isLive(b) {
 		return Whole(p.UnmarshalMsg(b[1:]))
 	}
 	return older(b, p, PlacementFrom1)
@@ -48,7 +49,7 @@ func Placement(b []byte, p *entry.Placement) error {
 
 // Head decodes a head.
 func Head(b []byte, h *protocol.Head) error {
-	if isCurrent(b) {
+	if isLive(b) {
 		return Whole(h.UnmarshalMsg(b[1:]))
 	}
 	return older(b, h, HeadFrom1)
@@ -56,7 +57,7 @@ func Head(b []byte, h *protocol.Head) error {
 
 // Proof decodes a proof.
 func Proof(b []byte, p *protocol.Proof) error {
-	if isCurrent(b) {
+	if isLive(b) {
 		return Whole(p.UnmarshalMsg(b[1:]))
 	}
 	return older(b, p, proofFrom1)
@@ -64,13 +65,32 @@ func Proof(b []byte, p *protocol.Proof) error {
 
 // Roster decodes a roster.
 func Roster(b []byte, r *protocol.Roster) error {
-	if isCurrent(b) {
+	if isLive(b) {
 		return Whole(r.UnmarshalMsg(b[1:]))
 	}
 	return older(b, r, rosterFrom1)
 }
 
-func isCurrent(b []byte) bool { return len(b) > 0 && b[0] == byte(compat.Written) }
+// Tail decodes the list of whole batches that versions 2 and 3 put in a relay's journal and in history's unsealed objects. It has no version of its own.
+func Tail(b []byte) (batches []*entry.Batch, _ error) {
+	var tail wholeTail
+	err := Whole(tail.UnmarshalMsg(b))
+	return tail.Batches, err
+}
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:tuple wholeTail
+
+type wholeTail struct {
+	Batches []*entry.Batch
+	End     uint64
+	Tenures entry.Tenures
+}
+
+// isLive reports whether a value is of a version that the live types decode. Version 3 wrote the formats of version 2.
+func isLive(b []byte) bool { return hasVersion(b, compat.Version2) || hasVersion(b, compat.Version4) }
+
+func hasVersion(b []byte, v compat.Version) bool { return len(b) > 0 && b[0] == byte(v) }
 
 // A decodable is a pointer to a type that has a generated decoder.
 type decodable[T any] interface {
@@ -78,7 +98,7 @@ type decodable[T any] interface {
 	msgp.Unmarshaler
 }
 
-// older decodes a value whose version is not the one that this binary writes.
+// older decodes a value that is not live.
 func older[Old, Live any, P decodable[Old]](b []byte, into *Live, convert func(*Old) Live) error {
 	const firstHeader = 0x80 // of a map or an array
 	if len(b) > 0 && b[0] < firstHeader {

@@ -77,7 +77,7 @@ func mergeStore(into, from string) error {
 ||||||| d9dab741
 	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, segment.Segments, segment.Indexes} {
 =======
-	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, checkpoint.PledgesDirectory, segment.Segments, segment.Indexes} {
+	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, checkpoint.VowsDirectory, segment.Segments, segment.Indexes} {
 >>>>>>> faster
 		listed, err := heir.List(ctx, directory, "")
 		offered, other := old.List(ctx, directory, "")

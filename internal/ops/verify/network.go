@@ -230,7 +230,7 @@ func (a *auditor) checkPlaces(b *entry.Batch) error {
 		if a.index++; e.Block != b.Block || e.Time != b.Time || e.Ancestry != b.Ancestry || e.Index != a.index {
 			a.Mismatches.Addf("position %d is not at index %d of block %d, or has another header", e.Position, a.index, b.Block)
 		}
-		if e.Rules >= compat.Version2 && e.FirstLog != a.nextLog {
+		if e.Rules.Has(compat.CountedLogs) && e.FirstLog != a.nextLog {
 			a.Mismatches.Addf("the logs of position %d begin at index %d, not %d", e.Position, e.FirstLog, a.nextLog)
 		}
 		a.nextLog += uint64(e.LogRoom())
@@ -289,7 +289,7 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 		a.Mismatches.Addf("position %d (%v) could not have run there: %v", e.Position, e.Hash, err)
 		return right
 	}
-	if e.Rules >= compat.Version2 && uint32(want.Logs) > e.LogRoom() {
+	if e.Rules.Has(compat.CountedLogs) && uint32(want.Logs) > e.LogRoom() {
 		a.Mismatches.Addf("position %d (%v) has %d logs, and room for %d", e.Position, e.Hash, want.Logs, e.LogRoom())
 	}
 	for _, out := range outcomes {

@@ -8,13 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-<<<<<<< HEAD
-||||||| d9dab741
-	"syscall"
-=======
 	"sync"
-	"syscall"
->>>>>>> faster
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"

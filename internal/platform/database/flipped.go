@@ -33,7 +33,7 @@ func Unflip(ctx context.Context, disk vfs.FS, dir string) error {
 			}
 		}
 	}
-	return errors.Join(err, ctx.Err(), syncFolder(disk, dir))
+	return errors.Join(err, ctx.Err(), SyncFolder(disk, dir))
 }
 
 func rewrite(disk vfs.FS, path string, change func([]byte)) error {

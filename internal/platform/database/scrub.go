@@ -133,14 +133,8 @@ func (s *Scrubber) Run(ctx context.Context, db *pebble.DB, others ...Check) {
 		began, reports := time.Now(), s.reports
 		s.begun++
 		s.mu.Unlock()
-<<<<<<< HEAD
-		err := s.pass(ctx, db)
+		err := s.pass(ctx, db, others...)
 		switch {
-||||||| d9dab741
-		switch err := s.pass(ctx, db); {
-=======
-		switch err := s.pass(ctx, db, others...); {
->>>>>>> faster
 		case ctx.Err() != nil:
 		case errors.Is(err, ErrDamaged):
 			s.Report(err)

@@ -87,6 +87,9 @@ func askEnd(env *Env, now time.Time, wasAnswered bool, answers chan<- savedEnd) 
 	leaseEnd := uptime.Now() + protocol.Lease
 	take := func(head *protocol.Head) {
 		env.extendLease(head.Roster, leaseEnd)
+		if time.Since(now) < askEndEvery { // a late answer would seem behind
+			env.reckoning.hear(head)
+		}
 		select {
 		case answers <- savedEnd{head, now}:
 		default:
@@ -98,24 +101,7 @@ func askEnd(env *Env, now time.Time, wasAnswered bool, answers chan<- savedEnd) 
 	for _, m := range env.Network.WithRole(cluster.Sequencer) {
 		protocol.Latest.Go(m.Peer, &protocol.None{}, func(head *protocol.Head, err error) {
 			if err == nil {
-<<<<<<< HEAD
-				env.extendLease(head.Roster, leaseEnd)
-				if time.Since(now) < askEndEvery { // a late answer would seem behind
-					env.reckoning.hear(head)
-				}
-				select {
-				case answers <- savedEnd{head, now}:
-				default:
-				}
-||||||| d9dab741
-				env.extendLease(head.Roster, leaseEnd)
-				select {
-				case answers <- savedEnd{head, now}:
-				default:
-				}
-=======
 				take(head)
->>>>>>> faster
 			}
 		})
 	}

@@ -47,13 +47,9 @@ type Env struct {
 	clockError func() time.Duration
 	roster     rosterKeeper
 	lease      rosterLease
-<<<<<<< HEAD
 	reckoning  reckoning
 	notary     notaryBook
-||||||| d9dab741
-=======
 	passed     passedHeads
->>>>>>> faster
 	wrongGroup error                 // the cluster file and the certificate disagree on a host's group; overrides trouble and state
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state
@@ -64,14 +60,10 @@ type Env struct {
 	describers []func(*protocol.HealthReply)
 	drain      func(context.Context)
 	registry   *prometheus.Registry
-<<<<<<< HEAD
+	loops      serialLoops
 
 	hashGenesis sync.Once
 	genesis     string
-||||||| d9dab741
-=======
-	loops      serialLoops
->>>>>>> faster
 }
 
 // Wall returns what the node's wall clock shows at a moment, as the time since 1970. Durations never depend on it.

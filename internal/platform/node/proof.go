@@ -70,30 +70,21 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	})
 	tasks.Go(func() { e.showProof(ctx) })
 	tasks.Go(func() {
-<<<<<<< HEAD
 		defer memory.memo.Close()
-||||||| d9dab741
-=======
 		turns := 1
 		if e.Self.Role == cluster.Host {
 			turns = min(max(hostsBeside(e.Self, e.Cluster)/savingHosts, 1), mostSavingTurns)
 		}
->>>>>>> faster
-		for more := true; more; {
-<<<<<<< HEAD
-			pause := saveProofEvery
+		for more, turn := true, 1; more; turn++ {
+			pause := wait.UntilBeat(saveProofEvery)
 			if saved.Blank && !e.trustsSenders() { // until that is put right, a crash would make the disk pass for empty
 				pause = lookEvery / 5
 			}
 			more = wait.For(ctx, pause)
 			memory.noteTime(e.Server.Log.Load(), &e.reckoning)
-||||||| d9dab741
-			more = wait.For(ctx, saveProofEvery)
-=======
-			more = wait.For(ctx, wait.UntilBeat(time.Duration(turns)*saveProofEvery))
->>>>>>> faster
 			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
-			if now := current(); (now.Position > saved.Position || now.Blank != saved.Blank) && e.SaveNote(proofFile, now) == nil {
+			now, hasTurn := current(), turn%turns == 0 || !more
+			if (hasTurn && now.Position > saved.Position || now.Blank != saved.Blank) && e.SaveNote(proofFile, now) == nil {
 				saved = now
 			}
 		}

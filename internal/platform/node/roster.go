@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
@@ -185,23 +184,11 @@ func serveRoster(e *Env) {
 			}
 			r, _ = e.Roster()
 		}
-		if e.mustStayEmpty(ctx) {
-			if r.Log = 0; !isNewer(&r, known) {
-				return nil, rpc.Errorf(rpc.NotReady, "an empty node of the second release may join only while a sequencer leads")
-			}
-		}
 		if r.Version <= known.Version {
 			r.Nodes, r.Names = nil, hashNames(r.Nodes)
 		}
 		return &r, nil
 	})
-}
-
-// mustStayEmpty reports whether a caller may not learn the log's name yet. A node of the second release does not say that it has lost its disk.
-// Once it had copied a batch, it would seem to vouch for a log that may have gone back: see protocol.Testimony.Blank.
-func (e *Env) mustStayEmpty(call context.Context) bool {
-	keepsData := slices.Contains([]cluster.Role{cluster.Host, cluster.Relay, cluster.History}, rpc.CallerRole(call))
-	return keepsData && rpc.CallerLog(call) == 0 && !rpc.CallerKnows(call, compat.Version3) && e.lease.left() <= 0
 }
 
 // revokeOlderOperators lets a node that can't hear the log learn of a revocation from the operator. As at the leader, the

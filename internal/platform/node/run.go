@@ -124,14 +124,8 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-<<<<<<< HEAD
 		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo, logOfData: c.LogOfData,
-||||||| d9dab741
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo,
-=======
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo,
 		TagSeed: tagSeed,
->>>>>>> faster
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity),
 		Metrics: promauto.With(registry), registry: registry, authority: certs.HashAuthority(c.Certs),
@@ -229,14 +223,10 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r, false) }) })
 	}
 	serveRoster(e)
-<<<<<<< HEAD
 	serveNotary(e)
-||||||| d9dab741
-=======
 	if e.Self.Role == cluster.Relay {
 		e.passHeads()
 	}
->>>>>>> faster
 	e.keepProof(member, &servers)
 	servers.Go(func() { e.keepLabel(member) })
 	servers.Go(func() { serve(member) })

@@ -16,33 +16,19 @@ import (
 const (
 	// codePatience is short, because the next node is as likely to have the code.
 	codePatience = 5 * time.Millisecond
-	// Whenever code has not come within codeWithin, its group is checked on.
+	// Once code has not come within codeWithin, its group is watched.
 	codeWithin = 100 * time.Millisecond
 	// A question for code outlasts its last caller by codeWantedFor, and its answer is kept for as long.
 	codeWantedFor = time.Second
 )
 
-// ErrNoCode means that a contract's group is down, and that no relay has given its code.
+// ErrNoCode means that a contract's group is suspected to be down, and that no relay has given its code.
 var ErrNoCode = errors.New("the group that has the code does not answer")
 
 // Code returns the code with a hash, which the address has. It rarely depends on the address's own group, since relays have all code that was ever called.
 // After ErrNoCode the question stays open for a while, so a caller that asks again gets an answer however late that comes.
 func (n *Network) Code(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {
-<<<<<<< HEAD
-||||||| d9dab741
-	g := n.Placement().GroupOf(address)
-=======
-	g := n.Placement().GroupOf(address)
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	defer time.AfterFunc(codeWithin, func() {
-		if n.AwaitDown(ctx, g) {
-			giveUp(ErrNoCode)
-		}
-	}).Stop()
->>>>>>> faster
-	for {
-<<<<<<< HEAD
+	for down, again := false, codeWithin; ; {
 		q := n.wantCode(address, hash)
 		select {
 		case <-q.done:
@@ -51,39 +37,10 @@ func (n *Network) Code(ctx context.Context, address common.Address, hash common.
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(codeWithin):
-			if n.GroupSuspected(n.Placement().GroupOf(address)) {
+		case <-time.After(again):
+			if down, again = n.Watch(n.Placement().GroupOf(address)); down {
 				return nil, ErrNoCode
 			}
-||||||| d9dab741
-		try, cancel := context.WithTimeout(ctx, codeWithin)
-		relays := n.Relays() // none once the network is closed
-		members := slices.Concat(n.Hosts(g), relays[:min(len(relays), 1)])
-		reply, err := Ask(try, members, protocol.Code, &protocol.CodeRequest{Hash: hash}, codePatience)
-		cancel()
-		switch {
-		case err == nil:
-			return reply.Code, nil
-		case ctx.Err() != nil || len(members) == 0:
-			return nil, err
-		case n.GroupSuspected(g):
-			return nil, ErrNoCode
-=======
-		try, cancel := context.WithTimeout(ctx, codeWithin)
-		relays := n.Relays() // none once the network is closed
-		members := slices.Concat(n.Hosts(g), relays[:min(len(relays), 1)])
-		reply, err := Ask(try, members, protocol.Code, &protocol.CodeRequest{Hash: hash}, codePatience)
-		cancel()
-		switch {
-		case err == nil:
-			return reply.Code, nil
-		case context.Cause(ctx) == ErrNoCode:
-			return nil, ErrNoCode
-		case ctx.Err() != nil || len(members) == 0:
-			return nil, err
-		case n.IsDown(g):
-			return nil, ErrNoCode
->>>>>>> faster
 		}
 	}
 }

@@ -46,7 +46,10 @@ func (n *Network) seekDetour(ctx context.Context, m *Member) {
 		return
 	}
 	m.setDetour(nil)
-	ways := slices.DeleteFunc(slices.Clone(n.WithRole(cluster.Sequencer)), func(via *Member) bool { return via == m || !via.Peer.AnsweredWithin(HailLasts) })
+	ways := slices.DeleteFunc(slices.Clone(n.WithRole(cluster.Sequencer)), func(via *Member) bool {
+		_, hasAnswered := via.Report()
+		return via == m || !hasAnswered
+	})
 	if len(ways) == 0 {
 		return
 	}

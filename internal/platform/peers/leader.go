@@ -45,17 +45,11 @@ func askLeader[Request, Reply any](ctx context.Context, n *Network, method *rpc.
 			reply, err = askWhileLeader(ctx, n, sequencers[i], method, request, sent)
 		}
 		switch rpc.CodeOf(err) {
-<<<<<<< HEAD
-		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
-			n.search.over.Store(true)
-||||||| d9dab741
-		case 0, rpc.Invalid, rpc.Denied, rpc.Outdated:
-=======
 		case 0:
 			n.NoteLeader(sequencers[i].Name)
-			return reply, ambiguous, nil
+			fallthrough
 		case rpc.Invalid, rpc.Denied, rpc.Outdated:
->>>>>>> faster
+			n.search.over.Store(true)
 			return reply, ambiguous, err
 		case rpc.NotLeader:
 		default:

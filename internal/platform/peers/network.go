@@ -22,24 +22,6 @@ import (
 // A Member is another node, with what this one has learned of its health.
 type Member struct {
 	cluster.Node
-<<<<<<< HEAD
-	Peer         *rpc.Peer
-	network      *Network
-	forTool      bool         // the caller is an operator's tool, and no node
-	sought       atomic.Bool  // it is being asked whether it leads
-	demotedUntil atomic.Int64 // on the clock of now
-	failing      atomic.Bool  // its last answer was an error
-
-	detour      atomic.Pointer[rpc.Peer] // nil unless only that has answered lately
-	seeksDetour atomic.Bool
-||||||| d9dab741
-	Peer         *rpc.Peer
-	network      *Network
-	forTool      bool         // the caller is an operator's tool, and no node
-	sought       atomic.Bool  // it is being asked whether it leads
-	demotedUntil atomic.Int64 // on the clock of now
-	failing      atomic.Bool  // its last answer was an error
-=======
 	Peer    *rpc.Peer
 	network *Network
 	forTool bool         // the caller is an operator's tool, and no node
@@ -47,7 +29,9 @@ type Member struct {
 	row     detector.Row // see health
 
 	witnesses witnessCalls
->>>>>>> faster
+
+	detour      atomic.Pointer[rpc.Peer] // nil unless only that has answered lately
+	seeksDetour atomic.Bool
 }
 
 var started = time.Now().Add(-time.Hour)
@@ -68,45 +52,6 @@ type Network struct {
 	genesis uint64 // see rpc.Terms
 	retains func(block, head uint64) bool
 
-<<<<<<< HEAD
-	update         sync.Mutex
-	directory      atomic.Pointer[directory]
-	previous       atomic.Pointer[directory] // see listOf
-	placement      atomic.Pointer[placement.Map]
-	leader         atomic.Pointer[Member]
-	lastSubmit     atomic.Pointer[chan struct{}] // closes when that request has left
-	heads          heads
-	furthest       furthest
-	roster         rosterLink
-	search         listSearch
-	covered        atomic.Uint64 // see Cover
-	healthChecks   healthChecks
-	stallChecks    healthChecks
-	backlogs       backlogs
-	recomputations backlogs // by the first of the bystanders that were asked together
-	code           codeUploads
-	log            atomic.Uint64
-	pruned         atomic.Uint64 // see Pruned
-
-	codeQuestions sync.Map // of *codeQuestion, by protocol.CodeRef
-||||||| d9dab741
-	update       sync.Mutex
-	directory    atomic.Pointer[directory]
-	previous     atomic.Pointer[directory] // see listOf
-	placement    atomic.Pointer[placement.Map]
-	leader       atomic.Pointer[Member]
-	lastSubmit   atomic.Pointer[chan struct{}] // closes when that request has left
-	heads        heads
-	furthest     furthest
-	roster       rosterLink
-	covered      atomic.Uint64 // see Cover
-	healthChecks healthChecks
-	stallChecks  healthChecks
-	backlogs     backlogs
-	code         codeUploads
-	log          atomic.Uint64
-	pruned       atomic.Uint64 // see Pruned
-=======
 	update     sync.Mutex
 	directory  atomic.Pointer[directory]
 	previous   atomic.Pointer[directory] // see listOf
@@ -123,7 +68,10 @@ type Network struct {
 	code       codeUploads
 	log        atomic.Uint64
 	pruned     atomic.Uint64 // see Pruned
->>>>>>> faster
+
+	search         listSearch
+	recomputations backlogs // by the first of the bystanders that were asked together
+	codeQuestions  sync.Map // of *codeQuestion, by protocol.CodeRef
 }
 
 type directory struct {
@@ -162,7 +110,7 @@ func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool
 
 // Apart returns some nodes as a follower of a log sees them, on connections of their own. It is only for calling its Members. The caller closes it.
 func (n *Network) Apart(nodes []cluster.Node, log uint64) *Network {
-	apart := &Network{self: n.self, tls: n.tls, delay: n.delay, genesis: n.genesis}
+	apart := &Network{self: n.self, tls: n.tls, delay: n.delay, genesis: n.genesis, retains: n.retains}
 	apart.directory.Store(&directory{})
 	apart.SetLog(log)
 	apart.SetNodes(nodes)
@@ -178,20 +126,9 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	for _, node := range nodes {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
-<<<<<<< HEAD
 			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: n.newPeer(node, n.tls)}
+			m.Peer.Observer = (*observer)(m)
 			if node.Role == cluster.Sequencer || node.Role == cluster.Relay || node.Role == cluster.History {
-||||||| d9dab741
-			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
-			m.Peer.Log, m.Peer.Delay = &n.log, n.delay
-			m.Peer.SetTerms(n.Terms(node))
-			if node.Role == cluster.Sequencer || node.Role == cluster.Relay {
-=======
-			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: rpc.NewPeer(node.Name, node.Addr, n.tls)}
-			m.Peer.Log, m.Peer.Delay, m.Peer.Observer = &n.log, n.delay, (*observer)(m)
-			m.Peer.SetTerms(n.Terms(node))
-			if node.Role == cluster.Sequencer || node.Role == cluster.Relay {
->>>>>>> faster
 				m.Peer.Proof = &n.furthest.encoded
 			}
 		}

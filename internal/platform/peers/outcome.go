@@ -170,20 +170,10 @@ func (s *search) widen() {
 	time.AfterFunc(again, s.widen)
 }
 
-<<<<<<< HEAD
-// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those come to be suspected or are overdue.
+// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those are down or overdue.
 // A recomputation may rightly take long, so each few get twice the time of those before, and a heavy one spreads slowly.
 func (s *search) askBystanders(bystanders []entry.Group, overdue time.Duration) {
 	n, groups, asked := s.network, s.place.Groups, time.Now()
-||||||| d9dab741
-// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those come to be suspected.
-func (s *search) askBystanders(bystanders []entry.Group) {
-	n, groups := s.network, s.place.Groups
-=======
-// askBystanders has the first few of some groups recompute the outcome, and turns to the next few if all those are down.
-func (s *search) askBystanders(bystanders []entry.Group) {
-	n, groups := s.network, s.place.Groups
->>>>>>> faster
 	request := &protocol.AwaitRequest{Position: s.place.Position, Recompute: true, Suspected: groups[:min(len(groups), 1+maxGroupsAsked)]}
 	Go(s.ctx, n.Participants(bystanders), protocol.Await, request, 10*detector.Timeout, func(outcome *entry.Outcome, err error) {
 		if err == nil {
@@ -198,32 +188,15 @@ func (s *search) askBystanders(bystanders []entry.Group) {
 	var check func()
 	served := asked
 	check = func() {
-<<<<<<< HEAD
-		served = n.recomputations.served(bystanders[0], asked, served)
-		switch {
-		case s.ctx.Err() != nil:
-		case time.Since(served) >= overdue:
-			s.askBystanders(bystanders[maxGroupsAsked:], 2*overdue)
-		case !n.allSuspected(bystanders[:maxGroupsAsked]):
-			time.AfterFunc(OutcomeOverdue, check)
-		default:
-			s.askBystanders(bystanders[maxGroupsAsked:], overdue)
-||||||| d9dab741
-		switch {
-		case s.ctx.Err() != nil:
-		case !n.allSuspected(bystanders[:maxGroupsAsked]):
-			time.AfterFunc(OutcomeOverdue, check)
-		default:
-			s.askBystanders(bystanders[maxGroupsAsked:])
-=======
 		if s.ctx.Err() != nil {
 			return
 		}
-		if down, again := n.watchAll(bystanders[:maxGroupsAsked]); down {
-			s.askBystanders(bystanders[maxGroupsAsked:])
+		if served = n.recomputations.served(bystanders[0], asked, served); time.Since(served) >= overdue {
+			s.askBystanders(bystanders[maxGroupsAsked:], 2*overdue)
+		} else if down, again := n.watchAll(bystanders[:maxGroupsAsked]); down {
+			s.askBystanders(bystanders[maxGroupsAsked:], overdue)
 		} else {
 			time.AfterFunc(again, check)
->>>>>>> faster
 		}
 	}
 	headStart := detector.Timeout

@@ -53,8 +53,8 @@ func parseHello(tag byte, body []byte) hello {
 // checkHellos is asked of a server's hello by its caller, and of a caller's by the server.
 func checkHellos(caller, server hello) error {
 	switch c, s := caller.terms, server.terms; {
-	case !caller.wire.Overlaps(server.wire) && min(caller.wire.Newest, server.wire.Newest) == compat.Version1:
-		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: the first release works with no other. "+
+	case !caller.wire.Overlaps(server.wire) && min(caller.wire.Newest, server.wire.Newest) < compat.Version4:
+		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: a release before version 4 works with no later one. "+
 			"To upgrade from it, restart every node on the new binary; no node can go back", caller.wire, server.wire)
 	case !caller.wire.Overlaps(server.wire):
 		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: only adjacent releases work together", caller.wire, server.wire)

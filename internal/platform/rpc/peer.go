@@ -49,17 +49,9 @@ type Peer struct {
 	hello hello
 	dial  func(context.Context) (net.Conn, error) // if not Dial
 
-<<<<<<< HEAD
-	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
-	rejectedAt        atomic.Int64
-	receivedBytes     atomic.Int64
-||||||| d9dab741
-	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
-	rejectedAt        atomic.Int64
-=======
-	rejectedAt atomic.Int64 // on the clock of uptime
-	nextAsking atomic.Int64 // likewise. See Notify
->>>>>>> faster
+	rejectedAt    atomic.Int64 // on the clock of uptime
+	nextAsking    atomic.Int64 // likewise. See Notify
+	receivedBytes atomic.Int64
 
 	mu       sync.Mutex
 	link     *link
@@ -114,43 +106,9 @@ var started = time.Now().Add(-time.Hour)
 
 func uptime() time.Duration { return time.Since(started) }
 
-<<<<<<< HEAD
-// AnsweredWithin reports whether the peer has answered anything lately.
-func (p *Peer) AnsweredWithin(d time.Duration) bool {
-	return uptime()-time.Duration(p.heardAt.Load()) < d
-}
-
-// DialedWithin reports whether the connection is that new.
-func (p *Peer) DialedWithin(d time.Duration) bool {
-	return uptime()-time.Duration(p.dialedAt.Load()) < d
-}
-
-// HeardWithin reports whether the peer has answered anything lately, or has hardly had the chance.
-func (p *Peer) HeardWithin(d time.Duration) bool {
-	return p.AnsweredWithin(d) || p.heardAt.Load() == 0 && p.DialedWithin(d+connectGrace)
-}
-
 // ReceivedBytes counts all that has come from the peer, even of a reply that is not whole yet.
 func (p *Peer) ReceivedBytes() int64 { return p.receivedBytes.Load() }
 
-||||||| d9dab741
-// AnsweredWithin reports whether the peer has answered anything lately.
-func (p *Peer) AnsweredWithin(d time.Duration) bool {
-	return uptime()-time.Duration(p.heardAt.Load()) < d
-}
-
-// DialedWithin reports whether the connection is that new.
-func (p *Peer) DialedWithin(d time.Duration) bool {
-	return uptime()-time.Duration(p.dialedAt.Load()) < d
-}
-
-// HeardWithin reports whether the peer has answered anything lately, or has hardly had the chance.
-func (p *Peer) HeardWithin(d time.Duration) bool {
-	return p.AnsweredWithin(d) || p.heardAt.Load() == 0 && p.DialedWithin(d+connectGrace)
-}
-
-=======
->>>>>>> faster
 // Ping calls done when the peer has answered a call that costs it nothing.
 func (p *Peer) Ping(done func(error)) {
 	p.call(pingMethod, text(""), func(_ []byte, err error) { done(err) })

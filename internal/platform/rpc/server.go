@@ -16,13 +16,8 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/cluster"
-<<<<<<< HEAD
-	"weft.dev/weft/internal/model/compat"
-||||||| d9dab741
-=======
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/detector"
->>>>>>> faster
 )
 
 const (
@@ -146,15 +141,9 @@ func CallerName(ctx context.Context) string { return callerOf(ctx).name }
 // CallerRole tells a handler the role in its caller's certificate.
 func CallerRole(ctx context.Context) cluster.Role { return callerOf(ctx).role }
 
-<<<<<<< HEAD
 // CallerLog tells a handler the log that its caller follows, or 0.
 func CallerLog(ctx context.Context) uint64 { return callerOf(ctx).log.Load() }
 
-// CallerKnows tells a handler whether its caller's binary has come as far as a version of the log's rules.
-func CallerKnows(ctx context.Context, rules compat.Version) bool {
-	return callerOf(ctx).hello.rules.Newest >= rules
-||||||| d9dab741
-=======
 // DescribeCaller says who a handler's caller is, for a log. Operators differ only in their certificates' serial numbers, and their addresses.
 func DescribeCaller(ctx context.Context) string {
 	c := callerOf(ctx)
@@ -162,7 +151,6 @@ func DescribeCaller(ctx context.Context) string {
 		return c.name
 	}
 	return fmt.Sprintf("operator %d at %v", c.serial, c.in.RemoteAddr())
->>>>>>> faster
 }
 
 // CallerProof returns what the caller's Peer.Proof held when it made its latest call. In an inline handler, that is this one.

@@ -96,7 +96,7 @@ func (fs *filters) makeRoom(q *protocol.FilterQuery, count int, head *protocol.H
 	room := filterUse{count, queryRoomBytes}
 	if !fs.inUse.hasRoom(q, room) && head.Block >= fs.sweptAt+sweepBlocks {
 		var forIdle filterUse
-		if head.Rules >= compat.Version3 {
+		if head.Rules.Has(compat.IdleFilterRoom) {
 			forIdle = filterUse{room.count / idleParts, room.bytes / idleParts}
 		}
 		fs.sweep(head.Block, forIdle)

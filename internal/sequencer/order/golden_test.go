@@ -49,7 +49,7 @@ func TestGoldenLogs(t *testing.T) {
 		must(t, os.WriteFile(goldenPath(rules, "log.gz"), file.Bytes(), 0o644))
 		must(t, os.WriteFile(goldenPath(rules, "txt"), []byte(replay(t, log, keepMachine)), 0o644))
 	}
-	for rules := compat.Written; rules <= compat.Rules.Newest; rules++ {
+	for rules := compat.Version2; rules <= compat.Rules.Newest; rules++ {
 		file, err := os.Open(goldenPath(rules, "log.gz"))
 		must(t, err)
 		defer file.Close()

@@ -54,7 +54,7 @@ func (m *Machine) hear(request *protocol.SubmitRequest) {
 <<<<<<< HEAD
 	g, known := m.gateways[request.Gateway]
 	gap := m.clockMs - g.HeardMs
-	if m.head.Rules >= compat.Version3 && slices.Contains(request.Delayed, protocol.AllDelayed) {
+	if m.head.Rules.Has(compat.ReportedStops) && slices.Contains(request.Delayed, protocol.AllDelayed) {
 		gap = gatewayLifeMs
 	}
 	if known && gap > longGapMs {

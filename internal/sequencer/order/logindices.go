@@ -80,7 +80,7 @@ func (l *logIndices) hasRoom(payer *protocol.Payer, a *entry.Attempt) bool {
 // take gives an entry its indices and its bytes.
 func (l *logIndices) take(payer *protocol.Payer, e *entry.Entry) {
 	room := e.LogRoom()
-	if l.taken += uint64(room); e.Rules < compat.Version3 {
+	if l.taken += uint64(room); !e.Rules.Has(compat.BoundedBlocks) {
 		return
 	}
 	bytes := replyBytes(&e.Attempt)

@@ -116,10 +116,10 @@ func (m *Machine) ApplyRecord(r *Record) (*entry.Batch, []*protocol.SubmitReply)
 	if m.head.Rules == compat.Version1 { // whose batches had no changes of teams, so a recovery from an older backup needs them all
 		settings = m.teams.AllSettings()
 	}
-	if rules := max(p.Rules, compat.Written); rules > m.head.Rules {
+	if rules := max(p.Rules, compat.Version2); rules > m.head.Rules {
 		m.head.Rules, m.head.RulesFrom, m.switched = rules, m.head.Position+1, true
 	}
-	if m.seed == (entry.MixSeed{}) || m.head.Rules >= compat.Version3 {
+	if m.seed == (entry.MixSeed{}) || m.head.Rules.Has(compat.FreshSeeds) {
 		m.seed = p.Seed
 	}
 	m.tick(p.WallMs)
@@ -238,7 +238,7 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 		answer.Status = protocol.Dependent
 	case s.Time != 0 && s.Time != m.head.Time || s.Ancestry != "" && s.Ancestry != m.head.Ancestry || s.NotBefore > m.head.Block:
 		answer.Status = protocol.OtherBlock
-	case m.head.Rules >= compat.Version3 && !m.logs.hasRoom(&s.Payer, a):
+	case m.head.Rules.Has(compat.BoundedBlocks) && !m.logs.hasRoom(&s.Payer, a):
 		answer.Status = protocol.BlockFull
 	default:
 		answer = m.checkWitnesses(a.Claims, claims.oldest, m.prepared.hasAllCode)

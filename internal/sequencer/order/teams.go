@@ -30,7 +30,7 @@ func (m *Machine) Teams(request *protocol.TeamsRequest) *protocol.TeamsReply {
 // A new machine takes the anonymous quota from its own cluster file, which may be edited, or differ from the others'. The request
 // replaces that by the leader's. Earlier releases made no such record, so until rules 3 their sequencers may differ unseen.
 func (m *Machine) Opening() *protocol.SubmitRequest {
-	if m.head.Rules >= compat.Version3 {
+	if m.head.Rules.Has(compat.LoggedAnonymousQuota) {
 		return nil
 	}
 	quota := m.AnonymousQuota()
@@ -148,7 +148,7 @@ func (r *Recount) Export(end entry.Position) *protocol.TeamsExport {
 // serveTeams returns nil unless the request is about teams.
 func (m *Machine) serveTeams(request *protocol.SubmitRequest, batch *entry.Batch) *protocol.SubmitReply {
 	switch {
-	case request.Team != nil && m.head.Rules >= compat.Version3 && m.teams.Revoked(&protocol.Payer{Team: request.Team.Name, Key: request.Team.ByKey}):
+	case request.Team != nil && m.head.Rules.Has(compat.KeyedTeamChanges) && m.teams.Revoked(&protocol.Payer{Team: request.Team.Name, Key: request.Team.ByKey}):
 		return &protocol.SubmitReply{Team: &protocol.TeamChanged{Refusal: "the API key has been revoked"}}
 	case request.Team != nil:
 		changed := m.teams.Change(request.Team, m.clockMs)
@@ -161,7 +161,7 @@ func (m *Machine) serveTeams(request *protocol.SubmitRequest, batch *entry.Batch
 		return &protocol.SubmitReply{}
 	case request.Credits != nil:
 		if request.Credits.Through <= m.head.Position { // or else the host has run another log
-			if unclaimed := m.teams.Credit(request.Credits); m.head.Rules >= compat.Version3 {
+			if unclaimed := m.teams.Credit(request.Credits); m.head.Rules.Has(compat.UnclaimedCredits) {
 				m.teams.KeepUnclaimed(unclaimed)
 			}
 		}

@@ -1,0 +1,65 @@
+package entry
+
+import "weft.dev/weft/internal/model/packing"
+
+// These types have more fields than versions 2 and 3 stored and hashed. See packing.GrownTuple.
+
+//msgp:vartuple AttemptFields SettlementFields RangeFields
+//msgp:ignore Attempt Settlement Range
+
+// AttemptFields are those of an Attempt, with their generated encoding.
+type AttemptFields Attempt
+
+var attemptTuple = packing.GrownTuple{Released: 7, Added: 1, Empty: "\xa0"}
+
+// Msgsize implements msgp.Sizer.
+func (a *Attempt) Msgsize() int { return (*AttemptFields)(a).Msgsize() }
+
+// MarshalMsg implements msgp.Marshaler.
+func (a *Attempt) MarshalMsg(b []byte) ([]byte, error) {
+	return attemptTuple.Append(b, (*AttemptFields)(a), a.Delegations != "")
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (a *Attempt) UnmarshalMsg(b []byte) ([]byte, error) {
+	a.Delegations = ""
+	return attemptTuple.Read(b, (*AttemptFields)(a))
+}
+
+// SettlementFields are those of a Settlement, with their generated encoding.
+type SettlementFields Settlement
+
+var settlementTuple = packing.GrownTuple{Released: 11, Added: 2, Empty: "\x00\x90"}
+
+// Msgsize implements msgp.Sizer.
+func (s *Settlement) Msgsize() int { return (*SettlementFields)(s).Msgsize() }
+
+// MarshalMsg implements msgp.Marshaler.
+func (s *Settlement) MarshalMsg(b []byte) ([]byte, error) {
+	return settlementTuple.Append(b, (*SettlementFields)(s), s.Digest != 0 || len(s.Groups) > 0)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (s *Settlement) UnmarshalMsg(b []byte) ([]byte, error) {
+	s.Digest, s.Groups = 0, nil
+	return settlementTuple.Read(b, (*SettlementFields)(s))
+}
+
+// RangeFields are those of a Range, with their generated encoding.
+type RangeFields Range
+
+var rangeTuple = packing.GrownTuple{Released: 2, Added: 1, Empty: "\x92\x00\x00"}
+
+// Msgsize implements msgp.Sizer.
+func (r *Range) Msgsize() int { return (*RangeFields)(r).Msgsize() }
+
+// MarshalMsg implements msgp.Marshaler.
+func (r *Range) MarshalMsg(b []byte) ([]byte, error) {
+	return rangeTuple.Append(b, (*RangeFields)(r), r.Share != Share{})
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (r *Range) UnmarshalMsg(b []byte) ([]byte, error) {
+	r.Share = Share{}
+	return rangeTuple.Read(b, (*RangeFields)(r))
+}
