@@ -487,6 +487,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [525](bug-525-a-send-runs-again-for-each-code.md) | A send ran again for each code that its gateway lacked | fixed |
 | [529](bug-529-a-search-of-a-group-that-is-down.md) | While a group is down, a long search of its logs times out | [known issue](../docs/known-issues.md) |
 | [531](bug-531-a-lost-ledger-and-its-spare.md) | A recovery does not take a lost ledger from its spare | [known issue](../docs/known-issues.md) |
+| [532](bug-532-false-sums-of-gas.md) | A header's `gasUsed` is zero, and `cumulativeGasUsed` is no sum | open by decision: [known issue](../docs/known-issues.md) |
 | [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
 
 ## Earlier bugs

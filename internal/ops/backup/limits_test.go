@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"strings"
 	"testing"
 
 	"weft.dev/weft/internal/host/hosttest"
@@ -28,5 +29,21 @@ func TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft(t *testing.T) {
 	recovery, err := b.Recover(t.Context(), nil)
 	if mustSucceed(t, err); recovery.Position < r.Last() {
 		t.Errorf("position %d had a receipt, but the recovery ends at %d", r.Last(), recovery.Position)
+	}
+}
+
+// This is what is kept of bug 483: a refusal that names the group, and no state that is made up.
+func TestASecondBackupMakesUpForALostSnapshot(t *testing.T) {
+	r, b := afterADrop(t)
+	backUp(t, r, b)
+	second := afterPowerLoss(b)
+	wipeAll(r)
+	loseTables(t, b)
+	if _, err := b.Recover(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "the state of group 0") {
+		t.Fatalf("a recovery without the only snapshot of group 0 ended with %v", err)
+	}
+	recovery, err := second.Recover(t.Context(), nil)
+	if mustSucceed(t, err); recovery.SavedPosition != r.Last() {
+		t.Errorf("the log ended at %d, but the second backup's recovery is %+v", r.Last(), recovery)
 	}
 }

@@ -122,6 +122,13 @@ func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
+	loseTables(t, b)
+	_, err := b.Recover(t.Context(), nil)
+	mustSucceed(t, err)
+}
+
+// loseTables deletes more of group 0's snapshot than can be mended.
+func loseTables(t *testing.T, b *backup.Backup) {
 	snapshot := pathWith(t, b, b.Dir, "/group-0-")
 	files, err := b.FS.List(snapshot)
 	mustSucceed(t, err)
@@ -130,8 +137,6 @@ func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing
 			mustSucceed(t, b.FS.RemoveAll(snapshot+"/"+name))
 		}
 	}
-	_, err = b.Recover(t.Context(), nil)
-	mustSucceed(t, err)
 }
 
 func TestAnEarlierReleasesBackupOutlivesADamagedSmallFile(t *testing.T) {
