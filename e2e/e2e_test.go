@@ -1,3 +1,5 @@
+//go:build slow
+
 // Package e2e runs real Ethereum clients, from npm, against a network of real processes.
 package e2e
 

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -18,24 +17,11 @@ var (
 
 func TestEachKnownIssueHasALineARowAndATest(t *testing.T) {
 	marked := map[string]bool{}
-	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case entry.IsDir() && name != "." && (entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".")):
-			return fs.SkipDir
-		case !strings.HasSuffix(name, "_test.go"):
-			return nil
-		}
-		text, err := fs.ReadFile(root, name)
+	for name, text := range testFiles(t) {
 		addNumbers(marked, knownMark, string(text))
 		if idleMark.Match(text) {
 			t.Errorf("a mark in %s does not say how its test fails: add FailsWith or MayFailWith", name)
 		}
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
 	for name, pattern := range map[string]*regexp.Regexp{"README.md": knownLine, "docs/known-issues.md": knownRow} {
 		page, err := fs.ReadFile(root, name)

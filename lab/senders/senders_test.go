@@ -1,3 +1,5 @@
+//go:build slow
+
 // Package senders has only a benchmark: what ever new senders cost a sequencer.
 package senders
 
@@ -38,7 +40,7 @@ const (
 // senders, as fast as it can. Then another joins under load and takes its place, and is asked
 // for every sender's nonce. The benchmark plays the gateway and the host, so nothing is executed, and there is no history.
 //
-//	go test ./lab/senders -bench . -benchtime 100000000x -timeout 2h -v
+//	go test -tags slow ./lab/senders -bench . -benchtime 100000000x -timeout 2h -v
 func BenchmarkSendersUsedOnce(b *testing.B) {
 	ctx, dir := b.Context(), b.TempDir()
 	binary, err := devnet.Build(ctx, dir)

@@ -1,3 +1,5 @@
+//go:build slow
+
 // Package upgrade has only tests. They open a stored network of each release, and take real networks under load from one release to the next.
 package upgrade
 

@@ -100,7 +100,7 @@ func run(pattern string, record bool) error {
 
 var (
 	slowTag  = regexp.MustCompile(`(?m)^//go:build (.* )?slow( |$)`)
-	testFunc = regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing\.T\)`)
+	testFunc = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz)\w+)\(\w+ \*testing\.[TF]\)`)
 )
 
 // find returns the slow tests whose "FOLDER NAME" matches a pattern.
