@@ -40,7 +40,7 @@ To keep the quota in the folder from the first start on does not help, as the ed
 **Fix** (`sequencer/anonymous.go`). Entries show only whether the quota allows deployments, and under rules 1 not even that. Each record has the hash of an earlier batch.
 So a sequencer without a snapshot first derives its stored records with the file's answer. If that contradicts a record, its memo or its archive's end, and the other answer contradicts none, it takes the other. `weft recover` does the same, by the records.
 
-**Tests.** `TestFaultsAsTheLastReleaseIsLeft` begins a log with the second release's binary, and stops as forked without the fix. `TestAnEarlierReleasesQuotaIsToldByItsHashes` has both edits and both kinds of evidence.
+**Tests.** `TestFaultsAsTheSecondReleaseIsLeft` begins a log with the second release's binary, and stops as forked without the fix. `TestAnEarlierReleasesQuotaIsToldByItsHashes` has both edits and both kinds of evidence.
 
 **Cost.** Such a log's records are derived up to three times at a start.
 

@@ -83,7 +83,7 @@ And a copy of a sequencer's disk from before its log's first second names no nod
 
 ## Nodes of the second release
 **An empty one counted as heard.** It can't say that it is empty, but it copies nothing until it has learnt the log's name, and until then its proof shows that it is.
-So sequencers and relays now tell it that name only while they have heard of a leader within 10 s (`mustStayEmpty`). `TestFaultsAsTheLastReleaseIsLeft` has that release's real relay, and fails without the fix.
+So sequencers and relays now tell it that name only while they have heard of a leader within 10 s (`mustStayEmpty`). `TestFaultsAsTheSecondReleaseIsLeft` has that release's real relay, and fails without the fix.
 The cost is that such a node joins only once the log is open. A relay or sequencer that still runs the second release tells it anyway, which no later code can change.
 
 **An idle one counted as empty after the upgrade,** since that release noted no proof before the first transaction. With one more node down, the log then waited after a reboot. This was a reader's lead, and `TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty` showed it.

@@ -23,8 +23,9 @@ import (
 	"weft.dev/weft/lab/testnet"
 )
 
-func TestFaultsAsTheLastReleaseIsLeft(t *testing.T) {
-	source := checkOut(t, lastRelease)
+// Both faults need what the second release lacked: a quota in its log, and relays that name their log.
+func TestFaultsAsTheSecondReleaseIsLeft(t *testing.T) {
+	source := checkOut(t, "d9dab741")
 	old := source.build()
 	source.putOffSnapshots()
 	staysYoung := source.build()
@@ -41,7 +42,7 @@ func startSmall(t *testing.T, old string, groups int) *rehearsal {
 	return r
 }
 
-// putOffSnapshots has the last release's sequencers make their first after a day, not 20 s, so that a log is young however slow the machine is.
+// putOffSnapshots has the release's sequencers make their first after a day, not 20 s, so that a log is young however slow the machine is.
 func (c checkout) putOffSnapshots() {
 	path := filepath.Join(c.dir, "internal/sequencer/apply.go")
 	source, err := os.ReadFile(path)

@@ -11,7 +11,7 @@ import (
 )
 
 // lastRelease is the commit from which a network must be upgraded without a stop.
-const lastRelease = "d9dab741"
+const lastRelease = "48af630c"
 
 func TestTheLastReleaseIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	old := buildRelease(t, lastRelease)

@@ -21,8 +21,9 @@ type Version uint8
 // The versions so far. Each names the rules, the wire protocol and the formats of one release.
 const (
 	Version1 Version = 1 // of the first release, 470fde3b; frozen in model/version1
-	Version2 Version = 2 // of the second release, d9dab741; where version 3 differs, the code branches
-	Version3 Version = 3
+	Version2 Version = 2 // of the second release, d9dab741; where a later version differs, the code branches
+	Version3 Version = 3 // of the third release, 48af630c
+	Version4 Version = 4
 )
 
 // Written is the version in which this binary writes every format, and the oldest rules under which it makes records.
@@ -56,9 +57,9 @@ type Format struct {
 
 var (
 	// Rules decide which batches the Raft log's records yield, and which outcome each entry has.
-	Rules = Format{"the log's rules", Span{1, 3}}
+	Rules = Format{"the log's rules", Span{1, 4}}
 	// Wire is the encoding of every call between nodes.
-	Wire = Format{"the wire protocol", Span{2, 3}}
+	Wire = Format{"the wire protocol", Span{2, 4}}
 
 	Label             = Format{"a node's label", Span{1, 2}}
 	RaftLog           = Format{"the Raft log's format", Span{1, 2}}

@@ -39,13 +39,9 @@ func TestGoldenMessages(t *testing.T) {
 	}
 }
 
-// Nodes of the release before take part in a rolling upgrade, and refuse a message with more or fewer fields.
-// So a field that was added since must be left out while it is empty. The file is that release's, and is never recorded again.
+// Nodes of an earlier release take part in a rolling upgrade, and refuse a message with more or fewer fields.
+// So a field that was added since must be left out while it is empty. Each file is a release's, and is never recorded again.
 func TestEmptyMessagesAreThoseOfTheReleaseBefore(t *testing.T) {
-	text, err := os.ReadFile(fmt.Sprintf("golden/empty-%d.txt", compat.Wire.Oldest))
-	if err != nil {
-		t.Fatal(err)
-	}
 	now := map[string]string{}
 	for kind := range describeAll() {
 		if message, ok := reflect.New(kind).Interface().(msgp.Marshaler); ok {
@@ -56,9 +52,15 @@ func TestEmptyMessagesAreThoseOfTheReleaseBefore(t *testing.T) {
 			now[kind.String()] = hex.EncodeToString(encoded)
 		}
 	}
-	for line := range strings.Lines(string(text)) {
-		if name, then, _ := strings.Cut(strings.TrimSpace(line), " "); now[name] != then {
-			t.Errorf("an empty %s is %q, but the release before sends and expects %q: see docs/upgrades.md", name, now[name], then)
+	for version := compat.Wire.Oldest; version < compat.Wire.Newest; version++ {
+		text, err := os.ReadFile(fmt.Sprintf("golden/empty-%d.txt", version))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for line := range strings.Lines(string(text)) {
+			if name, then, _ := strings.Cut(strings.TrimSpace(line), " "); now[name] != then {
+				t.Errorf("an empty %s is %q, but release %d sends and expects %q: see docs/upgrades.md", name, now[name], version, then)
+			}
 		}
 	}
 }
