@@ -23,3 +23,9 @@ A network's only sequencer still exits, and changes nothing, since nothing could
 ## The only sequencer
 It exited at any bad sector of its Raft files, even one that held nothing of use. Now it first finds out, changing nothing, whether zeros in that place would lose a record or the snapshot. If not, it goes on.
 Otherwise it stays up, says why it is not ready, and reads again every 3 s, so it goes on by itself if the disk comes back. `TestALoneSequencerOutlastsABadSector` fails without the fix.
+
+## A report that was the test's own fault
+On real processes, with `strace` failing each read of `state/MANIFEST-000001`, a host copied its replica's store and was still not ready. Its log showed why: it set each copy aside for the same error, about three times a second.
+Every database's first catalog has that name, so a copy from a replica that was never restarted has it too. `strace` fails reads by the path, whereas a bad sector stays with the old file.
+With the replica restarted first, so that its catalog has another name, the host was ready after one copy in both runs. So were a sequencer with a bad Raft segment or catalog, a relay, and a host with a bad label.
+`TestAHostWithABadSectorInItsCatalogRebuilds` already tests that case.

@@ -15,4 +15,22 @@ On one machine it carried 1.8 to 2 times the release's rate. On 400 groups it he
 ## Its bugs that the release has too
 
 [Bug 359](bug-359-a-put-made-the-store-anew.md) was taken over with its fix and test, and so were its corrections of tests that failed by chance.
-[Bug 361](bug-361-a-replica-copied-unconfirmed-results.md) and bug 266 were mended anew, since its fixes changed messages. Its other bugs seem by their descriptions to be of the new mechanisms, but were not tried on the release.
+[Bug 361](bug-361-a-replica-copied-unconfirmed-results.md) and bug 266 were mended anew, since its fixes changed messages.
+
+We first took its other bugs to be of the new mechanisms. That was wrong for [bug 353](bug-353-a-catalogs-marker.md), so each was then read again, beside the third release's code. Only 353 and 369 were tried on that.
+No page has the number 363.
+
+| Bugs | Does the third release need the fix? |
+|---|---|
+| 353 | **Yes:** it loses a database. Taken, and widened |
+| 369 | **Yes,** though it only makes a healthy relay say "not ready" for a moment |
+| 375 | No. It needs a sequencer that keeps less than the retention, and here every relay keeps all of that |
+| 362 | No. It is of the archive in segments |
+| 367, 368 | No. They are of signed checkpoints |
+| 356, 366 | No. They are of the groups' windows, which replace this release's admission |
+| 371, 376, 377, 378 | No. They are of the short path and of the lane's several loops |
+| 374 | No. It is of EIP-7702 |
+| 360 | Not by itself. The console takes a number for a position here too, and has no page for a block. The fix needs the explorer |
+| 354, 355, 357, 372 | Not first. The lane here has the same rules, so it may well have these waits. None changes an answer, and each fix is written for the new lane |
+| 364, 365, 370, 373 | Not first. These are the links of a collapse at 400 groups, at rates that this release does not reach. They cost time, and their fixes change how finishers get inputs |
+| 358, 379, 380 | There is no fix to take. They are simulated seeds of that design which were not traced |

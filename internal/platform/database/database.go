@@ -28,7 +28,7 @@ import (
 
 // Options returns options to be tuned further. damaged may be called from any goroutine.
 func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
-	slow := &brake{FS: disk}
+	slow := &brake{FS: orderedMarkers{disk}}
 	o := &pebble.Options{
 		FS:                 &blobGuard{FS: slow, log: logger{log}, damaged: damaged},
 		Logger:             logger{log},
