@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/lab/bench"
 	"weft.dev/weft/lab/capacity"
 )
@@ -45,7 +46,7 @@ func (b *benchFlags) withGenerators(cmd *cobra.Command, run func(*cobra.Command)
 		if b.start.what != "" {
 			return errors.New("other generators can't reach a network that --start makes")
 		}
-		if b.Generators.Listener, err = node.Listen(b.listen); err != nil {
+		if b.Generators.Listener, err = node.Listen(sockets.TCP, b.listen); err != nil {
 			return err
 		}
 		defer b.Generators.Listener.Close()

@@ -23,7 +23,7 @@ import (
 
 // Run serves clients until the context ends.
 func Run(ctx context.Context, env *node.Env) error {
-	listener, err := node.Listen(env.Self.RPC)
+	listener, err := node.Listen(env.Sockets, env.Self.RPC)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
 	}

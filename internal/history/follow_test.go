@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/platform/rpc"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history/catalog"
@@ -21,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer/order"
@@ -164,15 +163,12 @@ func (c narrowConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// It changes every connection that the process makes, so it must not be parallel.
 func TestAPageOfTheLogMayTakeAsLongAsItsLineNeeds(t *testing.T) {
-	dial := rpc.Dial
-	t.Cleanup(func() { rpc.Dial = dial })
-	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := dial(ctx, addr)
-		return narrowConn{conn}, err
+	if clocktest.Run(t, TestAPageOfTheLogMayTakeAsLongAsItsLineNeeds) {
+		return
 	}
 	c := nodetest.New(t, cluster.Shape{})
+	c.WrapConns(func(conn net.Conn, _ string) net.Conn { return narrowConn{conn} })
 	env := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
 	code := make([]byte, 400_000)
 	rand.Read(code)

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -74,15 +75,14 @@ func (c narrowConn) Read(b []byte) (int, error) {
 	return c.Conn.Read(b)
 }
 
-// It changes every connection that the process makes, so it must not be parallel.
 func TestAPageOfResultsMayTakeAsLongAsItsLineNeeds(t *testing.T) {
-	dial := rpc.Dial
-	t.Cleanup(func() { rpc.Dial = dial })
-	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := dial(ctx, addr)
-		return narrowConn{conn, time.Now().Add(pageTimeout + 2*time.Second)}, err
+	if clocktest.Run(t, TestAPageOfResultsMayTakeAsLongAsItsLineNeeds) {
+		return
 	}
 	c, output := nodetest.New(t, cluster.Shape{}), make([]byte, 200_000)
+	c.WrapConns(func(conn net.Conn, _ string) net.Conn {
+		return narrowConn{conn, time.Now().Add(pageTimeout + 2*time.Second)}
+	})
 	cryptorand.Read(output)
 	env := c.Start("host-0-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
 	protocol.Outcomes.Handle(env.Server, func(context.Context, *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {

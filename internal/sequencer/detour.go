@@ -64,7 +64,7 @@ func (all *detours) dial(connection context.Context, ends detourEnds, id uint64)
 	}
 	dialing, cancel := context.WithTimeout(connection, detourDialTimeout)
 	defer cancel()
-	conn, err := rpc.Dial(dialing, to.Addr)
+	conn, err := all.network.Sockets().Dial(dialing, to.Addr)
 	if err != nil {
 		return err
 	}

@@ -11,24 +11,12 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
-
-// wrapConns changes every connection that the process makes, so the test must not be parallel.
-func wrapConns(t *testing.T, wrap func(conn net.Conn, addr string) net.Conn) {
-	dial := rpc.Dial
-	t.Cleanup(func() { rpc.Dial = dial })
-	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := dial(ctx, addr)
-		if err != nil {
-			return nil, err
-		}
-		return wrap(conn, addr), nil
-	}
-}
 
 // A slowConn writes a megabyte a second.
 type slowConn struct{ net.Conn }
@@ -39,8 +27,11 @@ func (c slowConn) Write(b []byte) (int, error) {
 }
 
 func TestALargeRecordIsSavedOverSlowLinks(t *testing.T) {
-	wrapConns(t, func(conn net.Conn, _ string) net.Conn { return slowConn{conn} })
+	if clocktest.Run(t, TestALargeRecordIsSavedOverSlowLinks) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
+	c.WrapConns(func(conn net.Conn, _ string) net.Conn { return slowConn{conn} })
 	c.StartAll(cluster.Sequencer, Run)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
@@ -66,9 +57,12 @@ func (c farConn) Write(b []byte) (int, error) {
 
 // The two followers are as near to each other and to the gateway as before.
 func TestALeaderThatHasBecomeDistantHandsOver(t *testing.T) {
+	if clocktest.Run(t, TestALeaderThatHasBecomeDistantHandsOver) {
+		return
+	}
 	var far atomic.Pointer[string]
-	wrapConns(t, func(conn net.Conn, addr string) net.Conn { return farConn{conn, addr, &far} })
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
+	c.WrapConns(func(conn net.Conn, addr string) net.Conn { return farConn{conn, addr, &far} })
 	c.StartAll(cluster.Sequencer, Run)
 	gateway := c.Dial("gateway-0")
 	leader := func() *peers.Member {
@@ -90,6 +84,9 @@ func TestALeaderThatHasBecomeDistantHandsOver(t *testing.T) {
 
 // A stand-in for each follower gives the time of its probe, and answers the leader's probe or does not.
 func TestALeaderYieldsOnlyToOneThatIsFarQuicker(t *testing.T) {
+	if clocktest.Run(t, TestALeaderYieldsOnlyToOneThatIsFarQuicker) {
+		return
+	}
 	for _, test := range []struct {
 		name           string
 		theirs         time.Duration // 0 if they decline

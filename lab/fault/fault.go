@@ -20,7 +20,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 const (
@@ -59,7 +59,7 @@ func Attach(c *node.Config) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", Variable, err)
 	}
-	c.FS, c.ClockError, rpc.Dial = m.disk, m.ClockError, m.Dial
+	c.FS, c.ClockError, c.Sockets = m.disk, m.ClockError, sockets.WithDial(sockets.TCP, m.Dial)
 	return nil
 }
 

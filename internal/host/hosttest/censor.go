@@ -2,7 +2,6 @@ package hosttest
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -93,10 +93,7 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		r.t.Fatal(err)
-	}
+	listener := clocktest.Listen(r.t)
 	go server.Serve(r.t.Context(), listener, identity)
 
 	nodes := slices.Clone(r.File.Nodes)

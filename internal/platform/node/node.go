@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 // An Env is a role's surroundings. A role is a function
@@ -28,10 +29,11 @@ import (
 // that adds its handlers to Server and returns when the context ends or it cannot go on.
 type Env struct {
 	Self    cluster.Node
-	Cluster *cluster.File // as at the start: Network has the current list of nodes
-	FS      vfs.FS        // the one seam for the disk
-	Dir     string        // the node's own folder, in FS
-	Home    string        // the cluster file's folder, on the real disk
+	Cluster *cluster.File   // as at the start: Network has the current list of nodes
+	FS      vfs.FS          // the one seam for the disk
+	Sockets sockets.Network // and the one for connections
+	Dir     string          // the node's own folder, in FS
+	Home    string          // the cluster file's folder, on the real disk
 	Server  *rpc.Server
 	Network *peers.Network
 	Log     *slog.Logger

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 // lockName is the file in a node's folder that its user locks.
@@ -59,7 +61,7 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	go shrinkWhenQuiet(ctx)
 	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
 	keys := certs.Beside(clusterFile)
-	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Dir: dir, Log: log, Memo: MemoPath(keys, name), Hurry: interrupted}, nil
+	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Sockets: sockets.TCP, Dir: dir, Log: log, Memo: MemoPath(keys, name), Hurry: interrupted}, nil
 }
 
 // A Config is what Serve makes an Env from.
@@ -68,6 +70,7 @@ type Config struct {
 	Cluster *cluster.File
 	Certs   string // the folder of certificates, on the real disk
 	FS      vfs.FS
+	Sockets sockets.Network // sockets.TCP if nil
 	Dir     string
 	Log     *slog.Logger
 	// Inspect, if set, looks at a folder that an older release has labelled, before anything in it is changed. It must change nothing either.
@@ -108,21 +111,22 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 		return fmt.Errorf("is another node using %s? %w", c.Dir, err)
 	}
 	defer lock.Close()
-	listener, err := Listen(c.Self.Addr)
+	c.Sockets = cmp.Or(c.Sockets, sockets.TCP)
+	listener, err := Listen(c.Sockets, c.Self.Addr)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	ops, err := Listen(c.Self.Ops)
+	ops, err := Listen(c.Sockets, c.Self.Ops)
 	if err != nil {
 		return err
 	}
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo, logOfData: c.LogOfData,
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Sockets: c.Sockets, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo, logOfData: c.LogOfData,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
-		Network: peers.New(c.Cluster, c.Self.Name, identity),
+		Network: peers.New(c.Cluster, c.Self.Name, identity).Over(c.Sockets),
 		Metrics: promauto.With(registry), registry: registry, authority: certs.HashAuthority(c.Certs),
 	}
 	defer env.Network.Close()
@@ -173,7 +177,7 @@ func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, 
 	e.mu.Lock()
 	e.describers = []func(*protocol.HealthReply){func(health *protocol.HealthReply) { health.Forked = true }}
 	e.mu.Unlock()
-	if listener, err := Listen(e.Self.Addr); err == nil {
+	if listener, err := Listen(e.Sockets, e.Self.Addr); err == nil {
 		server := &rpc.Server{Delay: e.Server.Delay}
 		serveHealth(e, server, started)
 		server.Serve(ctx, listener, identity)
@@ -258,7 +262,7 @@ func syncFolder(fs vfs.FS, dir string) error {
 
 // Listen listens for those who were told the address: on loopback if that is
 // what it names, and otherwise on every interface.
-func Listen(addr string) (net.Listener, error) {
+func Listen(network sockets.Network, addr string) (net.Listener, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, err
@@ -266,7 +270,7 @@ func Listen(addr string) (net.Listener, error) {
 	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		addr = ":" + port
 	}
-	return net.Listen("tcp", addr)
+	return network.Listen(addr)
 }
 
 // Dial returns the operator's view of the network that a cluster file describes.

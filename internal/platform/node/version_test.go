@@ -61,7 +61,7 @@ func TestALateAnswerDoesNotReplaceTheListOfItsVersion(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, err := node.Listen(self.Addr)
+	listener, err := node.Listen(c.Sockets, self.Addr)
 	if err != nil {
 		t.Fatal(err)
 	}

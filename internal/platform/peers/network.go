@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -56,6 +57,7 @@ type Network struct {
 	self    string
 	tls     *tls.Config
 	delay   time.Duration
+	sockets sockets.Network
 	genesis uint64 // see rpc.Terms
 
 	update         sync.Mutex
@@ -101,7 +103,7 @@ func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
 }
 
 func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool) *Network {
-	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
+	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), sockets: sockets.TCP, healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
 	n.stallChecks.groups = map[entry.Group]*healthCheck{}
 	if strict {
 		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
@@ -113,9 +115,21 @@ func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool
 	return n
 }
 
+// Over has a new view make its connections on another network than TCP, and returns it.
+func (n *Network) Over(s sockets.Network) *Network {
+	n.sockets = s
+	for _, m := range n.directory.Load().all {
+		m.Peer.Sockets = s
+	}
+	return n
+}
+
+// Sockets returns the network on which this view makes its connections.
+func (n *Network) Sockets() sockets.Network { return n.sockets }
+
 // Apart returns some nodes as a follower of a log sees them, on connections of their own. It is only for calling its Members. The caller closes it.
 func (n *Network) Apart(nodes []cluster.Node, log uint64) *Network {
-	apart := &Network{self: n.self, tls: n.tls, delay: n.delay, genesis: n.genesis}
+	apart := &Network{self: n.self, tls: n.tls, delay: n.delay, sockets: n.sockets, genesis: n.genesis}
 	apart.directory.Store(&directory{})
 	apart.SetLog(log)
 	apart.SetNodes(nodes)
@@ -168,7 +182,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 
 func (n *Network) newPeer(node cluster.Node, config *tls.Config) *rpc.Peer {
 	peer := rpc.NewPeer(node.Name, node.Addr, config)
-	peer.Log, peer.Delay = &n.log, n.delay
+	peer.Log, peer.Delay, peer.Sockets = &n.log, n.delay, n.sockets
 	peer.SetTerms(n.Terms(node))
 	return peer
 }

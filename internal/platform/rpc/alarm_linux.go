@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"net"
 	"os"
 	"syscall"
 	"time"
@@ -12,10 +13,15 @@ import (
 // An alarm wakes one goroutine as promptly as a packet would. Go's own timers can't:
 // an idle process waits for them in epoll, whose time-out is in whole milliseconds.
 type alarm struct {
-	file *os.File // a timerfd; nil if there was no descriptor to be had
+	file *os.File // a timerfd; nil if the connection is in memory, or there was no descriptor to be had
 }
 
-func newAlarm() *alarm {
+func newAlarm(conn net.Conn) *alarm {
+	switch conn.(type) {
+	case *socket, *net.TCPConn:
+	default:
+		return new(alarm)
+	}
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return new(alarm)

@@ -2,10 +2,13 @@
 
 package rpc
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 type alarm struct{}
 
-func newAlarm() *alarm               { return new(alarm) }
+func newAlarm(net.Conn) *alarm       { return new(alarm) }
 func (*alarm) sleep(d time.Duration) { time.Sleep(d) }
 func (*alarm) close()                {}

@@ -30,7 +30,7 @@ func delayed(conn net.Conn, delay time.Duration) net.Conn {
 	if delay == 0 {
 		return conn
 	}
-	return &delayedConn{Conn: conn, delay: delay, alarm: newAlarm(), in: bufio.NewReaderSize(conn, 4<<10)}
+	return &delayedConn{Conn: conn, delay: delay, alarm: newAlarm(conn), in: bufio.NewReaderSize(conn, 4<<10)}
 }
 
 func (c *delayedConn) Write(b []byte) (int, error) {

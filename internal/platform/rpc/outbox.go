@@ -148,7 +148,7 @@ func (o *outbox) beforeWait(conn net.Conn) {
 
 // The flusher is the one goroutine that makes a process's small writes, each when it is due. With a goroutine for
 // each connection, a step that sent to twenty nodes woke several threads, and each one's timer woke another.
-var flusher = &flushQueue{wake: make(chan struct{}, 1)}
+var flusher = new(flushQueue)
 
 type flushQueue struct {
 	start sync.Once
@@ -159,7 +159,10 @@ type flushQueue struct {
 }
 
 func (q *flushQueue) add(o *outbox) {
-	q.start.Do(func() { go q.run() })
+	q.start.Do(func() {
+		q.wake = make(chan struct{}, 1) // only now, so that it belongs to a test's fake clock if there is one
+		go q.run()
+	})
 	q.mu.Lock()
 	heap.Push(&q.waiting, o)
 	first := q.waiting[0] == o

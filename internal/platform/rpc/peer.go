@@ -10,11 +10,11 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -40,11 +40,13 @@ type Peer struct {
 	Proof *atomic.Pointer[[]byte]
 	// Delay is a simulated time in flight, and must be the server's too. Set it before the first call.
 	Delay time.Duration
+	// Sockets is sockets.TCP, unless it is set before the first call.
+	Sockets sockets.Network
 
 	addr  string
 	tls   *tls.Config
 	hello hello
-	dial  func(context.Context) (net.Conn, error) // if not Dial
+	dial  func(context.Context) (net.Conn, error) // if not that of Sockets
 
 	heardAt, dialedAt atomic.Int64 // on the clock of uptime; 0 once the connection has ended
 	rejectedAt        atomic.Int64
@@ -70,7 +72,7 @@ type link struct {
 
 // NewPeer returns the node at addr. Its certificate must be for the name.
 func NewPeer(name, addr string, config *tls.Config) *Peer {
-	return &Peer{Name: name, addr: addr, tls: config, hello: ownHello(Terms{})}
+	return &Peer{Name: name, Sockets: sockets.TCP, addr: addr, tls: config, hello: ownHello(Terms{})}
 }
 
 // SetTerms says what the peer's terms must be. Call it before the first call.
@@ -79,7 +81,7 @@ func (p *Peer) SetTerms(terms Terms) { p.hello.terms = terms }
 // Apart returns the same node with a connection of its own, for bulk that must
 // not hold up other calls. The caller closes it.
 func (p *Peer) Apart() *Peer {
-	return &Peer{Name: p.Name, Log: p.Log, Proof: p.Proof, Delay: p.Delay, addr: p.addr, tls: p.tls, hello: p.hello}
+	return &Peer{Name: p.Name, Log: p.Log, Proof: p.Proof, Delay: p.Delay, Sockets: p.Sockets, addr: p.addr, tls: p.tls, hello: p.hello}
 }
 
 // Over is Apart, with connections that dial makes.
@@ -219,17 +221,12 @@ func (p *Peer) run(ctx context.Context, l *link) {
 	}
 }
 
-// Dial opens the process's connections to other nodes. A fault test replaces it before the first.
-var Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
-}
-
 func (p *Peer) connect(ctx context.Context, l *link) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dial := p.dial
 	if dial == nil {
-		dial = func(ctx context.Context) (net.Conn, error) { return Dial(ctx, p.addr) }
+		dial = func(ctx context.Context) (net.Conn, error) { return p.Sockets.Dial(ctx, p.addr) }
 	}
 	raw, err := dial(ctx)
 	if err != nil {
@@ -247,13 +244,7 @@ func (p *Peer) connect(ctx context.Context, l *link) (*tls.Conn, error) {
 }
 
 // Refuses reports whether a new connection is refused, so that no process of the peer's is running. Silence proves nothing.
-func (p *Peer) Refuses(ctx context.Context) bool {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.addr) // not Dial: a test's switchboard accepts for the dead too
-	if err == nil {
-		conn.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
-}
+func (p *Peer) Refuses(ctx context.Context) bool { return p.Sockets.Refuses(ctx, p.addr) }
 
 func (p *Peer) converse(ctx context.Context, l *link) error {
 	conn, err := p.connect(ctx, l)

@@ -1,28 +1,13 @@
 package snapshot_test
 
 import (
-	"context"
 	"net"
-	"sync"
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/peers"
 )
-
-// slowUntil has, by address, the time until which a source's link is slow.
-var slowUntil sync.Map
-
-func init() {
-	dial := rpc.Dial
-	rpc.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := dial(ctx, addr)
-		if until, ok := slowUntil.Load(addr); ok && err == nil {
-			return slowConn{conn, until.(time.Time)}, nil
-		}
-		return conn, err
-	}
-}
 
 // A slowConn receives 16 kB a second, so the twelve of a copy are a link of 0.2 MB/s.
 type slowConn struct {
@@ -40,13 +25,14 @@ func (c slowConn) Read(b []byte) (int, error) {
 }
 
 func TestASourceIsNotLeftWhileItsChunksArrive(t *testing.T) {
+	if clocktest.Run(t, TestASourceIsNotLeftWhileItsChunksArrive) {
+		return
+	}
 	s := newScene(t)
-	source, err := s.File.Node(s.sources[0].Name)
-	must(t, err)
-	slowUntil.Store(source.Addr, time.Now().Add(15*time.Second))
-	defer slowUntil.Delete(source.Addr)
-	s.sources = s.sources[:1]
-	_, err = s.fetch(t.Context(), func() {})
+	until := time.Now().Add(15 * time.Second)
+	s.WrapConns(func(conn net.Conn, _ string) net.Conn { return slowConn{conn, until} })
+	s.sources = []*peers.Member{s.Dial("host-0-0").Member(s.sources[0].Name)}
+	_, err := s.fetch(t.Context(), func() {})
 	must(t, err)
 	s.check(t, 1)
 }

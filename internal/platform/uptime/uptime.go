@@ -8,8 +8,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var read = sinceBoot
+
 // Now returns the time since the machine started.
-func Now() time.Duration {
+func Now() time.Duration { return read() }
+
+// FollowGoClock has Now go on by time.Now, which testing/synctest can fake. Call it before any node starts.
+func FollowGoClock() {
+	boot := time.Now().Add(-sinceBoot())
+	read = func() time.Duration { return time.Since(boot) }
+}
+
+func sinceBoot() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(clock, &now); err != nil {
 		panic("uptime: " + err.Error()) // every supported system has this clock

@@ -1,5 +1,5 @@
-// Package nodetest runs a network inside a test's process, with real sockets
-// and certificates, and with disks in memory.
+// Package nodetest runs a network inside a test's process, with real certificates, and with
+// disks and connections in memory. The test begins with clocktest.Run.
 //
 //	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Groups: 2, Replicas: 3})
 //	c.StartAll(cluster.Sequencer, sequencer.Run)
@@ -11,6 +11,7 @@ package nodetest
 import (
 	"context"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -20,8 +21,10 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 // Dir is every node's folder on its own disk.
@@ -37,6 +40,8 @@ type Cluster struct {
 	ClockError func(name string) time.Duration
 	// Memos, if set before a node starts, lets it keep memos. Otherwise each start is like one after a restart of its machine.
 	Memos bool
+	// Sockets is the test's network. To change connections, see WrapConns.
+	Sockets sockets.Network
 
 	t       testing.TB
 	mu      sync.Mutex
@@ -54,8 +59,9 @@ func New(t testing.TB, shape cluster.Shape) *Cluster {
 			ChainID: cluster.DevChainID, Groups: shape.Groups, RetentionSeconds: cluster.DefaultRetentionSeconds,
 			Nodes: shape.Nodes(), Genesis: cluster.DevGenesis(),
 		},
-		Path: filepath.Join(t.TempDir(), cluster.FileName),
-		t:    t, disks: map[string]vfs.FS{}, running: map[string]func(){},
+		Path:    filepath.Join(t.TempDir(), cluster.FileName),
+		Sockets: clocktest.Sockets(),
+		t:       t, disks: map[string]vfs.FS{}, running: map[string]func(){},
 	}
 	var reserved node.Ports
 	t.Cleanup(func() {
@@ -88,13 +94,25 @@ func (c *Cluster) SetFS(name string, fs vfs.FS) {
 	c.disks[name] = fs
 }
 
+// WrapConns changes the connections that are dialed by the nodes and views that start from now on.
+func (c *Cluster) WrapConns(wrap func(conn net.Conn, addr string) net.Conn) {
+	plain := c.Sockets
+	c.Sockets = sockets.WithDial(plain, func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := plain.Dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		return wrap(conn, addr), nil
+	})
+}
+
 // Start runs the role as the named node. If the role fails, so does the test.
 func (c *Cluster) Start(name string, role node.Role) *node.Env {
 	c.t.Helper()
 	self, err := c.File.Node(name)
 	c.must(err)
 	config := node.Config{
-		Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), FS: c.FS(name), Dir: Dir,
+		Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), FS: c.FS(name), Sockets: c.Sockets, Dir: Dir,
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
 	}
 	if c.Memos {
@@ -162,7 +180,7 @@ func (c *Cluster) Dial(name string) *peers.Network {
 	}
 	identity, err := certs.Load(certs.Beside(c.Path), name, role)
 	c.must(err)
-	n := peers.New(c.File, name, identity)
+	n := peers.New(c.File, name, identity).Over(c.Sockets)
 	c.t.Cleanup(n.Close)
 	return n
 }

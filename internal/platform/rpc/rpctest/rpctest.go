@@ -1,4 +1,4 @@
-// Package rpctest starts servers on loopback, for tests.
+// Package rpctest starts servers on a test's network: see clocktest.
 package rpctest
 
 import (
@@ -8,11 +8,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"net"
 	"testing"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -52,12 +52,16 @@ func (a *Authority) Config(name string, role cluster.Role) *tls.Config {
 	return &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert}
 }
 
+// Peer returns the named node at an address, as a caller with that configuration sees it on the test's network.
+func Peer(name, addr string, config *tls.Config) *rpc.Peer {
+	peer := rpc.NewPeer(name, addr, config)
+	peer.Sockets = clocktest.Sockets()
+	return peer
+}
+
 // Serve runs the server as the named node, until stop is called or the test ends.
 func (a *Authority) Serve(server *rpc.Server, name string, role cluster.Role) (addr string, stop func()) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		a.t.Fatal(err)
-	}
+	listener := clocktest.Listen(a.t)
 	ctx, stop := context.WithCancel(a.t.Context())
 	go server.Serve(ctx, listener, a.Config(name, role))
 	return listener.Addr().String(), stop
