@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.gateway }} says that it is ready, but nothing from it reaches the log."
 
+      - alert: WeftQuestion
+        expr: weft_node_questions > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} waits for an answer from the operator. \"weft confirm\" shows its question."
+
       - alert: WeftFork
         expr: weft_node_forked == 1
         labels: {severity: page}

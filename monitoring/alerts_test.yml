@@ -147,3 +147,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: block.timestamp is behind most sequencers' clocks. If they are right, run "weft time confirm".}
+
+  - name: a question pages only if nothing else settles it
+    interval: 30s
+    input_series:
+      - {series: 'weft_node_questions{node="sequencer-0"}', values: 0 1 0 1 1 1}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WeftQuestion, exp_alerts: []}
+      - eval_time: 150s
+        alertname: WeftQuestion
+        exp_alerts:
+          - exp_labels: {severity: page, node: sequencer-0}
+            exp_annotations: {summary: sequencer-0 waits for an answer from the operator. "weft confirm" shows its question.}

@@ -19,7 +19,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(benchCommand(), verifyCommand())
-	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand())
+	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand(), confirmCommand())
 	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), historyCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), timeCommand(), versionCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -780,6 +780,119 @@ func (z *Admission) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Answer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "WallMs"
+	o = append(o, 0xa6, 0x57, 0x61, 0x6c, 0x6c, 0x4d, 0x73)
+	o = msgp.AppendInt64(o, z.WallMs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "WallMs":
+			z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WallMs")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Answer) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 7 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z AnswerReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Taken"
+	o = append(o, 0x81, 0xa5, 0x54, 0x61, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendBool(o, z.Taken)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AnswerReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Taken":
+			z.Taken, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Taken")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AnswerReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -4968,16 +5081,20 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
-	if z.Addrs == nil {
+	if z.Questions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
+	if z.Addrs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
 	if z.Life == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5009,11 +5126,23 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.DiskWarning)
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Questions"
+			o = append(o, 0xa9, 0x51, 0x75, 0x65, 0x73, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Questions)))
+			for za0001 := range z.Questions {
+				o, err = z.Questions[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Questions", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Addrs"
 			o = append(o, 0xa5, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
-			for za0001 := range z.Addrs {
-				o = msgp.AppendString(o, z.Addrs[za0001])
+			for za0002 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0002])
 			}
 		}
 		// string "Release"
@@ -5056,10 +5185,10 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Quarantined"
 		o = append(o, 0xab, 0x51, 0x75, 0x61, 0x72, 0x61, 0x6e, 0x74, 0x69, 0x6e, 0x65, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Quarantined)))
-		for za0002 := range z.Quarantined {
-			o, err = z.Quarantined[za0002].MarshalMsg(o)
+		for za0003 := range z.Quarantined {
+			o, err = z.Quarantined[za0003].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Quarantined", za0002)
+				err = msgp.WrapError(err, "Quarantined", za0003)
 				return
 			}
 		}
@@ -5075,22 +5204,22 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Largest"
 		o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-		for za0003 := range z.Largest {
+		for za0004 := range z.Largest {
 			// map header, size 2
 			// string "Address"
 			o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-			o = msgp.AppendBytes(o, (z.Largest[za0003].Address)[:])
+			o = msgp.AppendBytes(o, (z.Largest[za0004].Address)[:])
 			// string "Bytes"
 			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-			o = msgp.AppendUint64(o, z.Largest[za0003].Bytes)
+			o = msgp.AppendUint64(o, z.Largest[za0004].Bytes)
 		}
 		// string "Objections"
 		o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-		for za0005 := range z.Objections {
-			o, err = z.Objections[za0005].MarshalMsg(o)
+		for za0006 := range z.Objections {
+			o, err = z.Objections[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Objections", za0005)
+				err = msgp.WrapError(err, "Objections", za0006)
 				return
 			}
 		}
@@ -5105,7 +5234,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -5119,14 +5248,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waits"
 		o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-		for za0006 := range z.Waits {
+		for za0007 := range z.Waits {
 			// map header, size 2
 			// string "UpToMs"
 			o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-			o = msgp.AppendFloat64(o, z.Waits[za0006].UpToMs)
+			o = msgp.AppendFloat64(o, z.Waits[za0007].UpToMs)
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendUint64(o, z.Waits[za0006].Count)
+			o = msgp.AppendUint64(o, z.Waits[za0007].Count)
 		}
 		// string "InFlight"
 		o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -5134,9 +5263,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "States"
 		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-		for za0007, za0008 := range z.States {
-			o = msgp.AppendString(o, za0007)
-			o = msgp.AppendInt(o, za0008)
+		for za0008, za0009 := range z.States {
+			o = msgp.AppendString(o, za0008)
+			o = msgp.AppendInt(o, za0009)
 		}
 		// string "Backlog"
 		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
@@ -5144,21 +5273,21 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waiting"
 		o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-		for za0009 := range z.Waiting {
+		for za0010 := range z.Waiting {
 			// map header, size 2
 			// string "Group"
 			o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-			o = msgp.AppendUint16(o, uint16(z.Waiting[za0009].Group))
+			o = msgp.AppendUint16(o, uint16(z.Waiting[za0010].Group))
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendInt(o, z.Waiting[za0009].Count)
+			o = msgp.AppendInt(o, z.Waiting[za0010].Count)
 		}
 		// string "HeldUp"
 		o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
 		o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-		for za0010, za0011 := range z.HeldUp {
-			o = msgp.AppendString(o, za0010)
-			o = msgp.AppendInt(o, za0011)
+		for za0011, za0012 := range z.HeldUp {
+			o = msgp.AppendString(o, za0011)
+			o = msgp.AppendInt(o, za0012)
 		}
 	}
 	return
@@ -5230,22 +5359,41 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskWarning")
 				return
 			}
-		case "Addrs":
+		case "Questions":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Questions")
+				return
+			}
+			if cap(z.Questions) >= int(zb0002) {
+				z.Questions = (z.Questions)[:zb0002]
+			} else {
+				z.Questions = make([]Question, zb0002)
+			}
+			for za0001 := range z.Questions {
+				bts, err = z.Questions[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Questions", za0001)
+					return
+				}
+			}
+		case "Addrs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addrs")
 				return
 			}
-			if cap(z.Addrs) >= int(zb0002) {
-				z.Addrs = (z.Addrs)[:zb0002]
+			if cap(z.Addrs) >= int(zb0003) {
+				z.Addrs = (z.Addrs)[:zb0003]
 			} else {
-				z.Addrs = make([]string, zb0002)
+				z.Addrs = make([]string, zb0003)
 			}
-			for za0001 := range z.Addrs {
-				z.Addrs[za0001], bts, err = msgp.ReadStringBytes(bts)
+			for za0002 := range z.Addrs {
+				z.Addrs[za0002], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Addrs", za0001)
+					err = msgp.WrapError(err, "Addrs", za0002)
 					return
 				}
 			}
@@ -5269,13 +5417,13 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Position":
 			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Position")
 					return
 				}
-				z.Position = entry.Position(zb0003)
+				z.Position = entry.Position(zb0004)
 			}
 		case "Block":
 			z.Block, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5307,21 +5455,21 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quarantined":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quarantined")
 				return
 			}
-			if cap(z.Quarantined) >= int(zb0004) {
-				z.Quarantined = (z.Quarantined)[:zb0004]
+			if cap(z.Quarantined) >= int(zb0005) {
+				z.Quarantined = (z.Quarantined)[:zb0005]
 			} else {
-				z.Quarantined = make([]Quarantine, zb0004)
+				z.Quarantined = make([]Quarantine, zb0005)
 			}
-			for za0002 := range z.Quarantined {
-				bts, err = z.Quarantined[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Quarantined {
+				bts, err = z.Quarantined[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quarantined", za0002)
+					err = msgp.WrapError(err, "Quarantined", za0003)
 					return
 				}
 			}
@@ -5344,69 +5492,69 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Largest":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Largest")
 				return
 			}
-			if cap(z.Largest) >= int(zb0005) {
-				z.Largest = (z.Largest)[:zb0005]
+			if cap(z.Largest) >= int(zb0006) {
+				z.Largest = (z.Largest)[:zb0006]
 			} else {
-				z.Largest = make([]ContractSize, zb0005)
+				z.Largest = make([]ContractSize, zb0006)
 			}
-			for za0003 := range z.Largest {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0004 := range z.Largest {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Largest", za0003)
+					err = msgp.WrapError(err, "Largest", za0004)
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Largest", za0003)
+						err = msgp.WrapError(err, "Largest", za0004)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Address":
-						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0003].Address)[:])
+						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0004].Address)[:])
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0003, "Address")
+							err = msgp.WrapError(err, "Largest", za0004, "Address")
 							return
 						}
 					case "Bytes":
-						z.Largest[za0003].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Largest[za0004].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0003, "Bytes")
+							err = msgp.WrapError(err, "Largest", za0004, "Bytes")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0003)
+							err = msgp.WrapError(err, "Largest", za0004)
 							return
 						}
 					}
 				}
 			}
 		case "Objections":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Objections")
 				return
 			}
-			if cap(z.Objections) >= int(zb0007) {
-				z.Objections = (z.Objections)[:zb0007]
+			if cap(z.Objections) >= int(zb0008) {
+				z.Objections = (z.Objections)[:zb0008]
 			} else {
-				z.Objections = make([]Objection, zb0007)
+				z.Objections = make([]Objection, zb0008)
 			}
-			for za0005 := range z.Objections {
-				bts, err = z.Objections[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Objections {
+				bts, err = z.Objections[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Objections", za0005)
+					err = msgp.WrapError(err, "Objections", za0006)
 					return
 				}
 			}
@@ -5446,48 +5594,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0008) {
-				z.Waits = (z.Waits)[:zb0008]
+			if cap(z.Waits) >= int(zb0009) {
+				z.Waits = (z.Waits)[:zb0009]
 			} else {
-				z.Waits = make([]Bucket, zb0008)
+				z.Waits = make([]Bucket, zb0009)
 			}
-			for za0006 := range z.Waits {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Waits {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0006)
+					err = msgp.WrapError(err, "Waits", za0007)
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0006)
+						err = msgp.WrapError(err, "Waits", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0006].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0007].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0006, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0007, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0006].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0007].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0006, "Count")
+							err = msgp.WrapError(err, "Waits", za0007, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0006)
+							err = msgp.WrapError(err, "Waits", za0007)
 							return
 						}
 					}
@@ -5500,32 +5648,32 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0010)
+				z.States = make(map[string]int, zb0011)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0010 > 0 {
-				var za0008 int
-				zb0010--
-				var za0007 string
-				za0007, bts, err = msgp.ReadStringBytes(bts)
+			for zb0011 > 0 {
+				var za0009 int
+				zb0011--
+				var za0008 string
+				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "States")
 					return
 				}
-				za0008, bts, err = msgp.ReadIntBytes(bts)
+				za0009, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "States", za0007)
+					err = msgp.WrapError(err, "States", za0008)
 					return
 				}
-				z.States[za0007] = za0008
+				z.States[za0008] = za0009
 			}
 		case "Backlog":
 			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
@@ -5534,84 +5682,84 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0011) {
-				z.Waiting = (z.Waiting)[:zb0011]
+			if cap(z.Waiting) >= int(zb0012) {
+				z.Waiting = (z.Waiting)[:zb0012]
 			} else {
-				z.Waiting = make([]GroupCount, zb0011)
+				z.Waiting = make([]GroupCount, zb0012)
 			}
-			for za0009 := range z.Waiting {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0010 := range z.Waiting {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0009)
+					err = msgp.WrapError(err, "Waiting", za0010)
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0009)
+						err = msgp.WrapError(err, "Waiting", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0013 uint16
-							zb0013, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0014 uint16
+							zb0014, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0009, "Group")
+								err = msgp.WrapError(err, "Waiting", za0010, "Group")
 								return
 							}
-							z.Waiting[za0009].Group = entry.Group(zb0013)
+							z.Waiting[za0010].Group = entry.Group(zb0014)
 						}
 					case "Count":
-						z.Waiting[za0009].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0010].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0009, "Count")
+							err = msgp.WrapError(err, "Waiting", za0010, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0009)
+							err = msgp.WrapError(err, "Waiting", za0010)
 							return
 						}
 					}
 				}
 			}
 		case "HeldUp":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0014)
+				z.HeldUp = make(map[string]int, zb0015)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0014 > 0 {
-				var za0011 int
-				zb0014--
-				var za0010 string
-				za0010, bts, err = msgp.ReadStringBytes(bts)
+			for zb0015 > 0 {
+				var za0012 int
+				zb0015--
+				var za0011 string
+				za0011, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HeldUp")
 					return
 				}
-				za0011, bts, err = msgp.ReadIntBytes(bts)
+				za0012, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HeldUp", za0010)
+					err = msgp.WrapError(err, "HeldUp", za0011)
 					return
 				}
-				z.HeldUp[za0010] = za0011
+				z.HeldUp[za0011] = za0012
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -5627,9 +5775,13 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HealthReply) Msgsize() (s int) {
-	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Addrs {
-		s += msgp.StringPrefixSize + len(z.Addrs[za0001])
+	s = 3 + 9 + msgp.StringPrefixSize + len(z.NotReady) + 7 + msgp.BoolSize + 9 + msgp.Float64Size + 9 + msgp.Int64Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Questions {
+		s += z.Questions[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0002])
 	}
 	s += 8 + msgp.StringPrefixSize + len(z.Release) + 6 + z.Rules.Msgsize() + 5 + z.Wire.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 4
 	if z.Log == nil {
@@ -5638,12 +5790,12 @@ func (z *HealthReply) Msgsize() (s int) {
 		s += z.Log.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0002 := range z.Quarantined {
-		s += z.Quarantined[za0002].Msgsize()
+	for za0003 := range z.Quarantined {
+		s += z.Quarantined[za0003].Msgsize()
 	}
 	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
-	for za0005 := range z.Objections {
-		s += z.Objections[za0005].Msgsize()
+	for za0006 := range z.Objections {
+		s += z.Objections[za0006].Msgsize()
 	}
 	s += 5
 	if z.Lane == nil {
@@ -5653,16 +5805,16 @@ func (z *HealthReply) Msgsize() (s int) {
 	}
 	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
-		for za0007, za0008 := range z.States {
-			_ = za0008
-			s += msgp.StringPrefixSize + len(za0007) + msgp.IntSize
+		for za0008, za0009 := range z.States {
+			_ = za0009
+			s += msgp.StringPrefixSize + len(za0008) + msgp.IntSize
 		}
 	}
 	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
 	if z.HeldUp != nil {
-		for za0010, za0011 := range z.HeldUp {
-			_ = za0011
-			s += msgp.StringPrefixSize + len(za0010) + msgp.IntSize
+		for za0011, za0012 := range z.HeldUp {
+			_ = za0012
+			s += msgp.StringPrefixSize + len(za0011) + msgp.IntSize
 		}
 	}
 	return
@@ -10908,6 +11060,98 @@ func (z *Quarantines) Msgsize() (s int) {
 	for za0001 := range z.List {
 		s += z.List[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "ID"
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Topic"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x70, 0x69, 0x63)
+	o = msgp.AppendString(o, string(z.Topic))
+	// string "Unknown"
+	o = append(o, 0xa7, 0x55, 0x6e, 0x6b, 0x6e, 0x6f, 0x77, 0x6e)
+	o = msgp.AppendString(o, z.Unknown)
+	// string "Risk"
+	o = append(o, 0xa4, 0x52, 0x69, 0x73, 0x6b)
+	o = msgp.AppendString(o, z.Risk)
+	// string "Instead"
+	o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x74, 0x65, 0x61, 0x64)
+	o = msgp.AppendString(o, z.Instead)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Topic":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Topic")
+					return
+				}
+				z.Topic = Topic(zb0002)
+			}
+		case "Unknown":
+			z.Unknown, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unknown")
+				return
+			}
+		case "Risk":
+			z.Risk, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Risk")
+				return
+			}
+		case "Instead":
+			z.Instead, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Instead")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Question) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 6 + msgp.StringPrefixSize + len(string(z.Topic)) + 8 + msgp.StringPrefixSize + len(z.Unknown) + 5 + msgp.StringPrefixSize + len(z.Risk) + 8 + msgp.StringPrefixSize + len(z.Instead)
 	return
 }
 
@@ -18624,6 +18868,34 @@ func (z *TimelineReply) Msgsize() (s int) {
 	for za0001 := range z.Steps {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Steps[za0001].Name) + 7 + msgp.Int64Size
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Topic) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Topic) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Topic(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Topic) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 

@@ -40,6 +40,8 @@ type HealthReply struct {
 	DiskBytes, FreeBytes uint64
 	DiskWarning          bool // it is fuller than the cluster file allows
 
+	Questions []Question `msg:",omitempty"` // that wait for the operator
+
 	// Addrs are those on which it listens, which its own cluster file names.
 	Addrs []string `msg:",omitempty"`
 

@@ -63,6 +63,7 @@ func (s *survey) report() *Report {
 			break
 		}
 	}
+	s.judgeQuestions(r)
 	r.findProblems()
 	s.judgeSettlements(r)
 	s.judgeProgress(r)

@@ -45,7 +45,8 @@ type Report struct {
 	Versions Versions `json:"versions"`
 
 	Problems  []Problem  `json:"problems"` // the worst first
-	Nodes     []Node     `json:"nodes"`    // all but the hosts
+	Questions []Question `json:"questions,omitempty"`
+	Nodes     []Node     `json:"nodes"` // all but the hosts
 	Groups    []Group    `json:"groups"`
 	Moves     []Move     `json:"moves"` // under way
 	Contracts []Heat     `json:"contracts"`

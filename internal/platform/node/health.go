@@ -32,6 +32,7 @@ func serveHealth(env *Env, server *rpc.Server, started time.Time) {
 		metrics.Read(memory)
 		reply := &protocol.HealthReply{
 			NotReady:    env.NotReady(),
+			Questions:   env.Questions(),
 			Addrs:       env.Self.Addrs(),
 			Release:     release.Version(),
 			Rules:       compat.Rules.Span,

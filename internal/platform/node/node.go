@@ -47,6 +47,7 @@ type Env struct {
 	lease      rosterLease
 	reckoning  reckoning
 	notary     notaryBook
+	questions  questions
 	wrongGroup error                 // the cluster file and the certificate disagree on a host's group; overrides trouble and state
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state

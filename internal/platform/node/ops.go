@@ -37,6 +37,8 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 			}
 			return 0
 		})
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_questions", Help: "Questions that wait for the operator's answer."},
+		func() float64 { return float64(len(env.Questions())) })
 	env.Metrics.NewGauge(prometheus.GaugeOpts{Name: "weft_node_newest_rules", Help: "The newest version of the log's rules that the binary knows."}).Set(float64(compat.Rules.Newest))
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_wire_connections", Help: "Connections from other nodes."},
 		func() float64 { return float64(env.Server.Connections()) })

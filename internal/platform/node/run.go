@@ -223,6 +223,8 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 	}
 	serveRoster(e)
 	serveNotary(e)
+	serveAnswers(e)
+	defer e.questions.withdrawAll()
 	e.keepProof(member, &servers)
 	servers.Go(func() { e.keepLabel(member) })
 	servers.Go(func() { serve(member) })
