@@ -15,6 +15,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/lab/keep"
 )
 
 // groups is more than a scenario has accounts, so that one is always unrelated to it.
@@ -79,6 +80,7 @@ func dependOn(t *testing.T, folders ...string) {
 }
 
 func start(t *testing.T, config devnet.Config) (devnet.Config, *devnet.Network) {
+	keep.IfFailed(t)
 	binary, err := devnet.Build(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/keep"
 )
 
 // A site is a network as docs/operators.md makes it, behind a load balancer. Its machines are loopback addresses.
@@ -36,6 +37,7 @@ type site struct {
 
 // layOut runs "weft init", with its defaults but for the flags.
 func layOut(t *testing.T, flags ...string) *site {
+	keep.IfFailed(t)
 	dir := t.TempDir()
 	binary, err := devnet.Build(t.Context(), dir)
 	if err != nil {

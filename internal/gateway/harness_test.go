@@ -37,9 +37,7 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		log.Fatal(err)
 	}
-	defer os.RemoveAll(dir)
 	stop := func() {}
-	defer func() { stop() }()
 	network = sync.OnceValue(func() *devnet.Network {
 		binary, err := devnet.Build(context.Background(), dir)
 		if err != nil {
@@ -52,7 +50,12 @@ func TestMain(m *testing.M) {
 		stop = n.Stop
 		return n
 	})
-	m.Run()
+	code := m.Run()
+	if stop(); code != 0 {
+		log.Println("the network's folders and logs are kept in", dir)
+		return
+	}
+	os.RemoveAll(dir)
 }
 
 // breakUntilCleanup applies a fault and, after the test, its remedy.

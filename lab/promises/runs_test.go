@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/lab/keep"
 	"weft.dev/weft/lab/plant"
 	"weft.dev/weft/lab/testnet"
 	"weft.dev/weft/lab/workload"
@@ -46,7 +47,16 @@ func runRandom(t *testing.T, seed uint64, o options, reached ...string) {
 }
 
 func performed(t *testing.T, sc scenario, seed uint64, o options) *Record {
-	r, err := perform(t.Context(), sc, seed, o, filepath.Join(t.TempDir(), "run"), t.Output())
+	keep.IfFailed(t)
+	dir := filepath.Join(t.TempDir(), "run")
+	r, err := perform(t.Context(), sc, seed, o, dir, t.Output())
+	t.Cleanup(func() {
+		if t.Failed() && r != nil {
+			if err := r.save(filepath.Join(dir, "record.json.gz")); err != nil {
+				t.Error(err)
+			}
+		}
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,6 +28,7 @@ import (
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/keep"
 )
 
 // Patience bounds the waits that are not what a test is about.
@@ -80,6 +81,7 @@ func NodesMayExitWith(words string) Option {
 }
 
 func newNet(t *testing.T) *Net {
+	keep.IfFailed(t)
 	n := &Net{T: t}
 	n.Binary = sync.OnceValue(func() string {
 		path, err := devnet.Build(t.Context(), t.TempDir())

@@ -3,8 +3,8 @@
 // Command slow runs the slow tests: those in files with the build tag "slow", which start whole networks of real processes.
 // scripts/slow.sh says how to call it.
 //
-// Many of these tests give a node only seconds to do something, so they must not starve each other. Each runs on a set of four cores, and a few on two sets.
-// Most of them mostly wait, and share their set with another that does. costs.txt says which those are, and which tests to begin with.
+// Many of these tests give a node only seconds to do something, so each gets cores that nothing else has meanwhile.
+// costs.txt says how many a test needs, and which to begin with. CI's other stages get their cores from the same pool.
 package main
 
 import (
@@ -12,170 +12,130 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"weft.dev/weft/internal/ops/devnet"
 )
 
-const (
-	costsFile  = "scripts/slow/costs.txt"
-	shownLines = 150 // of a failed test's output
-)
+const passed, failed, skipped = "passed", "failed", "skipped"
 
-// A test is one test function.
-type test struct {
-	folder, name string
-	expected     cost
-}
-
-func (t *test) String() string { return t.folder + " " + t.name }
-
-// A result is how a test ended.
+// A result is how a test or a stage ended.
 type result struct {
-	*test
-	verdict, note, output string
-	took                  cost
+	name, verdict, note string
+	output              string // what to show of a failure, at the end
+	// Only a process's first result has these.
+	suite string
+	took  cost
 }
 
 func main() {
+	var stages []*job
 	record := flag.Bool("record", false, "write what each test took to "+costsFile)
+	flag.Func("stage", "also run this, given as `CORES COMMAND`, on so many cores of its own", func(text string) error {
+		stage, err := parseStage(text)
+		stages = append(stages, stage)
+		return err
+	})
 	flag.Parse()
-	if err := run(cmp.Or(flag.Arg(0), "."), *record); err != nil {
+	allPassed, err := run(flag.Arg(0), stages, *record)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
+	}
+	if err != nil || !allPassed {
 		os.Exit(1)
 	}
 }
 
-func run(pattern string, record bool) error {
-	costs, err := readCosts(costsFile)
-	if err != nil {
-		return err
+func run(pattern string, jobs []*job, record bool) (allPassed bool, _ error) {
+	costs, errCosts := readCosts()
+	suites, errFind := find(pattern)
+	cores, errCores := ownCores()
+	programs, err := os.MkdirTemp("", "programs")
+	defer os.RemoveAll(programs)
+	if err = errors.Join(err, errCosts, errFind, errCores); err != nil {
+		return false, err
 	}
-	tests, err := find(pattern, costs)
-	if err != nil {
-		return err
+	began := time.Now()
+	if err := build(programs, suites, max(1, len(cores)/2)); err != nil {
+		return false, err
 	}
-	sets, err := coreSets()
-	if err != nil {
-		return err
-	}
-	work, err := os.MkdirTemp("", "slow")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(work)
-	if err := build(work, tests); err != nil {
-		return err
-	}
+	fmt.Printf("== the slow tests were built in %.0f s\n", time.Since(began).Seconds())
 
+	for _, s := range suites {
+		jobs = append(jobs, s.job(programs, costs[s.String()]))
+	}
+	began = time.Now()
 	count, failures := map[string]int{}, ""
-	for r := range scheduleAll(tests, sets, func(t *test, cores string) result { return t.run(work, cores) }) {
-		fmt.Printf("%s %v (%.0f s)%s\n", r.verdict, r.test, r.took.seconds, r.note)
-		switch count[r.verdict]++; r.verdict {
-		case "failed":
-			lines := strings.SplitAfter(r.output, "\n")
-			failures += fmt.Sprintf("==> %v <==\n%s\n", r.test, strings.Join(lines[max(0, len(lines)-shownLines):], ""))
-		default:
-			costs[r.test.String()] = r.took
+	for r := range schedule(jobs, cores) {
+		if r.took != (cost{}) {
+			r.note = fmt.Sprintf(" (%.0f s, and %.0f s of CPU; ended at %.0f s)%s", r.took.seconds, r.took.cpuSeconds, time.Since(began).Seconds(), r.note)
+		}
+		fmt.Printf("%s %s%s\n", r.verdict, r.name, r.note)
+		if count[r.verdict]++; r.verdict == failed {
+			failures += fmt.Sprintf("==> %s <==\n%s\n", r.name, r.output)
+		} else if r.suite != "" {
+			costs[r.suite] = r.took
 		}
 	}
-	fmt.Printf("%s%d passed, %d failed, %d skipped\n", failures, count["passed"], count["failed"], count["skipped"])
-	if record {
-		err = writeCosts(costsFile, costs)
+	fmt.Printf("%s== the slow tests, and any stages beside them, took %.0f s\n", failures, time.Since(began).Seconds())
+	fmt.Printf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped])
+	if !record {
+		return failures == "", nil
 	}
-	if failures != "" {
-		return errors.Join(err, errors.New("some slow tests failed"))
-	}
-	return err
-}
-
-var (
-	slowTag  = regexp.MustCompile(`(?m)^//go:build (.* )?slow( |$)`)
-	testFunc = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz)\w+)\(\w+ \*testing\.[TF]\)`)
-)
-
-// find returns the slow tests whose "FOLDER NAME" matches a pattern.
-func find(pattern string, costs map[string]cost) (tests []*test, _ error) {
-	wanted, err := regexp.Compile(pattern)
-	if err != nil {
-		return nil, err
-	}
-	err = filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && path != "." && (entry.Name() == "node_modules" || entry.Name()[0] == '.') {
-			return fs.SkipDir
-		} else if err != nil || !strings.HasSuffix(path, "_test.go") {
-			return err
-		}
-		source, err := os.ReadFile(path)
-		if err != nil || !slowTag.Match(source) {
-			return err
-		}
-		for _, match := range testFunc.FindAllSubmatch(source, -1) {
-			if t := (&test{folder: "./" + filepath.Dir(path), name: string(match[1])}); wanted.MatchString(t.String()) {
-				t.expected = cmp.Or(costs[t.String()], unknownCost)
-				tests = append(tests, t)
-			}
-		}
-		return nil
-	})
-	if err == nil && len(tests) == 0 {
-		err = fmt.Errorf("no slow test matches %q", pattern)
-	}
-	return tests, err
-}
-
-// build compiles the tests and the commands into a folder.
-func build(work string, tests []*test) error {
-	var builds errgroup.Group
-	builds.SetLimit(4)
-	compile := func(args ...string) {
-		builds.Go(func() error {
-			if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-				return fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, output)
-			}
-			return nil
+	if pattern == "" { // then the others are of tests that are gone
+		maps.DeleteFunc(costs, func(name string, _ cost) bool {
+			return !slices.ContainsFunc(suites, func(s *suite) bool { return s.String() == name })
 		})
 	}
-	compile("build", "-o", work+"/", "./cmd/...")
-	for i, t := range tests {
-		if !slices.ContainsFunc(tests[:i], func(earlier *test) bool { return earlier.folder == t.folder }) {
-			compile("test", "-tags", "slow", "-c", "-o", t.binary(work), t.folder)
-		}
-	}
-	return builds.Wait()
+	return failures == "", writeCosts(costs)
 }
 
-func (t *test) binary(work string) string { return filepath.Join(work, t.folder, "test") }
+// parseStage returns the job of a shell's command. That prints its output in one piece when it ends.
+func parseStage(text string) (*job, error) {
+	number, line, _ := strings.Cut(text, " ")
+	cores, err := strconv.Atoi(number)
+	if err != nil || cores < 1 || line == "" {
+		return nil, errors.New("want a number of cores, and then a command")
+	}
+	return &job{cores: cores, isStage: true, run: func(cores []string) []result {
+		output, took, err := measure(onCores(cores, "bash", "-c", line))
+		r := result{name: "the stage `" + line + "`", verdict: passed, took: took}
+		if fmt.Print(output); err != nil {
+			r.verdict, r.output = failed, cmp.Or(failedLines(output), err.Error())
+		}
+		return []result{r}
+	}}, nil
+}
 
-func (t *test) run(work, cores string) result {
-	command := exec.Command("taskset", "-c", cores, t.binary(work), "-test.v", "-test.timeout=15m", "-test.run=^"+t.name+"$")
-	command.Dir, command.Env, command.WaitDelay = t.folder, append(os.Environ(), devnet.Prebuilt+"="+work), time.Second
+// failedLines returns the lines in which go test names what failed.
+func failedLines(output string) (found string) {
+	for line := range strings.Lines(output) {
+		if strings.HasPrefix(line, "--- FAIL") || strings.HasPrefix(line, "FAIL\t") {
+			found += line
+		}
+	}
+	return found
+}
+
+func onCores(cores []string, command ...string) *exec.Cmd {
+	return exec.Command("taskset", append([]string{"-c", strings.Join(cores, ",")}, command...)...)
+}
+
+// measure runs a command to its end.
+func measure(command *exec.Cmd) (output string, took cost, err error) {
+	command.WaitDelay = time.Second // a process that it left may hold its output open
 	began := time.Now()
-	output, err := command.CombinedOutput()
-	r := result{test: t, verdict: "passed", output: string(output), took: cost{seconds: time.Since(began).Seconds()}}
+	printed, err := command.CombinedOutput()
+	if errors.Is(err, exec.ErrWaitDelay) {
+		err = nil
+	}
+	took.seconds = time.Since(began).Seconds()
 	if state := command.ProcessState; state != nil {
-		r.took.cpuSeconds = (state.UserTime() + state.SystemTime()).Seconds()
+		took.cpuSeconds = (state.UserTime() + state.SystemTime()).Seconds()
 	}
-	skippedCases := strings.Count(r.output, "--- SKIP: "+t.name+"/")
-	switch {
-	case err != nil && !errors.Is(err, exec.ErrWaitDelay):
-		r.verdict, r.output = "failed", r.output+err.Error()
-	case strings.Contains(r.output, "--- SKIP: "+t.name+" "):
-		_, why, _ := strings.Cut(strings.Split(r.output, "\n")[1], ": ")
-		r.verdict, r.note = "skipped", ": "+why
-	case !strings.Contains(r.output, "--- PASS: "+t.name+" "): // a process also ends well if it ran no test
-		r.verdict = "failed"
-	case skippedCases > 0:
-		r.note = fmt.Sprintf(", but skipped %d of its cases", skippedCases)
-	}
-	return r
+	return string(printed), took, err
 }

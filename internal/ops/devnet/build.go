@@ -16,7 +16,7 @@ import (
 
 const commands = "weft.dev/weft/cmd/"
 
-// Prebuilt names the environment variable with a folder that has weft and weft-lab, freshly built from these sources.
+// Prebuilt names the environment variable with a folder that has every program that tests run, freshly built from these sources.
 // The scripts that run many tests set it, which spares each test the seconds of linking.
 const Prebuilt = "WEFT_TEST_BINARIES"
 
@@ -39,7 +39,7 @@ func BuildPackage(ctx context.Context, dir, mainPackage string, flags ...string)
 		return "", errors.New("build weft from a test, not from TestMain: go test would reuse the result after weft has changed")
 	}
 	binary := filepath.Join(dir, filepath.Base(mainPackage))
-	if prebuilt := os.Getenv(Prebuilt); prebuilt != "" && len(flags) == 0 && strings.HasPrefix(mainPackage, commands) {
+	if prebuilt := os.Getenv(Prebuilt); prebuilt != "" && len(flags) == 0 {
 		return binary, vfs.LinkOrCopy(vfs.Default, filepath.Join(prebuilt, filepath.Base(mainPackage)), binary) // a test may replace its own
 	}
 	looked := make(chan error, 1)

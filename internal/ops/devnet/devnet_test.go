@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/lab/keep"
 )
 
 var small = cluster.Shape{Groups: 2, Replicas: 2}
@@ -62,6 +63,7 @@ func standIn(ctx context.Context, env *node.Env) error {
 
 func start(t *testing.T, config Config) *Network {
 	t.Helper()
+	keep.IfFailed(t)
 	n, err := Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)

@@ -23,6 +23,7 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/bench"
+	"weft.dev/weft/lab/keep"
 )
 
 // binary builds weft for the first test that asks, as devnet.Build demands.
@@ -50,6 +51,7 @@ type operator struct {
 
 func newOperator(t *testing.T, shape cluster.Shape) *operator {
 	t.Parallel()
+	keep.IfFailed(t)
 	weft, err := binary()
 	if err != nil {
 		t.Fatal(err)

@@ -23,6 +23,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/mover"
+	"weft.dev/weft/lab/keep"
 )
 
 const groups = 3
@@ -48,6 +49,7 @@ func must(t *testing.T, err error) {
 
 func newStage(t *testing.T, counters ...*counter) *stage {
 	t.Parallel()
+	keep.IfFailed(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	s := &stage{T: t, ctx: ctx}
