@@ -111,19 +111,6 @@ func (b *brake) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	return b.FS.Create(name, category)
 }
 
-// orderedMarkers syncs a folder before a marker is made in it. Pebble 2.1 syncs it only afterwards,
-// so a loss of power could keep the marker of a new catalog, and lose that catalog's name.
-type orderedMarkers struct{ vfs.FS }
-
-func (o orderedMarkers) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasPrefix(o.PathBase(name), "marker.manifest.") {
-		if err := SyncFolder(o.FS, o.PathDir(name)); err != nil {
-			return nil, err
-		}
-	}
-	return o.FS.Create(name, category)
-}
-
 var errBlob = errors.New("the blob file is damaged")
 
 // IsCorruption reports whether a read failed because of damage. A bad sector counts, though not for Pebble.

@@ -65,6 +65,7 @@ func (s *survey) report() *Report {
 		}
 	}
 	s.tellHealing(r)
+	s.judgeQuestions(r)
 	r.findProblems()
 	s.judgeSettlements(r)
 	s.judgeProgress(r)
