@@ -84,7 +84,6 @@ func (r *Relay) open() error {
 }
 
 func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archive, error) {
-<<<<<<< HEAD
 	if suffix == "" {
 		if err := r.env.ClaimStore(node.RelayStore); err != nil {
 			return nil, err
@@ -95,36 +94,15 @@ func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archi
 
 func (r *Relay) archiveOptions(suffix string, damaged func(error)) logstore.Options {
 	return logstore.Options{
-		FS:        r.env.FS,
-		Dir:       r.path(suffix),
-		Retention: r.env.Cluster.Retention(),
-		Nonces:    r.env.Cluster.GenesisNonces(),
-		Log:       r.env.Log,
-		Damaged:   damaged,
-		Unknown:   r.env.Stop,
-	}
-||||||| d9dab741
-	return logstore.Open(logstore.Options{
-		FS:        r.env.FS,
-		Dir:       r.path(suffix),
-		Retention: r.env.Cluster.Retention(),
-		Nonces:    r.env.Cluster.GenesisNonces(),
-		Log:       r.env.Log,
-		Damaged:   damaged,
-		Unknown:   r.env.Stop,
-	})
-=======
-	return logstore.Open(logstore.Options{
 		FS:           r.env.FS,
 		Dir:          r.path(suffix),
-		Retention:    r.retention(),
+		Retention:    r.env.Cluster.Retention(),
 		Genesis:      r.env.Genesis(),
 		GenesisBlock: r.env.Cluster.GenesisBlock,
 		Log:          r.env.Log,
 		Damaged:      damaged,
 		Unknown:      r.env.Stop,
-	})
->>>>>>> faster
+	}
 }
 
 // close ends the use of the archive, after saving what is only in memory if asked to.

@@ -30,7 +30,7 @@ func TestARelayKeepsWhatItHadNotFlushed(t *testing.T) {
 	r.Start(r.standalone, relay.Run)
 	r.grow(20, 10)
 	r.grow(1, 0)
-	end, _ := r.log.Batches[len(r.log.Batches)-1].MarshalMsg(nil)
+	end := r.log.Batches[len(r.log.Batches)-1].Pack().Compress()
 	var crashed *vfs.MemFS
 	r.eventually("the disk has the last batch", func() bool {
 		crashed = disk.CrashClone(vfs.CrashCloneCfg{})

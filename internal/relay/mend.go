@@ -54,7 +54,7 @@ func (r *Relay) copyArchive(ctx context.Context, sources []*peers.Member) bool {
 	case <-ctx.Done():
 		return false
 	}
-	for sources = r.longestFirst(sources); len(sources) > 0; {
+	for sources = slices.Clone(sources); len(sources) > 0; {
 		var source string
 		least := r.recent.end().Seq
 		err := r.env.FS.RemoveAll(r.path(copied))
@@ -105,7 +105,7 @@ func (r *Relay) batchesAfter(seq uint64) []*logstore.Batch {
 	if !ok && r.archive.Read(func(v *logstore.View) error {
 		stored, err := v.Tail(seq)
 		if err == nil {
-			page, err = parse(stored)
+			page, err = logstore.Parse(stored)
 		}
 		return err
 	}) != nil {

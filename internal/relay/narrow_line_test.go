@@ -33,7 +33,7 @@ func TestARelayKeepsThePatienceThatItsLastPageNeeded(t *testing.T) {
 				if time.Sleep(pageTime); request.After >= pages {
 					return nil, rpc.Errorf(rpc.NotReady, "the log ends here")
 				}
-				return &protocol.TailReply{Batches: log[request.After:][:1], End: pages}, nil
+				return &protocol.TailReply{Batches: entry.CompressAll(log[request.After:][:1]), End: pages}, nil
 			})
 			<-ctx.Done()
 			return nil

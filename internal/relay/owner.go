@@ -98,7 +98,11 @@ func (r *Relay) askTenures(ctx context.Context, seq uint64) (tenures []uint64) {
 			}
 			known := reply.Tenures
 			if len(reply.Batches) > 0 {
-				known = known.With(reply.Batches[0])
+				first, err := reply.Batches[0].Parse()
+				if err != nil {
+					return
+				}
+				known = known.With(&first.Header)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -2,10 +2,8 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -15,29 +13,15 @@ import (
 // proofPatience bounds the wait for history, when a proof is older than the archive.
 const proofPatience = time.Second
 
-// errUnconfirmed has the code rpc.Pruned, since it shows neither a loss nor a fork. But a host gets no entries on such a proof.
-var errUnconfirmed = rpc.Errorf(rpc.Pruned, "neither this relay nor history has its hash")
-
 // Reached names the relay's newest batch.
 func (r *Relay) Reached() protocol.Proof {
 	head := r.recent.end()
 	return head.Proof()
 }
 
-// A Rigor says how a proof is compared once its batch is pruned.
-type Rigor int
-
-const (
-	// ByTenure shows whether the log has gone back. It never waits for history if the tenures are the same.
-	ByTenure Rigor = iota
-	// ByHash also tells the sides of a release's fork apart, by the hashes that the archive or history has kept.
-	// See journal/bug-266-a-recovery-spliced-two-sides.md.
-	ByHash
-)
-
 // Counterpart returns what this relay's log has in the place of a proof: the same Hash, unless the two logs differ.
-// It fails if the relay has not got so far. It fails with rpc.Pruned for a proof without a Tenure, and ByHash with errUnconfirmed.
-func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof, rigor Rigor) (protocol.Proof, error) {
+// It fails if the relay has not got so far. Only for a proof without a Tenure can it also fail with rpc.Pruned.
+func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
 	r.recent.mu.Lock()
 	own, ok := r.recent.proofAt(p.Seq)
 	r.recent.mu.Unlock()
@@ -59,20 +43,11 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof, rigor Rigor) 
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
 	known := tenure != 0 && p.Tenure != 0
-<<<<<<< HEAD
 	if known && tenure == p.Tenure { // the sides of a release's fork differ only in their hashes
 		if hasHash {
 			p.Hash = hash
 		} else if r.historyContradicts(ctx, p) {
 			p.Hash = ^p.Hash
-||||||| d9dab741
-=======
-	if known && tenure == p.Tenure {
-		if hasHash {
-			p.Hash = hash
-		} else if rigor == ByHash {
-			return r.counterpartInHistory(ctx, p)
->>>>>>> faster
 		}
 		return p, nil
 	}
@@ -90,27 +65,10 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof, rigor Rigor) 
 	return own, nil
 }
 
-<<<<<<< HEAD
 // historyContradicts takes silence for no, since a group must be able to come back while history is away.
 func (r *Relay) historyContradicts(ctx context.Context, p protocol.Proof) bool {
 	reply, err := peers.AskHistory(ctx, r.env.Network, protocol.CompareBatch, &p)
 	return err == nil && reply.OtherSide
-||||||| d9dab741
-=======
-// counterpartInHistory is Counterpart for a proof of the right tenure, whose hash the archive lacks.
-func (r *Relay) counterpartInHistory(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
-	reply, err := peers.AskHistory(ctx, r.env.Network, protocol.CompareBatch, new(p))
-	head := r.recent.end()
-	switch {
-	case err == nil && reply.OtherSide:
-		p.Hash = ^p.Hash
-	case err == nil && reply.SameSide, p.Block < r.env.Cluster.History.VouchedBeforeBlock:
-	case head.Rules == compat.Version1, head.Rules == compat.Version2 && p.Position < head.RulesFrom: // the first release kept no hashes
-	default:
-		return protocol.Proof{}, errUnconfirmed
-	}
-	return p, nil
->>>>>>> faster
 }
 
 // proofAt names a batch that is in memory. The lock is held.
@@ -139,14 +97,11 @@ func (m *recent) checkShown(p *poll) {
 }
 
 // followChecked looks for a poll's proof on the disk, and then takes the poll again.
-// A proof without a tenure that can't be compared is from before the log's first leader, so there is no branch that it could be of.
+// One that can't be compared is from before the log's first leader, so there is no branch that it could be of.
 func (r *Relay) followChecked(p *poll) {
-	own, err := r.Counterpart(context.Background(), p.shown, ByHash)
+	own, err := r.Counterpart(context.Background(), p.shown)
 	if err == nil {
 		err = mismatch(own, p.shown)
-	} else if errors.Is(err, errUnconfirmed) {
-		err = rpc.Errorf(rpc.NotReady, "nothing shows that the caller's last batch is of this side of the log, since %v: bring history back, or empty the caller's disk "+
-			"if its group has another replica or, if the log has never forked, set history.vouchedBeforeBlock to %d and restart the relays", err, p.shown.Block+1)
 	}
 	if err != nil && rpc.CodeOf(err) != rpc.Pruned {
 		p.reply(nil, err)

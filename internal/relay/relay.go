@@ -231,17 +231,11 @@ func (r *Relay) use(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var workers sync.WaitGroup
-<<<<<<< HEAD
-	jobs := []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail, r.scrub, r.mend}
+	jobs := []func(context.Context) error{r.write, r.keepFlushed, r.keepSealed, r.maintain, r.tail, r.scrub, r.mend}
 	if r.standalone {
 		jobs = append(jobs, r.keepJournal)
 	}
 	for _, work := range jobs {
-||||||| d9dab741
-	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.maintain, r.tail, r.scrub, r.mend} {
-=======
-	for _, work := range []func(context.Context) error{r.write, r.keepFlushed, r.keepSealed, r.maintain, r.tail, r.scrub, r.mend} {
->>>>>>> faster
 		workers.Go(func() { stop(work(ctx)) })
 	}
 	workers.Wait()

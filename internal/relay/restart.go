@@ -65,23 +65,17 @@ func (r *Relay) durablePositions(ctx context.Context) []entry.Position {
 		})
 	}
 	calls.Wait()
-<<<<<<< HEAD
-	return RestartPositions(all, r.env.Network.Groups())
-||||||| d9dab741
-	return lowest(all, r.env.Network.Groups())
-=======
 	groups := 0
 	for _, g := range r.env.Network.Groups() {
 		groups = int(g) + 1
 	}
-	durable := lowest(all, groups)
+	durable := RestartPositions(all, groups)
 	for g := range durable {
 		if len(r.env.Network.Hosts(entry.Group(g))) == 0 { // it has been removed
 			durable[g] = entry.Forever
 		}
 	}
 	return durable
->>>>>>> faster
 }
 
 // RestartPositions returns each group's lowest position among those that were heard last.

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
@@ -120,9 +118,6 @@ func (r *Relay) mayPrune(ctx context.Context) bool {
 		return false
 	}
 	first, last := r.archive.OldestEra()
-	if r.standsInFor(last) {
-		return false
-	}
 	lacking, hash := s.copies, r.archive.OldestEraHash()
 	var failures error
 	for _, m := range s.holders {
@@ -189,8 +184,6 @@ func (r *Relay) stalledSealing() time.Duration {
 	return 0
 }
 
-func reserveOf(disk vfs.DiskUsage) uint64 { return min(disk.TotalBytes/100, mostReserveBytes) }
-
 func (r *Relay) whyFull() string {
 	blocks, bytes := r.unsealed()
 	behind := time.Duration(blocks) * entry.BlockInterval
@@ -199,7 +192,7 @@ func (r *Relay) whyFull() string {
 		return fmt.Sprintf("history is %v behind, and over %d MiB of the log wait for it", behind.Round(time.Second), limit>>20)
 	}
 	disk, err := r.env.FS.GetDiskUsage(r.env.Dir)
-	switch reserve := reserveOf(disk); {
+	switch reserve := min(disk.TotalBytes/100, mostReserveBytes); {
 	case err != nil:
 	case overdue && disk.AvailBytes < overdueReserves*reserve:
 		return fmt.Sprintf("history is %v behind, and the disk of %s has only %d MiB left", behind.Round(time.Second), r.env.Self.Name, disk.AvailBytes>>20)

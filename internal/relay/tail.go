@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -82,23 +81,15 @@ func (t *tailer) fetch(ctx context.Context) error {
 	defer cancel()
 	due, began := t.due.Load(), time.Now()
 	reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: t.recent.end().Seq})
-<<<<<<< HEAD
-	if err == nil && len(reply.Batches) > 0 {
-		t.pageTime = max(time.Since(began), t.pageTime/2)
-		t.recent.extend(ctx, reply.Batches)
-||||||| d9dab741
-	if err == nil && len(reply.Batches) > 0 {
-		t.recent.extend(ctx, reply.Batches)
-=======
 	var batches []*logstore.Batch
 	arrived := time.Now()
 	if err == nil {
-		batches, err = parse(reply.Batches)
+		batches, err = logstore.Parse(reply.Batches)
 	}
 	if len(batches) > 0 {
+		t.pageTime = max(arrived.Sub(began), t.pageTime/2)
 		t.recent.extend(ctx, batches)
 		t.tailing.Add(int64(time.Since(arrived)))
->>>>>>> faster
 		t.failures, t.ahead = 0, nil
 		if reply.End < due {
 			t.failedAt[source] = time.Now()
@@ -121,19 +112,6 @@ func (t *tailer) fetch(ctx context.Context) error {
 	}
 	wait.For(ctx, retryPause)
 	return nil
-}
-
-// parse keeps the compressed bytes, so that they are stored and passed on as they came.
-func parse(page entry.CompressedBatches) ([]*logstore.Batch, error) {
-	batches := make([]*logstore.Batch, len(page))
-	for i, compressed := range page {
-		b, err := compressed.Parse()
-		if err != nil {
-			return nil, err
-		}
-		batches[i] = logstore.NewBatch(b, compressed)
-	}
-	return batches, nil
 }
 
 // shunned returns when the source failed, or zero if that was not lately.

@@ -16,7 +16,6 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 	machine "weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/platform/wait"
-	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/order"
 )
 
@@ -77,7 +76,7 @@ func (s *sequencer) hearTestimony(ctx context.Context, t *protocol.Testimony) (*
 		}
 		return new(protocol.Ruling), nil
 	}
-	astray, err := s.examine(ctx, name, t.Proof, relay.ByHash)
+	astray, err := s.examine(ctx, name, t.Proof)
 	// The roster lets the caller in. That is safe once this log has been judged, or before this node has begun a term.
 	switch {
 	case !fromSequencer || t.Roster == nil:
@@ -124,7 +123,7 @@ func (s *sequencer) vet(caller string, p protocol.Proof) error {
 		}
 		s.proofs.examined[point] = false
 		go func() {
-			astray, err := s.examine(s.ctx, caller, p, relay.ByHash)
+			astray, err := s.examine(s.ctx, caller, p)
 			passed := astray == "" && err == nil && s.notes.read().Loss == nil
 			if !passed {
 				wait.For(s.ctx, spreadLossEvery)
@@ -144,14 +143,14 @@ func (s *sequencer) vetCaller(ctx context.Context) error {
 }
 
 // counterpart returns what the log has in the place of a proof. It fails if that is yet to be applied, or can't be found any more.
-func (s *sequencer) counterpart(ctx context.Context, p protocol.Proof, rigor relay.Rigor) (protocol.Proof, error) {
+func (s *sequencer) counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
 	if last := s.applier.chain.last.Load(); last == nil || p.Seq > last.Seq {
 		return protocol.Proof{}, rpc.Errorf(rpc.NotReady, "batch %d has not been applied", p.Seq)
 	}
 	if own, ok := s.applier.chain.at(p.Seq); ok {
 		return own, nil
 	}
-	return s.applier.relay.Counterpart(ctx, p, rigor)
+	return s.applier.relay.Counterpart(ctx, p)
 }
 
 // holds reports whether the log is known to have a batch.
@@ -159,13 +158,13 @@ func (s *sequencer) holds(ctx context.Context, p protocol.Proof) bool {
 	if !s.concerns(&p) {
 		return true
 	}
-	own, err := s.counterpart(ctx, p, relay.ByTenure)
+	own, err := s.counterpart(ctx, p)
 	return err == nil && own.Hash == p.Hash
 }
 
 // examine stops the log if it has lost the batch of a proof. If the witness is the one that
 // has left the true log, it says why. It fails if this node can't tell, because it does not lead, or with errNotCompared.
-func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proof, rigor relay.Rigor) (astray string, _ error) {
+func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proof) (astray string, _ error) {
 	if s.agrees(&p) {
 		return "", nil
 	}
@@ -175,7 +174,7 @@ func (s *sequencer) examine(ctx context.Context, witness string, p protocol.Proo
 	}
 	own := head.Proof()
 	if p.Seq <= head.Seq {
-		switch own, err = s.counterpart(ctx, p, rigor); {
+		switch own, err = s.counterpart(ctx, p); {
 		case rpc.CodeOf(err) == rpc.Pruned, err == nil && own.Hash == p.Hash:
 			return "", nil
 		case err != nil:

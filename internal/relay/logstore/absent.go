@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 )
 
 // Hold lowers the durable positions of some groups, so that the next pruning spares all that the archive has of them.
@@ -33,12 +34,11 @@ func (a *Archive) Hold(durable []entry.Position, groups []entry.Group, budget ui
 	return used, unfit, err
 }
 
-// sparedSize returns the bytes of an entry from before the second era, with its settlement.
+// sparedSize returns about the bytes that sparing an entry from before the second era takes, with its settlement.
 func (v *View) sparedSize(p entry.Position) uint64 {
-	note, _ := v.settled(p)
 	value, ok := v.get(v.Eras[0].table(spared).position(p))
-	if !ok {
-		value, _ = v.get(v.Eras[0].table(entries).position(p))
+	if !ok && p >= v.Eras[0].First {
+		value = packing.AppendMessage(nil, v.entry(p)) // as copyEntry will store it
 	}
-	return uint64(len(note) + len(value))
+	return uint64(len(v.Settlement(p)) + len(value))
 }

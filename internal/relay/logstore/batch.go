@@ -25,6 +25,19 @@ func NewBatch(b *entry.PackedBatch, compressed entry.CompressedBatch) *Batch {
 	return &Batch{PackedBatch: b, compressed: compressed}
 }
 
+// Parse keeps the compressed bytes, so that they are stored and passed on as they came.
+func Parse(page entry.CompressedBatches) ([]*Batch, error) {
+	batches := make([]*Batch, len(page))
+	for i, compressed := range page {
+		b, err := compressed.Parse()
+		if err != nil {
+			return nil, err
+		}
+		batches[i] = NewBatch(b, compressed)
+	}
+	return batches, nil
+}
+
 // Compressed may be called from any goroutine.
 func (b *Batch) Compressed() entry.CompressedBatch {
 	b.once.Do(func() {

@@ -9,12 +9,12 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/sector"
 )
 
 // frameHeaderBytes come before a frame's content: its length, and its checksum.
@@ -57,7 +57,7 @@ func (f *frameFile) damage(why error) error {
 
 // readError tells a file that is missing, too short or on a bad sector from the troubles of a machine, which pass.
 func (f *frameFile) readError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || sector.IsBad(err) {
 		return f.damage(err)
 	}
 	return err

@@ -33,15 +33,19 @@ type Journal struct {
 }
 
 // Append makes batches durable. They must follow the last call's, unless that failed or the journal was closed since.
-func (j *Journal) Append(batches []*entry.Batch) error {
-	data, err := (&protocol.TailReply{Batches: batches}).MarshalMsg(nil)
+func (j *Journal) Append(batches []*Batch) error {
+	page := make(entry.CompressedBatches, len(batches))
+	for i, b := range batches {
+		page[i] = b.Compressed()
+	}
+	data, err := page.MarshalMsg(stored.Begin(nil))
 	if err == nil && j.file == nil {
-		err = j.begin(batches[0].Seq)
+		err = j.begin(batches[0].Header.Seq)
 	}
 	if err == nil {
 		_, err = j.records.WriteRecord(data)
 	}
-	if err == nil && slices.ContainsFunc(batches, (*entry.Batch).HasNews) {
+	if err == nil && slices.ContainsFunc(batches, (*Batch).HasNews) {
 		err = j.file.SyncData()
 	}
 	if err != nil {
@@ -104,20 +108,20 @@ func (j *Journal) Trim(flushed, last uint64) error {
 }
 
 // After yields the batches that continue a head, a few at a time. A file ends at a torn write or at damage.
-// An error is that of a file which can't be read, and the others still follow.
-func (j *Journal) After(head protocol.Head) iter.Seq2[[]*entry.Batch, error] {
-	return func(yield func([]*entry.Batch, error) bool) {
+// An error is that of a file which can't be read or has an unknown form, and the others still follow.
+func (j *Journal) After(head protocol.Head) iter.Seq2[[]*Batch, error] {
+	return func(yield func([]*Batch, error) bool) {
 		files, err := j.files()
 		if err != nil && !yield(nil, err) {
 			return
 		}
 		for _, f := range files {
 			batches, err := j.read(f.path)
-			batches = slices.DeleteFunc(batches, func(b *entry.Batch) bool {
-				if b.Seq != head.Seq+1 || head.CheckNext(b) != nil {
+			batches = slices.DeleteFunc(batches, func(b *Batch) bool {
+				if b.Header.Seq != head.Seq+1 || head.CheckNext(&b.Header) != nil {
 					return true
 				}
-				head = Advance(head, b)
+				head = Advance(head, b.PackedBatch)
 				return false
 			})
 			if !yield(batches, err) {
@@ -127,7 +131,7 @@ func (j *Journal) After(head protocol.Head) iter.Seq2[[]*entry.Batch, error] {
 	}
 }
 
-func (j *Journal) read(path string) (batches []*entry.Batch, _ error) {
+func (j *Journal) read(path string) (batches []*Batch, _ error) {
 	file, err := j.FS.Open(path)
 	if err != nil {
 		return nil, err
@@ -139,11 +143,30 @@ func (j *Journal) read(path string) (batches []*entry.Batch, _ error) {
 		if end != nil {
 			return batches, err
 		}
-		var page protocol.TailReply
 		data, end := io.ReadAll(r)
-		if end != nil || stored.Whole(page.UnmarshalMsg(data)) != nil {
+		if end != nil {
 			return batches, err
 		}
-		batches = append(batches, page.Batches...)
+		page, unknown := parseRecord(data)
+		if unknown != nil {
+			return batches, errors.Join(err, fmt.Errorf("%s: %w", path, unknown))
+		}
+		batches = append(batches, page...)
 	}
+}
+
+// parseRecord takes one that has passed its checksum. Those of version 3 begin with no version.
+func parseRecord(data []byte) ([]*Batch, error) {
+	if !bytes.HasPrefix(data, stored.Begin(nil)) {
+		whole, err := stored.Tail(data)
+		if err != nil {
+			return nil, err
+		}
+		return stored.Each(whole, func(b **entry.Batch) *Batch { return NewBatch((*b).Pack(), nil) }), nil
+	}
+	var page entry.CompressedBatches
+	if err := stored.Whole(page.UnmarshalMsg(data[1:])); err != nil {
+		return nil, err
+	}
+	return Parse(page)
 }

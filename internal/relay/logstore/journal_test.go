@@ -11,19 +11,26 @@ import (
 	"weft.dev/weft/internal/relay/logstore"
 )
 
+func packAll(batches ...*entry.Batch) (packed []*logstore.Batch) {
+	for _, b := range batches {
+		packed = append(packed, logstore.NewBatch(b.Pack(), nil))
+	}
+	return packed
+}
+
 // An empty batch ends one file, and the next file has one that matters.
 func TestAJournalHasNoGapAfterALossOfPower(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	journal := &logstore.Journal{FS: disk, Dir: "/"}
 	err := errors.Join(
-		journal.Append([]*entry.Batch{{Seq: 1}, {Seq: 2}}),
+		journal.Append(packAll(&entry.Batch{Seq: 1}, &entry.Batch{Seq: 2})),
 		journal.Trim(1, 2),
-		journal.Append([]*entry.Batch{{Seq: 3, Settled: []entry.Settlement{{}}}}),
+		journal.Append(packAll(&entry.Batch{Seq: 3, Settled: []entry.Settlement{{}}})),
 	)
 	var last uint64
 	for batches, unread := range (&logstore.Journal{FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "/"}).After(protocol.Head{Seq: 1}) {
 		if err = errors.Join(err, unread); len(batches) > 0 {
-			last = batches[len(batches)-1].Seq
+			last = batches[len(batches)-1].Header.Seq
 		}
 	}
 	if last != 3 || err != nil {

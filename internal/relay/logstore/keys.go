@@ -13,7 +13,7 @@ import (
 type key []byte
 
 // The tables of an era. Segments, entries, settlements, placements and the head begin with their version: see package stored.
-// The other values have had one layout in every version, so another layout needs another table. version1.go has the letters that are retired.
+// The other values have had one layout in every version, so another layout needs another table. convert.go has the letters that are retired.
 const (
 	blocks        = 'b' // number → time, first and last position, ancestry
 	frames        = 'f' // Seq → frame
@@ -30,7 +30,6 @@ const (
 	metadata   = 'A' // the head and the layout
 	links      = 'B' // the complement of a Seq → its batch's hash; the newest sort first, beside the other new writes
 	code       = 'C' // hash → code
-	links      = 'H' // Seq → the batch's hash, for the newest keptHashes batches
 	nonces     = 'N' // sender → its count as of the oldest era
 	placements = 'P' // position → placement
 	tenures    = 'T' // the Seq of a leader's first batch → its Tenure

@@ -8,7 +8,6 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-<<<<<<< HEAD
 // keptHashes is how many batches' hashes outlive pruning. Only those tell a host that comes back from one of a fork's
 // other side. They cover 19 days of an idle log, or four hours of 1,000 batches a second.
 const keptHashes = 1 << 24
@@ -32,33 +31,7 @@ func (v *View) Hash(seq uint64) (hash uint64, ok bool) {
 	return hash, ok
 }
 
-// Proof names the batch with a Seq, without reading its entries.
-||||||| d9dab741
-// Proof names the batch with a Seq, without reading its entries.
-=======
-// keptHashes is how many batches' hashes outlive pruning, so that a host which comes back can be told from one of a fork's other side
-// without history. They take about 250 MB, and cover 19 days of an idle log, or four hours of 1,000 batches a second.
-const keptHashes = 1 << 24
-
-// keepHash adds a batch's hash to those that outlive pruning, and now and then drops the oldest.
-func (w *writer) keepHash(b *entry.Batch) {
-	w.set(lasting.table(links).number(b.Seq), pack(nil, b.Hash))
-	if b.Seq > keptHashes && b.Seq%(keptHashes/64) == 0 {
-		_ = w.batch.DeleteRange(lasting.table(links), lasting.table(links).number(b.Seq-keptHashes), nil) // only an indexed batch can fail
-	}
-}
-
-// Hash returns that of a batch which the archive has, or has pruned among the newest keptHashes.
-func (v *View) Hash(seq uint64) (hash uint64, ok bool) {
-	value, ok := v.get(lasting.table(links).number(seq))
-	if ok {
-		unpack(value, &hash)
-	}
-	return hash, ok
-}
-
 // Proof names the batch with a Seq.
->>>>>>> faster
 func (v *View) Proof(seq uint64) (protocol.Proof, error) {
 	if oldest := v.Eras[0].Seq; seq < oldest {
 		return protocol.Proof{}, pruned("batch", seq, oldest)

@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -181,7 +182,8 @@ func (v *View) Locate(hash common.Hash) (block uint64, found bool) {
 		if value, ok := v.get(in.table(located).bytes(hash[:])); ok {
 			var void entry.Position
 			if unpack(value, &block, (*uint64)(&void)); void != 0 {
-				block = v.entry(void).Block
+				e := v.entry(void)
+				return e.Block, entry.Voided(e.Rules, void).Hash == hash
 			}
 			return block, true
 		}

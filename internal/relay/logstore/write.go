@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
@@ -59,24 +60,9 @@ func (a *Archive) appendBlock(log []*Batch) error {
 		if err := head.CheckNext(b); err != nil {
 			return err
 		}
-<<<<<<< HEAD
-		if b.Tenure != head.Tenure {
-			w.set(lasting.table(tenures).number(b.Seq), pack(nil, b.Tenure))
-		}
-		head, all = Advance(head, b), append(all, b.Entries...)
-		w.header(b)
-		w.keepHash(b)
-||||||| d9dab741
-		if b.Tenure != head.Tenure {
-			w.set(lasting.table(tenures).number(b.Seq), pack(nil, b.Tenure))
-		}
-		head, all = Advance(head, b), append(all, b.Entries...)
-		w.header(b)
-=======
 		w.keepLasting(&head, packed.PackedBatch)
 		head = Advance(head, packed.PackedBatch)
 		w.indexVoids(&layout, &head, packed.PackedBatch)
->>>>>>> faster
 	}
 	w.set(w.table(blocks).number(head.Block), append(pack(nil, head.Time, uint64(head.Sealed+1), uint64(head.Position)), head.Ancestry...))
 	w.value, _ = head.MarshalMsg(stored.Begin(w.value[:0]))
@@ -182,12 +168,16 @@ func (w *writer) indexVoids(l *layout, head *protocol.Head, b *entry.PackedBatch
 		if s.Verdict() != entry.Void {
 			continue
 		}
-		p, rules := s.Position(), head.Rules
-		if p < head.RulesFrom { // it was ordered before the switch
-			rules--
-		}
-		if i := l.eraOf(p); i >= 0 {
+		p := s.Position()
+		i := l.eraOf(p)
+		file := func(rules compat.Version) {
 			w.set(l.Eras[i].tableIn(w.key[:], located).bytes(entry.Voided(rules, p).Hash.Bytes()), pack(nil, 0, uint64(p)))
+		}
+		if i < 0 {
+			continue
+		}
+		if file(head.Rules); p < head.RulesFrom { // it was ordered under any earlier rules. Locate tells which hash is the true one
+			file(compat.Version1)
 		}
 	}
 }

@@ -17,8 +17,11 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/packing"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 const howToChange = `
@@ -72,6 +75,35 @@ func TestGoldenLogs(t *testing.T) {
 	}
 }
 
+// encodeAsThen returns a reply as the release of its rules sent it. Before the log was packed, admissions were a list of tuples.
+func encodeAsThen(t *testing.T, reply protocol.SubmitReply) []byte {
+	encoded := packing.AppendMessage(nil, &reply)
+	if reply.Head.Rules.Has(compat.PackedLog) {
+		return encoded
+	}
+	const fieldsBefore = 5
+	_, from, err := msgp.ReadArrayHeaderBytes(encoded)
+	for i := 0; i < fieldsBefore && err == nil; i++ {
+		from, err = msgp.Skip(from)
+	}
+	must(t, err)
+	after, err := msgp.Skip(from)
+	must(t, err)
+	b := msgp.AppendArrayHeader(slices.Clone(encoded[:len(encoded)-len(from)]), uint32(len(reply.Admissions)))
+	for _, a := range reply.Admissions {
+		b = packing.AppendMessage(msgp.AppendUint8(msgp.AppendArrayHeader(b, 6), uint8(a.Status)), &a.Place)
+		b = msgp.AppendArrayHeader(b, uint32(len(a.Writers)))
+		for _, writer := range a.Writers {
+			b = msgp.AppendUint64(b, uint64(writer))
+		}
+		b = msgp.AppendArrayHeader(msgp.AppendUint64(msgp.AppendUint64(b, uint64(a.Previous)), a.Next), uint32(len(a.Missing)))
+		for _, hash := range a.Missing {
+			b = msgp.AppendBytes(b, hash[:])
+		}
+	}
+	return append(b, after...)
+}
+
 func keepMachine(*Machine, int) []byte { return nil }
 
 // replay describes what becomes of the records. After each, it goes on from the snapshot that restart returns, if any.
@@ -85,8 +117,7 @@ func replay(t *testing.T, log *goldenLog, restart func(m *Machine, applied int) 
 		_, answers := m.ApplyRecord(&decoded)
 		decoded.Batch()
 		for _, reply := range answers {
-			encoded, _ := reply.MarshalMsg(nil)
-			replies.Write(encoded)
+			replies.Write(encodeAsThen(t, *reply))
 			for _, a := range reply.Admissions {
 				statuses = append(statuses, make([]int, max(0, int(a.Status)-len(statuses)))...)
 				statuses[a.Status-1]++

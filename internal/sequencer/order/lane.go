@@ -11,33 +11,8 @@ import (
 	"weft.dev/weft/internal/platform/detector"
 )
 
-<<<<<<< HEAD
-const (
-	// gatewayLifeMs is how long a gateway or lane counts as alive after its last request.
-	gatewayLifeMs = 300
-
-	// A node that runs sends a request every 100 ms at least. One that keeps stopping for less than gatewayLifeMs stays alive, but
-	// as the lane it would cost a transaction that long at each step. So each gap of over longGapMs counts against it, and each other for it.
-	// It is fitful from when the first are ahead by fitfulMs until the others have caught up, which takes twice that at most.
-	// Shorter stops show only to the node itself. Each time that it tells of them counts as a long gap.
-	longGapMs = 150
-	fitfulMs  = 1000
-)
-||||||| d9dab741
-const (
-	// gatewayLifeMs is how long a gateway or lane counts as alive after its last request.
-	gatewayLifeMs = 300
-
-	// A node that runs sends a request every 100 ms at least. One that keeps stopping for less than gatewayLifeMs stays alive, but
-	// as the lane it would cost a transaction that long at each step. So each gap of over longGapMs counts against it, and each other for it.
-	// It is fitful from when the first are ahead by fitfulMs until the others have caught up, which takes twice that at most.
-	longGapMs = 150
-	fitfulMs  = 1000
-)
-=======
 // gatewayLifeMs is how long a gateway or lane counts as alive after its last request. A node that runs sends one every 100 ms at least.
 const gatewayLifeMs = 300
->>>>>>> faster
 
 // A gateway is what the log knows of a node that submits attempts.
 type gateway struct {
@@ -46,31 +21,21 @@ type gateway struct {
 	WaitedMs uint32
 	// OutpacedMs is since when another node has been far quicker. It is 0 unless this node is the lane.
 	OutpacedMs int64
+
+	// These count only before compat.LaneByWait: see lane_gaps.go.
+	AwayMs int64 // by how much its long gaps are ahead
+	Fitful bool
 }
 
 func (g gateway) waited() time.Duration { return time.Duration(g.WaitedMs) * time.Millisecond }
 
 func (m *Machine) hear(request *protocol.SubmitRequest) {
-<<<<<<< HEAD
-	g, known := m.gateways[request.Gateway]
-	gap := m.clockMs - g.HeardMs
-	if m.head.Rules.Has(compat.ReportedStops) && slices.Contains(request.Delayed, protocol.AllDelayed) {
-		gap = gatewayLifeMs
+	if !m.head.Rules.Has(compat.LaneByWait) {
+		m.hearGaps(request)
+		return
 	}
-	if known && gap > longGapMs {
-		g.AwayMs = min(g.AwayMs+min(gap, gatewayLifeMs), 2*fitfulMs) // one long stop is no habit
-	} else {
-		g.AwayMs = max(g.AwayMs-gap, 0)
-||||||| d9dab741
-	g, known := m.gateways[request.Gateway]
-	if gap := m.clockMs - g.HeardMs; known && gap > longGapMs {
-		g.AwayMs = min(g.AwayMs+min(gap, gatewayLifeMs), 2*fitfulMs) // one long stop is no habit
-	} else {
-		g.AwayMs = max(g.AwayMs-gap, 0)
-=======
 	if request.Gateway == "" { // the empty name stands for no node, as the lane and as its heir
 		return
->>>>>>> faster
 	}
 	g := m.gateways[request.Gateway]
 	g.HeardMs, g.LaneOnly, g.WaitedMs = m.clockMs, request.LaneOnly, request.WaitedMs
@@ -99,6 +64,10 @@ func (m *Machine) forgetGateways() {
 
 // nameLane leaves the lane where it is, unless a node deserves it more.
 func (m *Machine) nameLane() {
+	if !m.head.Rules.Has(compat.LaneByWait) {
+		m.nameLaneByGaps()
+		return
+	}
 	named := m.gateways[m.lane.Node]
 	if named.LaneOnly && named.OutpacedMs == 0 && !detector.IsSlow(named.waited()) && m.alive(m.lane.Node) {
 		return // as after nearly every record

@@ -77,9 +77,8 @@ func (l *logIndices) hasRoom(payer *protocol.Payer, a *entry.Attempt) bool {
 		ofBytes.admits(replyBytes(a), l.bytes, l.bytesBy[payerName(payer)])
 }
 
-// take gives an entry its indices and its bytes.
-func (l *logIndices) take(payer *protocol.Payer, e *entry.Entry) {
-	room := e.LogRoom()
+// take gives an entry its indices and its bytes. room is its LogRoom.
+func (l *logIndices) take(payer *protocol.Payer, e *entry.Entry, room uint32) {
 	if l.taken += uint64(room); !e.Rules.Has(compat.BoundedBlocks) {
 		return
 	}

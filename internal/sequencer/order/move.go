@@ -21,7 +21,9 @@ const (
 // Moving reports whether a move is under way.
 func (m *Machine) Moving() bool { return len(m.moves) > 0 }
 
-<<<<<<< HEAD
+// Placement returns the present placement.
+func (m *Machine) Placement() *placement.Map { return m.placement }
+
 // CheckRoom is for a leader to ask before it proposes a new move, and is none of the log's rules.
 // It keeps the cancelled moves to one group, which may be lost, from taking the places of all others.
 func (m *Machine) CheckRoom(request *protocol.MoveRequest) error {
@@ -36,11 +38,6 @@ func (m *Machine) CheckRoom(request *protocol.MoveRequest) error {
 	}
 	return nil
 }
-||||||| d9dab741
-=======
-// Placement returns the present placement.
-func (m *Machine) Placement() *placement.Map { return m.placement }
->>>>>>> faster
 
 // Moves returns the placements that the caller lacks, and the moves under way.
 func (m *Machine) Moves(request *protocol.MovesRequest) *protocol.MovesReply {
@@ -193,7 +190,7 @@ func (m *Machine) addStep(s *protocol.MoveState, step entry.Move, claims entry.C
 	e.Groups, e.Moves, s.Last = []entry.Group{participant}, []entry.Move{step}, e.Position
 	m.batch.AddEntry(e, entry.PieceOf(e.Attempt.AppendPacked(nil)), m.stamps)
 	void := &entry.Settlement{Position: e.Position, Verdict: entry.Void, Groups: e.Groups}
-	m.batch.AddSettlement(void, void.Note())
+	m.settlements().add(void, void.Note())
 	return e
 }
 

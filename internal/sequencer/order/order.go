@@ -10,6 +10,7 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -116,7 +117,7 @@ func (m *Machine) ApplyRecord(r *Record) (*entry.Batch, []*protocol.SubmitReply)
 	if m.head.Rules == compat.Version1 { // whose batches had no changes of teams, so a recovery from an older backup needs them all
 		settings = m.teams.AllSettings()
 	}
-	if rules := max(p.Rules, compat.Version2); rules > m.head.Rules {
+	if rules := cmp.Or(p.Rules, compat.Written); rules > m.head.Rules {
 		m.head.Rules, m.head.RulesFrom, m.switched = rules, m.head.Position+1, true
 	}
 	if m.seed == (entry.MixSeed{}) || m.head.Rules.Has(compat.FreshSeeds) {
@@ -187,7 +188,7 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 	source := entry.NodeIDOf(request.Gateway)
 	for i, note := range next(&m.prepared.notes, len(request.Settled)) {
 		s := &request.Settled[i]
-		if a := m.senders.settle(s, source, note, m.batch); a != nil {
+		if a := m.senders.settle(s, source, note, m.settlements()); a != nil {
 			m.charge(a, s.GasUsed, &request.Grown[i])
 		}
 	}
@@ -198,8 +199,24 @@ func (m *Machine) serve(request *protocol.SubmitRequest, batch *entry.Batch) *pr
 	return reply
 }
 
+// settlements are those of the batch at hand.
+type settlements struct {
+	batch *entry.Draft
+	rules compat.Version
+}
+
+func (m *Machine) settlements() settlements { return settlements{m.batch, m.head.Rules} }
+
+func (l settlements) add(stamp *entry.Settlement, note entry.Piece) {
+	if !l.rules.Has(compat.PackedLog) {
+		stamp.Groups = nil
+	}
+	l.batch.AddSettlement(stamp, note)
+}
+
+// charge gives the teams as much of the entry as they read.
 func (m *Machine) charge(a *attempt, gas uint64, growth *entry.Growth) {
-	e := entry.Entry{Place: entry.Place{Rules: a.Block.Rules}, Attempt: entry.Attempt{Sender: a.Sender, Nonce: a.Nonce}, Payer: a.Team}
+	e := entry.Entry{Place: entry.Place{Position: a.Position, Rules: a.Block.Rules, Groups: a.Groups}, Attempt: entry.Attempt{Sender: a.Sender, Nonce: a.Nonce}, Payer: a.Team}
 	m.teams.Charge(&e, &a.Payer, gas, growth, m.clockMs)
 }
 
@@ -220,7 +237,7 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 	}
 	if s.Replaces != 0 {
 		void := &entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void}
-		m.senders.settle(void, entry.NodeIDOf(node), void.Note(), m.batch)
+		m.senders.settle(void, entry.NodeIDOf(node), void.Note(), m.settlements())
 	}
 	previous, voids, answer := m.senders.turn(s)
 	if answer.Status != 0 {
@@ -250,16 +267,8 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 	case m.crowded && voids == 0: // a void one might stay for as long as a group is down, and an exact one needs no group to end
 		answer = m.checkExact(claims, previous == nil && !s.Speculative)
 	}
-<<<<<<< HEAD
 	if logs := entry.ClaimedLogs(a.LogClaim); answer.Status == 0 && logs > limits.OrdinaryLogs {
-		if inexact := m.checkExact(a.Claims, previous == nil && !s.Speculative); inexact.Status != 0 && !m.logs.risk(&s.Payer, logs) {
-||||||| d9dab741
-	if answer.Status == 0 && a.LogClaim > limits.OrdinaryLogs {
-		if inexact := m.checkExact(a.Claims, previous == nil && !s.Speculative); inexact.Status != 0 && !m.logs.risk(&s.Payer, a.LogClaim) {
-=======
-	if answer.Status == 0 && a.LogClaim > limits.OrdinaryLogs {
-		if inexact := m.checkExact(claims, previous == nil && !s.Speculative); inexact.Status != 0 && !m.logs.risk(&s.Payer, a.LogClaim) {
->>>>>>> faster
+		if inexact := m.checkExact(claims, previous == nil && !s.Speculative); inexact.Status != 0 && !m.logs.risk(&s.Payer, logs) {
 			answer = inexact
 		}
 	}
@@ -286,27 +295,13 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 	m.batch.AddEntry(&e, packed, m.stamps)
 	added.describe(&e, m.block)
 	m.senders.add(added)
-<<<<<<< HEAD
-	e.Payer = m.teams.NumberOf(added.Payer.Team) // which is now that of the first attempt
-	m.logs.take(&s.Payer, e)                     // which follows NoDeploy, likewise
-	m.senders.barCreated(e.Claims)
-	batch.Entries = append(batch.Entries, e)
-	return placed(e)
-||||||| d9dab741
-	e.Payer = m.teams.NumberOf(added.Payer.Team) // which is now that of the first attempt
-	m.logs.taken += uint64(e.LogRoom())          // which follows NoDeploy, likewise
-	m.senders.barCreated(e.Claims)
-	batch.Entries = append(batch.Entries, e)
-	return placed(e)
-=======
-	logRoom := e.LogClaim
+	logRoom := entry.ClaimedLogs(e.LogClaim)
 	if claims.mayCreate {
 		logRoom = e.LogRoom() // which follows NoDeploy, and so the first attempt
 		m.senders.barCreated(a)
 	}
-	m.logs.taken += uint64(logRoom)
+	m.logs.take(&s.Payer, &e, logRoom)
 	return placed(&e, m.stamps, m.prepared.writers)
->>>>>>> faster
 }
 
 // placed tells a gateway where its attempt is, and where each input comes from.

@@ -31,17 +31,8 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	for _, unfinished := range l.Unfinished { // gateways will adopt these
 		for _, e := range unfinished {
 			payer := protocol.Payer{Team: m.teams.NameOf(e.Payer)}
-<<<<<<< HEAD
-			a := &attempt{Entry: e, Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer}
-			if l.Head.Rules >= compat.Version3 { // before that, an earlier release may restore the other sequencers
-				a.Retries = cmp.Or(l.Voids[e.Hash], maxVoids) - 1
-			}
-			m.senders.add(a)
-||||||| d9dab741
-			m.senders.add(&attempt{Entry: e, Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer})
-=======
-			m.senders.add((&attempt{Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Payer: payer}).keep(*e))
->>>>>>> faster
+			retries := cmp.Or(l.Voids[e.Hash], maxVoids) - 1
+			m.senders.add((&attempt{Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Retries: retries, Payer: payer}).keep(*e))
 		}
 	}
 	for hash := range l.Code {

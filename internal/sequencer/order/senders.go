@@ -127,7 +127,7 @@ func indexOf(pending []*attempt, nonce uint64) int {
 }
 
 // decide records a verdict in the machine and in the batch.
-func (s *senders) decide(a *attempt, verdict entry.Verdict, source entry.NodeID, note entry.Piece, batch *entry.Draft) {
+func (s *senders) decide(a *attempt, verdict entry.Verdict, source entry.NodeID, note entry.Piece, batch settlements) {
 	if a.Verdict = verdict; verdict == entry.Void {
 		s.release(a.Delegations, false)
 		s.bytes -= a.size
@@ -135,11 +135,11 @@ func (s *senders) decide(a *attempt, verdict entry.Verdict, source entry.NodeID,
 	}
 	s.tags.remove(a.Tag)
 	s.unsettled.remove(a.Position)
-	batch.AddSettlement(&entry.Settlement{Position: a.Position, Groups: a.Groups, Verdict: verdict, Source: source}, note)
+	batch.add(&entry.Settlement{Position: a.Position, Groups: a.Groups, Verdict: verdict, Source: source}, note)
 }
 
 // settle records a verdict, unless the attempt has one or has been replaced. If that ends a transaction, it returns the attempt, which is good until the next is admitted.
-func (s *senders) settle(given *entry.Settlement, source entry.NodeID, note entry.Piece, batch *entry.Draft) (ended *attempt) {
+func (s *senders) settle(given *entry.Settlement, source entry.NodeID, note entry.Piece, batch settlements) (ended *attempt) {
 	q := s.pending.find(&given.Sender)
 	if q == nil {
 		return nil
@@ -198,14 +198,8 @@ func (m *Machine) Nonces(request *protocol.NoncesRequest) *protocol.NoncesReply 
 		first, hasDelegated := m.senders.nonces.getMarked(sender)
 		pending := m.senders.pending.of(sender)
 		n, answer := live(pending), &reply.Nonces[i]
-<<<<<<< HEAD
-		answer.Free, answer.Next = first+uint64(len(pending)), first+uint64(n)
-		reply.Ended = append(reply.Ended, first)
-||||||| d9dab741
-		answer.Free, answer.Next = first+uint64(len(pending)), first+uint64(n)
-=======
 		answer.Free, answer.Next, answer.HasDelegated = first+uint64(len(pending)), first+uint64(n), hasDelegated
->>>>>>> faster
+		reply.Ended = append(reply.Ended, first)
 	}
 	return reply
 }
@@ -248,17 +242,10 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 			if size >= limits.OrphansBytes || len(reply.Entries) >= maxOrphans {
 				return reply
 			}
-<<<<<<< HEAD
-			if _, isKnown := slices.BinarySearch(request.Known, a.Entry.Position); orphaned(a) && !isKnown {
-				reply.Entries, size = append(reply.Entries, a.Entry), size+a.Entry.Msgsize()
-||||||| d9dab741
-			if orphaned(a) {
-				reply.Entries, size = append(reply.Entries, a.Entry), size+a.Entry.Msgsize()
-=======
-			if orphaned(a) && (len(withLive) <= mostFromLive || a.Position < withLive[mostFromLive] || !isWithLive(a)) {
+			_, isKnown := slices.BinarySearch(request.Known, a.Position)
+			if orphaned(a) && !isKnown && (len(withLive) <= mostFromLive || a.Position < withLive[mostFromLive] || !isWithLive(a)) {
 				e := a.unpack()
 				reply.Entries, size = append(reply.Entries, e), size+e.Msgsize()
->>>>>>> faster
 				if a.Verdict == entry.Void {
 					reply.Void = append(reply.Void, a.Position)
 				}

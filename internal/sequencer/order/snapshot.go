@@ -14,11 +14,13 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple valueImage gatewayImage attemptImage
+//msgp:tuple valueImage attemptImage wholeWriter wholeAttempt
+//msgp:vartuple gatewayImage
 //msgp:replace common.Address with:[20]byte
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.MixSeed with:[32]byte
 //msgp:replace entry.Position with:uint64
+//msgp:replace entry.Group with:uint16
 //msgp:replace entry.Verdict with:uint8
 
 // An image is a machine whose recent writers have just begun a generation, as it is stored.
@@ -32,9 +34,9 @@ type image struct {
 	TakenBytes      int            `msg:",omitempty"`
 	TakenBytesBy    map[string]int `msg:",omitempty"`
 	RiskedLogs      map[string]int
-	Writers         []byte       // see generation.encode
+	PackedWriters   []byte       // see generation.encode
 	Table           []valueImage // empty once the table has been moved
-	Pending         []attemptImage
+	PackedPending   []attemptImage
 	Lane            protocol.Lane
 	Gateways        map[string]gatewayImage
 	Placements      []entry.Placement
@@ -42,6 +44,29 @@ type image struct {
 	Teams           teams.State
 	Filters         map[string]protocol.InstalledFilter
 	FiltersSweptAt  uint64
+
+	// Versions 2 and 3 stored these in place of the packed lists.
+	Writers []wholeWriter  `msg:",omitempty"`
+	Pending []wholeAttempt `msg:",omitempty"`
+}
+
+type wholeWriter struct {
+	Key      entry.Key
+	Position entry.Position
+	Lead     entry.Group
+	Heat     uint16
+	AtMs     int64
+}
+
+type wholeAttempt struct {
+	Entry    *entry.Entry
+	Verdict  entry.Verdict
+	PlacedMs int64
+	SavedMs  int64
+	Retries  int
+	Tag      uint64
+	Node     string
+	Payer    protocol.Payer
 }
 
 type valueImage struct {
@@ -62,8 +87,11 @@ type attemptImage struct {
 }
 
 type gatewayImage struct {
-	HeardMs    int64
-	LaneOnly   bool
+	HeardMs  int64
+	LaneOnly bool
+	AwayMs   int64
+	Fitful   bool
+	// Versions 2 and 3 lack the rest.
 	WaitedMs   uint32
 	OutpacedMs int64
 }
@@ -84,11 +112,11 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	m.logs.save(im)
 	for _, pending := range m.senders.pending.all() {
 		for _, a := range pending {
-			im.Pending = append(im.Pending, attemptImage{*a.Block, a.packed(), a.Verdict, a.PlacedMs, a.SavedMs, a.Retries, a.Tag, a.Node, a.Payer})
+			im.PackedPending = append(im.PackedPending, attemptImage{*a.Block, a.packed(), a.Verdict, a.PlacedMs, a.SavedMs, a.Retries, a.Tag, a.Node, a.Payer})
 		}
 	}
 	for name, g := range m.gateways {
-		im.Gateways[name] = gatewayImage(g)
+		im.Gateways[name] = gatewayImage{g.HeardMs, g.LaneOnly, g.AwayMs, g.Fitful, g.WaitedMs, g.OutpacedMs}
 	}
 	held, _ := m.code.Table.(memory)
 	for key, value := range held {
@@ -97,7 +125,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	writers := m.writers.old
 	return func() []byte {
 		im := *im
-		im.Writers = writers.encode()
+		im.PackedWriters = writers.encode()
 		data, _ := im.MarshalMsg(nil) // nothing in an image can fail to encode
 		return data
 	}
@@ -113,7 +141,7 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	m.head, m.wallMs, m.clockMs = im.Head, im.WallMs, im.ClockMs
 	m.seed = im.Seed
 	m.writers.floor, m.writers.turn, m.writers.turnedMs = im.Floor, im.Head.Position, im.ClockMs
-	if err := m.writers.old.decode(im.Writers); err != nil {
+	if err := m.writers.old.restore(&im); err != nil {
 		return nil, fmt.Errorf("order: the snapshot's writers: %w", err)
 	}
 	m.setTable(memory{}) // without the genesis, whose nonces may have moved on
@@ -121,6 +149,10 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		m.code.Set(v.Key, v.Value)
 	}
 	for _, a := range im.Pending {
+		restored := &attempt{Verdict: a.Verdict, PlacedMs: a.PlacedMs, SavedMs: a.SavedMs, Retries: a.Retries, Tag: a.Tag, Node: a.Node, Payer: a.Payer}
+		m.senders.add(restored.keep(*a.Entry))
+	}
+	for _, a := range im.PackedPending {
 		e, err := entry.PackedEntry(a.Entry).Unpack(&a.Block)
 		if err != nil {
 			return nil, fmt.Errorf("order: an attempt in the snapshot: %w", err)
@@ -131,10 +163,21 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 	m.lane = im.Lane
 	m.logs.restore(&im)
 	for name, g := range im.Gateways {
-		m.gateways[name] = gateway(g)
+		m.gateways[name] = gateway{g.HeardMs, g.LaneOnly, g.WaitedMs, g.OutpacedMs, g.AwayMs, g.Fitful}
 	}
 	m.teams = teams.Restore(im.Teams)
 	m.filters = newFilters(im.Filters, im.FiltersSweptAt)
 	m.placement, m.moves = m.placement.With(im.Placements...), im.Moves
 	return m, nil
+}
+
+func (g *generation) restore(im *image) error {
+	if len(im.PackedWriters) > 0 { // as it is even without a writer
+		return g.decode(im.PackedWriters)
+	}
+	*g = *newGeneration(len(im.Writers))
+	for _, w := range im.Writers {
+		*g.Add(hashOf(&w.Key), &w.Key) = slotOf(w.Lead, w.Heat, heatTick(w.AtMs), w.Position-im.Floor)
+	}
+	return nil
 }

@@ -107,10 +107,12 @@ func (z *attemptImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *gatewayImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.HeardMs)
 	o = msgp.AppendBool(o, z.LaneOnly)
+	o = msgp.AppendInt64(o, z.AwayMs)
+	o = msgp.AppendBool(o, z.Fitful)
 	o = msgp.AppendUint32(o, z.WaitedMs)
 	o = msgp.AppendInt64(o, z.OutpacedMs)
 	return
@@ -124,29 +126,62 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HeardMs")
-		return
-	}
-	z.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LaneOnly")
-		return
-	}
-	z.WaitedMs, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WaitedMs")
-		return
-	}
-	z.OutpacedMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OutpacedMs")
-		return
+	for zb0001 > 0 {
+		z.HeardMs, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeardMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LaneOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaneOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AwayMs, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwayMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fitful, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fitful")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaitedMs, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitedMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OutpacedMs, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OutpacedMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -154,7 +189,7 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *gatewayImage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
@@ -162,8 +197,8 @@ func (z *gatewayImage) Msgsize() (s int) {
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.TakenLogsBy == nil {
 		zb0001Len--
@@ -173,10 +208,17 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-<<<<<<< HEAD
 	if z.TakenBytesBy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Writers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.Pending == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -235,271 +277,112 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, za0006)
 			o = msgp.AppendInt(o, za0007)
 		}
-		// string "Writers"
-		o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-		for za0008 := range z.Writers {
-			o, err = z.Writers[za0008].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Writers", za0008)
-				return
-			}
-		}
+		// string "PackedWriters"
+		o = append(o, 0xad, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendBytes(o, z.PackedWriters)
 		// string "Table"
 		o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-		for za0009 := range z.Table {
+		for za0008 := range z.Table {
 			// array header, size 2
 			o = append(o, 0x92)
-			o = msgp.AppendBytes(o, (z.Table[za0009].Key)[:])
-			o = msgp.AppendUint64(o, z.Table[za0009].Value)
+			o = msgp.AppendBytes(o, (z.Table[za0008].Key)[:])
+			o = msgp.AppendUint64(o, z.Table[za0008].Value)
 		}
-		// string "Pending"
-		o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-		for za0011 := range z.Pending {
-			o, err = z.Pending[za0011].MarshalMsg(o)
+		// string "PackedPending"
+		o = append(o, 0xad, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.PackedPending)))
+		for za0010 := range z.PackedPending {
+			o, err = z.PackedPending[za0010].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Pending", za0011)
+				err = msgp.WrapError(err, "PackedPending", za0010)
 				return
 			}
 		}
 		// string "Lane"
 		o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
 		o, err = z.Lane.MarshalMsg(o)
-||||||| d9dab741
-	// string "Writers"
-	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
-	for za0004 := range z.Writers {
-		o, err = z.Writers[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0004)
-			return
-		}
-	}
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-	for za0005 := range z.Table {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Table[za0005].Key)[:])
-		o = msgp.AppendUint64(o, z.Table[za0005].Value)
-	}
-	// string "Pending"
-	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0007 := range z.Pending {
-		o, err = z.Pending[za0007].MarshalMsg(o)
-=======
-	// string "Writers"
-	o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendBytes(o, z.Writers)
-	// string "Table"
-	o = append(o, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
-	for za0004 := range z.Table {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Table[za0004].Key)[:])
-		o = msgp.AppendUint64(o, z.Table[za0004].Value)
-	}
-	// string "Pending"
-	o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0006 := range z.Pending {
-		o, err = z.Pending[za0006].MarshalMsg(o)
->>>>>>> faster
-		if err != nil {
-<<<<<<< HEAD
 			err = msgp.WrapError(err, "Lane")
-||||||| d9dab741
-			err = msgp.WrapError(err, "Pending", za0007)
-=======
-			err = msgp.WrapError(err, "Pending", za0006)
->>>>>>> faster
 			return
 		}
-<<<<<<< HEAD
 		// string "Gateways"
 		o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-		for za0012, za0013 := range z.Gateways {
-			o = msgp.AppendString(o, za0012)
-			o, err = za0013.MarshalMsg(o)
+		for za0011, za0012 := range z.Gateways {
+			o = msgp.AppendString(o, za0011)
+			o, err = za0012.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Gateways", za0012)
+				err = msgp.WrapError(err, "Gateways", za0011)
 				return
 			}
 		}
 		// string "Placements"
 		o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-		for za0014 := range z.Placements {
-			o, err = z.Placements[za0014].MarshalMsg(o)
+		for za0013 := range z.Placements {
+			o, err = z.Placements[za0013].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Placements", za0014)
+				err = msgp.WrapError(err, "Placements", za0013)
 				return
 			}
 		}
 		// string "Moves"
 		o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-		for za0015 := range z.Moves {
-			o, err = z.Moves[za0015].MarshalMsg(o)
+		for za0014 := range z.Moves {
+			o, err = z.Moves[za0014].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Moves", za0015)
+				err = msgp.WrapError(err, "Moves", za0014)
 				return
 			}
 		}
 		// string "Teams"
 		o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
 		o, err = z.Teams.MarshalMsg(o)
-||||||| d9dab741
-	}
-	// string "Lane"
-	o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
-	o, err = z.Lane.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane")
-		return
-	}
-	// string "Gateways"
-	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0008, za0009 := range z.Gateways {
-		o = msgp.AppendString(o, za0008)
-		o, err = za0009.MarshalMsg(o)
-=======
-	}
-	// string "Lane"
-	o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
-	o, err = z.Lane.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane")
-		return
-	}
-	// string "Gateways"
-	o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
-	for za0007, za0008 := range z.Gateways {
-		o = msgp.AppendString(o, za0007)
-		o, err = za0008.MarshalMsg(o)
->>>>>>> faster
 		if err != nil {
-<<<<<<< HEAD
 			err = msgp.WrapError(err, "Teams")
-||||||| d9dab741
-			err = msgp.WrapError(err, "Gateways", za0008)
-=======
-			err = msgp.WrapError(err, "Gateways", za0007)
->>>>>>> faster
 			return
 		}
-<<<<<<< HEAD
 		// string "Filters"
 		o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
-		for za0016, za0017 := range z.Filters {
-			o = msgp.AppendString(o, za0016)
-			o, err = za0017.MarshalMsg(o)
+		for za0015, za0016 := range z.Filters {
+			o = msgp.AppendString(o, za0015)
+			o, err = za0016.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Filters", za0016)
+				err = msgp.WrapError(err, "Filters", za0015)
 				return
 			}
-||||||| d9dab741
-	}
-	// string "Placements"
-	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0010 := range z.Placements {
-		o, err = z.Placements[za0010].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0010)
-			return
-=======
-	}
-	// string "Placements"
-	o = append(o, 0xaa, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
-	for za0009 := range z.Placements {
-		o, err = z.Placements[za0009].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Placements", za0009)
-			return
->>>>>>> faster
 		}
 		// string "FiltersSweptAt"
 		o = append(o, 0xae, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
 		o = msgp.AppendUint64(o, z.FiltersSweptAt)
-	}
-<<<<<<< HEAD
-||||||| d9dab741
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0011 := range z.Moves {
-		o, err = z.Moves[za0011].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0011)
-			return
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Writers"
+			o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
+			for za0017 := range z.Writers {
+				o, err = z.Writers[za0017].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Writers", za0017)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Pending"
+			o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+			for za0018 := range z.Pending {
+				o, err = z.Pending[za0018].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0018)
+					return
+				}
+			}
 		}
 	}
-	// string "Teams"
-	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
-	o, err = z.Teams.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Teams")
-		return
-	}
-	// string "Filters"
-	o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
-	for za0012, za0013 := range z.Filters {
-		o = msgp.AppendString(o, za0012)
-		o, err = za0013.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Filters", za0012)
-			return
-		}
-	}
-	// string "FiltersSweptAt"
-	o = append(o, 0xae, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
-	o = msgp.AppendUint64(o, z.FiltersSweptAt)
-=======
-	// string "Moves"
-	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-	for za0010 := range z.Moves {
-		o, err = z.Moves[za0010].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0010)
-			return
-		}
-	}
-	// string "Teams"
-	o = append(o, 0xa5, 0x54, 0x65, 0x61, 0x6d, 0x73)
-	o, err = z.Teams.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Teams")
-		return
-	}
-	// string "Filters"
-	o = append(o, 0xa7, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Filters)))
-	for za0011, za0012 := range z.Filters {
-		o = msgp.AppendString(o, za0011)
-		o, err = za0012.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Filters", za0011)
-			return
-		}
-	}
-	// string "FiltersSweptAt"
-	o = append(o, 0xae, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
-	o = msgp.AppendUint64(o, z.FiltersSweptAt)
->>>>>>> faster
 	return
 }
 
@@ -651,204 +534,62 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.RiskedLogs[za0006] = za0007
 			}
-		case "Writers":
-<<<<<<< HEAD
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-||||||| d9dab741
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-=======
-			z.Writers, bts, err = msgp.ReadBytesBytes(bts, z.Writers)
->>>>>>> faster
+		case "PackedWriters":
+			z.PackedWriters, bts, err = msgp.ReadBytesBytes(bts, z.PackedWriters)
 			if err != nil {
-				err = msgp.WrapError(err, "Writers")
+				err = msgp.WrapError(err, "PackedWriters")
 				return
 			}
-<<<<<<< HEAD
-			if cap(z.Writers) >= int(zb0006) {
-				z.Writers = (z.Writers)[:zb0006]
-			} else {
-				z.Writers = make([]writerImage, zb0006)
-			}
-			for za0008 := range z.Writers {
-				bts, err = z.Writers[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0008)
-					return
-				}
-			}
-||||||| d9dab741
-			if cap(z.Writers) >= int(zb0004) {
-				z.Writers = (z.Writers)[:zb0004]
-			} else {
-				z.Writers = make([]writerImage, zb0004)
-			}
-			for za0004 := range z.Writers {
-				bts, err = z.Writers[za0004].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Writers", za0004)
-					return
-				}
-			}
-=======
->>>>>>> faster
 		case "Table":
-<<<<<<< HEAD
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-||||||| d9dab741
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-=======
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
->>>>>>> faster
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Table")
 				return
 			}
-<<<<<<< HEAD
-			if cap(z.Table) >= int(zb0007) {
-				z.Table = (z.Table)[:zb0007]
-||||||| d9dab741
-			if cap(z.Table) >= int(zb0005) {
-				z.Table = (z.Table)[:zb0005]
-=======
-			if cap(z.Table) >= int(zb0004) {
-				z.Table = (z.Table)[:zb0004]
->>>>>>> faster
+			if cap(z.Table) >= int(zb0006) {
+				z.Table = (z.Table)[:zb0006]
 			} else {
-<<<<<<< HEAD
-				z.Table = make([]valueImage, zb0007)
-||||||| d9dab741
-				z.Table = make([]valueImage, zb0005)
-=======
-				z.Table = make([]valueImage, zb0004)
->>>>>>> faster
+				z.Table = make([]valueImage, zb0006)
 			}
-<<<<<<< HEAD
-			for za0009 := range z.Table {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-||||||| d9dab741
-			for za0005 := range z.Table {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-=======
-			for za0004 := range z.Table {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
->>>>>>> faster
+			for za0008 := range z.Table {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Table", za0009)
-||||||| d9dab741
-					err = msgp.WrapError(err, "Table", za0005)
-=======
-					err = msgp.WrapError(err, "Table", za0004)
->>>>>>> faster
+					err = msgp.WrapError(err, "Table", za0008)
 					return
 				}
-<<<<<<< HEAD
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
-||||||| d9dab741
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-=======
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
->>>>>>> faster
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 					return
 				}
-<<<<<<< HEAD
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0009].Key)[:])
-||||||| d9dab741
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0005].Key)[:])
-=======
-				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0004].Key)[:])
->>>>>>> faster
+				bts, err = msgp.ReadExactBytes(bts, (z.Table[za0008].Key)[:])
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Table", za0009, "Key")
-||||||| d9dab741
-					err = msgp.WrapError(err, "Table", za0005, "Key")
-=======
-					err = msgp.WrapError(err, "Table", za0004, "Key")
->>>>>>> faster
+					err = msgp.WrapError(err, "Table", za0008, "Key")
 					return
 				}
-<<<<<<< HEAD
-				z.Table[za0009].Value, bts, err = msgp.ReadUint64Bytes(bts)
-||||||| d9dab741
-				z.Table[za0005].Value, bts, err = msgp.ReadUint64Bytes(bts)
-=======
-				z.Table[za0004].Value, bts, err = msgp.ReadUint64Bytes(bts)
->>>>>>> faster
+				z.Table[za0008].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Table", za0009, "Value")
-||||||| d9dab741
-					err = msgp.WrapError(err, "Table", za0005, "Value")
-=======
-					err = msgp.WrapError(err, "Table", za0004, "Value")
->>>>>>> faster
+					err = msgp.WrapError(err, "Table", za0008, "Value")
 					return
 				}
 			}
-		case "Pending":
-<<<<<<< HEAD
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-||||||| d9dab741
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-=======
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
->>>>>>> faster
+		case "PackedPending":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pending")
+				err = msgp.WrapError(err, "PackedPending")
 				return
 			}
-<<<<<<< HEAD
-			if cap(z.Pending) >= int(zb0009) {
-				z.Pending = (z.Pending)[:zb0009]
-||||||| d9dab741
-			if cap(z.Pending) >= int(zb0007) {
-				z.Pending = (z.Pending)[:zb0007]
-=======
-			if cap(z.Pending) >= int(zb0006) {
-				z.Pending = (z.Pending)[:zb0006]
->>>>>>> faster
+			if cap(z.PackedPending) >= int(zb0008) {
+				z.PackedPending = (z.PackedPending)[:zb0008]
 			} else {
-<<<<<<< HEAD
-				z.Pending = make([]attemptImage, zb0009)
-||||||| d9dab741
-				z.Pending = make([]attemptImage, zb0007)
-=======
-				z.Pending = make([]attemptImage, zb0006)
->>>>>>> faster
+				z.PackedPending = make([]attemptImage, zb0008)
 			}
-<<<<<<< HEAD
-			for za0011 := range z.Pending {
-				bts, err = z.Pending[za0011].UnmarshalMsg(bts)
-||||||| d9dab741
-			for za0007 := range z.Pending {
-				bts, err = z.Pending[za0007].UnmarshalMsg(bts)
-=======
-			for za0006 := range z.Pending {
-				bts, err = z.Pending[za0006].UnmarshalMsg(bts)
->>>>>>> faster
+			for za0010 := range z.PackedPending {
+				bts, err = z.PackedPending[za0010].UnmarshalMsg(bts)
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Pending", za0011)
-||||||| d9dab741
-					err = msgp.WrapError(err, "Pending", za0007)
-=======
-					err = msgp.WrapError(err, "Pending", za0006)
->>>>>>> faster
+					err = msgp.WrapError(err, "PackedPending", za0010)
 					return
 				}
 			}
@@ -859,186 +600,68 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Gateways":
-<<<<<<< HEAD
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
-||||||| d9dab741
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
-=======
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
->>>>>>> faster
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gateways")
 				return
 			}
 			if z.Gateways == nil {
-<<<<<<< HEAD
-				z.Gateways = make(map[string]gatewayImage, zb0010)
-||||||| d9dab741
-				z.Gateways = make(map[string]gatewayImage, zb0008)
-=======
-				z.Gateways = make(map[string]gatewayImage, zb0007)
->>>>>>> faster
+				z.Gateways = make(map[string]gatewayImage, zb0009)
 			} else if len(z.Gateways) > 0 {
 				clear(z.Gateways)
 			}
-<<<<<<< HEAD
-			for zb0010 > 0 {
-				var za0013 gatewayImage
-				zb0010--
-				var za0012 string
-				za0012, bts, err = msgp.ReadStringBytes(bts)
-||||||| d9dab741
-			for zb0008 > 0 {
-				var za0009 gatewayImage
-				zb0008--
-				var za0008 string
-				za0008, bts, err = msgp.ReadStringBytes(bts)
-=======
-			for zb0007 > 0 {
-				var za0008 gatewayImage
-				zb0007--
-				var za0007 string
-				za0007, bts, err = msgp.ReadStringBytes(bts)
->>>>>>> faster
+			for zb0009 > 0 {
+				var za0012 gatewayImage
+				zb0009--
+				var za0011 string
+				za0011, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Gateways")
 					return
 				}
-<<<<<<< HEAD
-				bts, err = za0013.UnmarshalMsg(bts)
-||||||| d9dab741
-				bts, err = za0009.UnmarshalMsg(bts)
-=======
-				bts, err = za0008.UnmarshalMsg(bts)
->>>>>>> faster
+				bts, err = za0012.UnmarshalMsg(bts)
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Gateways", za0012)
-||||||| d9dab741
-					err = msgp.WrapError(err, "Gateways", za0008)
-=======
-					err = msgp.WrapError(err, "Gateways", za0007)
->>>>>>> faster
+					err = msgp.WrapError(err, "Gateways", za0011)
 					return
 				}
-<<<<<<< HEAD
-				z.Gateways[za0012] = za0013
-||||||| d9dab741
-				z.Gateways[za0008] = za0009
-=======
-				z.Gateways[za0007] = za0008
->>>>>>> faster
+				z.Gateways[za0011] = za0012
 			}
 		case "Placements":
-<<<<<<< HEAD
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-||||||| d9dab741
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-=======
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
->>>>>>> faster
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Placements")
 				return
 			}
-<<<<<<< HEAD
-			if cap(z.Placements) >= int(zb0011) {
-				z.Placements = (z.Placements)[:zb0011]
-||||||| d9dab741
-			if cap(z.Placements) >= int(zb0009) {
-				z.Placements = (z.Placements)[:zb0009]
-=======
-			if cap(z.Placements) >= int(zb0008) {
-				z.Placements = (z.Placements)[:zb0008]
->>>>>>> faster
+			if cap(z.Placements) >= int(zb0010) {
+				z.Placements = (z.Placements)[:zb0010]
 			} else {
-<<<<<<< HEAD
-				z.Placements = make([]entry.Placement, zb0011)
-||||||| d9dab741
-				z.Placements = make([]entry.Placement, zb0009)
-=======
-				z.Placements = make([]entry.Placement, zb0008)
->>>>>>> faster
+				z.Placements = make([]entry.Placement, zb0010)
 			}
-<<<<<<< HEAD
-			for za0014 := range z.Placements {
-				bts, err = z.Placements[za0014].UnmarshalMsg(bts)
-||||||| d9dab741
-			for za0010 := range z.Placements {
-				bts, err = z.Placements[za0010].UnmarshalMsg(bts)
-=======
-			for za0009 := range z.Placements {
-				bts, err = z.Placements[za0009].UnmarshalMsg(bts)
->>>>>>> faster
+			for za0013 := range z.Placements {
+				bts, err = z.Placements[za0013].UnmarshalMsg(bts)
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Placements", za0014)
-||||||| d9dab741
-					err = msgp.WrapError(err, "Placements", za0010)
-=======
-					err = msgp.WrapError(err, "Placements", za0009)
->>>>>>> faster
+					err = msgp.WrapError(err, "Placements", za0013)
 					return
 				}
 			}
 		case "Moves":
-<<<<<<< HEAD
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-||||||| d9dab741
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-=======
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
->>>>>>> faster
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-<<<<<<< HEAD
-			if cap(z.Moves) >= int(zb0012) {
-				z.Moves = (z.Moves)[:zb0012]
-||||||| d9dab741
-			if cap(z.Moves) >= int(zb0010) {
-				z.Moves = (z.Moves)[:zb0010]
-=======
-			if cap(z.Moves) >= int(zb0009) {
-				z.Moves = (z.Moves)[:zb0009]
->>>>>>> faster
+			if cap(z.Moves) >= int(zb0011) {
+				z.Moves = (z.Moves)[:zb0011]
 			} else {
-<<<<<<< HEAD
-				z.Moves = make([]protocol.MoveState, zb0012)
-||||||| d9dab741
-				z.Moves = make([]protocol.MoveState, zb0010)
-=======
-				z.Moves = make([]protocol.MoveState, zb0009)
->>>>>>> faster
+				z.Moves = make([]protocol.MoveState, zb0011)
 			}
-<<<<<<< HEAD
-			for za0015 := range z.Moves {
-				bts, err = z.Moves[za0015].UnmarshalMsg(bts)
-||||||| d9dab741
-			for za0011 := range z.Moves {
-				bts, err = z.Moves[za0011].UnmarshalMsg(bts)
-=======
-			for za0010 := range z.Moves {
-				bts, err = z.Moves[za0010].UnmarshalMsg(bts)
->>>>>>> faster
+			for za0014 := range z.Moves {
+				bts, err = z.Moves[za0014].UnmarshalMsg(bts)
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Moves", za0015)
-||||||| d9dab741
-					err = msgp.WrapError(err, "Moves", za0011)
-=======
-					err = msgp.WrapError(err, "Moves", za0010)
->>>>>>> faster
+					err = msgp.WrapError(err, "Moves", za0014)
 					return
 				}
 			}
@@ -1049,84 +672,76 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Filters":
-<<<<<<< HEAD
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
-||||||| d9dab741
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
-=======
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
->>>>>>> faster
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Filters")
 				return
 			}
 			if z.Filters == nil {
-<<<<<<< HEAD
-				z.Filters = make(map[string]protocol.InstalledFilter, zb0013)
-||||||| d9dab741
-				z.Filters = make(map[string]protocol.InstalledFilter, zb0011)
-=======
-				z.Filters = make(map[string]protocol.InstalledFilter, zb0010)
->>>>>>> faster
+				z.Filters = make(map[string]protocol.InstalledFilter, zb0012)
 			} else if len(z.Filters) > 0 {
 				clear(z.Filters)
 			}
-<<<<<<< HEAD
-			for zb0013 > 0 {
-				var za0017 protocol.InstalledFilter
-				zb0013--
-				var za0016 string
-				za0016, bts, err = msgp.ReadStringBytes(bts)
-||||||| d9dab741
-			for zb0011 > 0 {
-				var za0013 protocol.InstalledFilter
-				zb0011--
-				var za0012 string
-				za0012, bts, err = msgp.ReadStringBytes(bts)
-=======
-			for zb0010 > 0 {
-				var za0012 protocol.InstalledFilter
-				zb0010--
-				var za0011 string
-				za0011, bts, err = msgp.ReadStringBytes(bts)
->>>>>>> faster
+			for zb0012 > 0 {
+				var za0016 protocol.InstalledFilter
+				zb0012--
+				var za0015 string
+				za0015, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Filters")
 					return
 				}
-<<<<<<< HEAD
-				bts, err = za0017.UnmarshalMsg(bts)
-||||||| d9dab741
-				bts, err = za0013.UnmarshalMsg(bts)
-=======
-				bts, err = za0012.UnmarshalMsg(bts)
->>>>>>> faster
+				bts, err = za0016.UnmarshalMsg(bts)
 				if err != nil {
-<<<<<<< HEAD
-					err = msgp.WrapError(err, "Filters", za0016)
-||||||| d9dab741
-					err = msgp.WrapError(err, "Filters", za0012)
-=======
-					err = msgp.WrapError(err, "Filters", za0011)
->>>>>>> faster
+					err = msgp.WrapError(err, "Filters", za0015)
 					return
 				}
-<<<<<<< HEAD
-				z.Filters[za0016] = za0017
-||||||| d9dab741
-				z.Filters[za0012] = za0013
-=======
-				z.Filters[za0011] = za0012
->>>>>>> faster
+				z.Filters[za0015] = za0016
 			}
 		case "FiltersSweptAt":
 			z.FiltersSweptAt, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FiltersSweptAt")
 				return
+			}
+		case "Writers":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Writers")
+				return
+			}
+			if cap(z.Writers) >= int(zb0013) {
+				z.Writers = (z.Writers)[:zb0013]
+			} else {
+				z.Writers = make([]wholeWriter, zb0013)
+			}
+			for za0017 := range z.Writers {
+				bts, err = z.Writers[za0017].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Writers", za0017)
+					return
+				}
+			}
+		case "Pending":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending")
+				return
+			}
+			if cap(z.Pending) >= int(zb0014) {
+				z.Pending = (z.Pending)[:zb0014]
+			} else {
+				z.Pending = make([]wholeAttempt, zb0014)
+			}
+			for za0018 := range z.Pending {
+				bts, err = z.Pending[za0018].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0018)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1149,7 +764,6 @@ func (z *image) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0002) + msgp.IntSize
 		}
 	}
-<<<<<<< HEAD
 	s += 11 + msgp.IntSize + 13 + msgp.MapHeaderSize
 	if z.TakenBytesBy != nil {
 		for za0004, za0005 := range z.TakenBytesBy {
@@ -1164,86 +778,40 @@ func (z *image) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0006) + msgp.IntSize
 		}
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Writers {
-		s += z.Writers[za0008].Msgsize()
-	}
-	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0011 := range z.Pending {
-		s += z.Pending[za0011].Msgsize()
-||||||| d9dab741
-	s += 8 + msgp.ArrayHeaderSize
-	for za0004 := range z.Writers {
-		s += z.Writers[za0004].Msgsize()
-	}
-	s += 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Pending {
-		s += z.Pending[za0007].Msgsize()
-=======
-	s += 8 + msgp.BytesPrefixSize + len(z.Writers) + 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
-	for za0006 := range z.Pending {
-		s += z.Pending[za0006].Msgsize()
->>>>>>> faster
+	s += 14 + msgp.BytesPrefixSize + len(z.PackedWriters) + 6 + msgp.ArrayHeaderSize + (len(z.Table) * (11 + (32 * (msgp.ByteSize)) + msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
+	for za0010 := range z.PackedPending {
+		s += z.PackedPending[za0010].Msgsize()
 	}
 	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
-<<<<<<< HEAD
-		for za0012, za0013 := range z.Gateways {
-			_ = za0013
-			s += msgp.StringPrefixSize + len(za0012) + za0013.Msgsize()
-||||||| d9dab741
-		for za0008, za0009 := range z.Gateways {
-			_ = za0009
-			s += msgp.StringPrefixSize + len(za0008) + za0009.Msgsize()
-=======
-		for za0007, za0008 := range z.Gateways {
-			_ = za0008
-			s += msgp.StringPrefixSize + len(za0007) + za0008.Msgsize()
->>>>>>> faster
+		for za0011, za0012 := range z.Gateways {
+			_ = za0012
+			s += msgp.StringPrefixSize + len(za0011) + za0012.Msgsize()
 		}
 	}
 	s += 11 + msgp.ArrayHeaderSize
-<<<<<<< HEAD
-	for za0014 := range z.Placements {
-		s += z.Placements[za0014].Msgsize()
-||||||| d9dab741
-	for za0010 := range z.Placements {
-		s += z.Placements[za0010].Msgsize()
-=======
-	for za0009 := range z.Placements {
-		s += z.Placements[za0009].Msgsize()
->>>>>>> faster
+	for za0013 := range z.Placements {
+		s += z.Placements[za0013].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-<<<<<<< HEAD
-	for za0015 := range z.Moves {
-		s += z.Moves[za0015].Msgsize()
-||||||| d9dab741
-	for za0011 := range z.Moves {
-		s += z.Moves[za0011].Msgsize()
-=======
-	for za0010 := range z.Moves {
-		s += z.Moves[za0010].Msgsize()
->>>>>>> faster
+	for za0014 := range z.Moves {
+		s += z.Moves[za0014].Msgsize()
 	}
 	s += 6 + z.Teams.Msgsize() + 8 + msgp.MapHeaderSize
 	if z.Filters != nil {
-<<<<<<< HEAD
-		for za0016, za0017 := range z.Filters {
-			_ = za0017
-			s += msgp.StringPrefixSize + len(za0016) + za0017.Msgsize()
-||||||| d9dab741
-		for za0012, za0013 := range z.Filters {
-			_ = za0013
-			s += msgp.StringPrefixSize + len(za0012) + za0013.Msgsize()
-=======
-		for za0011, za0012 := range z.Filters {
-			_ = za0012
-			s += msgp.StringPrefixSize + len(za0011) + za0012.Msgsize()
->>>>>>> faster
+		for za0015, za0016 := range z.Filters {
+			_ = za0016
+			s += msgp.StringPrefixSize + len(za0015) + za0016.Msgsize()
 		}
 	}
-	s += 15 + msgp.Uint64Size
+	s += 15 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	for za0017 := range z.Writers {
+		s += z.Writers[za0017].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0018 := range z.Pending {
+		s += z.Pending[za0018].Msgsize()
+	}
 	return
 }
 
@@ -1286,5 +854,188 @@ func (z *valueImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *valueImage) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *wholeAttempt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	if z.Entry == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Entry.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.Verdict))
+	o = msgp.AppendInt64(o, z.PlacedMs)
+	o = msgp.AppendInt64(o, z.SavedMs)
+	o = msgp.AppendInt(o, z.Retries)
+	o = msgp.AppendUint64(o, z.Tag)
+	o = msgp.AppendString(o, z.Node)
+	o, err = z.Payer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *wholeAttempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Entry = nil
+	} else {
+		if z.Entry == nil {
+			z.Entry = new(entry.Entry)
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verdict")
+			return
+		}
+		z.Verdict = entry.Verdict(zb0002)
+	}
+	z.PlacedMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PlacedMs")
+		return
+	}
+	z.SavedMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SavedMs")
+		return
+	}
+	z.Retries, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Retries")
+		return
+	}
+	z.Tag, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tag")
+		return
+	}
+	z.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	bts, err = z.Payer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payer")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *wholeAttempt) Msgsize() (s int) {
+	s = 1
+	if z.Entry == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Entry.Msgsize()
+	}
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Node) + z.Payer.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *wholeWriter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint16(o, uint16(z.Lead))
+	o = msgp.AppendUint16(o, z.Heat)
+	o = msgp.AppendInt64(o, z.AtMs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *wholeWriter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = entry.Position(zb0002)
+	}
+	{
+		var zb0003 uint16
+		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lead")
+			return
+		}
+		z.Lead = entry.Group(zb0003)
+	}
+	z.Heat, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Heat")
+		return
+	}
+	z.AtMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AtMs")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *wholeWriter) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Int64Size
 	return
 }

@@ -31,7 +31,7 @@ func From1(old *order1.State) *Machine {
 		}
 	}
 	for name, g := range old.Gateways {
-		m.gateways[name] = gateway{HeardMs: g.HeardMs, LaneOnly: g.LaneOnly}
+		m.gateways[name] = gateway{HeardMs: g.HeardMs, LaneOnly: g.LaneOnly, AwayMs: g.AwayMs, Fitful: g.Fitful}
 	}
 	m.lane = protocol.Lane{Node: old.Lane.Node, Term: old.Lane.Term}
 	m.teams = teams.Restore(teams.StateFrom1(old.Teams, old.ClockMs))

@@ -17,9 +17,10 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/sector"
 )
 
-// Version 1 had no segments: an era's batches, entries and indexes were in these tables. Its other tables are the same as today's.
+// Versions 1 to 3 had no segments: an era's batches, entries and indexes were in these tables, which version 1 laid out. Their other tables are the same as today's.
 const (
 	batches1  = 'a' // Seq → number of entries, the batch without them
 	entries1  = 'e' // position → entry
@@ -169,7 +170,7 @@ func (a *Archive) batches1(in era, seq, end uint64) (page []*Batch, damage, err 
 }
 
 // isLostForGood is isDamage without the disk's read errors. Those may pass, and the conversion deletes what it has passed over.
-func isLostForGood(err error) bool { return isDamage(err) && !errors.Is(err, syscall.EIO) }
+func isLostForGood(err error) bool { return isDamage(err) && !sector.IsBad(err) }
 
 func (v *View) header1(in era, seq uint64) (b *entry.Batch, entries entry.Position) {
 	b = new(entry.Batch)
