@@ -257,12 +257,6 @@ func (f *Fetcher) Flush() time.Duration {
 		for _, fetch := range [...]*Fetch{g.prompt, g.patient} {
 			if fetch != nil {
 				f.send(fetch)
-<<<<<<< HEAD
-||||||| d9dab741
-				due = min(due, fetch.sentAt+suspectAfter)
-=======
-				due = min(due, fetch.sentAt+watchAfter)
->>>>>>> faster
 			}
 		}
 		g.prompt, g.patient = nil, nil
@@ -276,18 +270,8 @@ func (f *Fetcher) Flush() time.Duration {
 }
 
 func (f *Fetcher) send(fetch *Fetch) {
-<<<<<<< HEAD
 	f.sending = append(f.sending, fetch)
-	f.hosts.Witness(fetch.group.id, fetch.wants, func(reply *protocol.WitnessReply, err error) {
-||||||| d9dab741
-	fetch.sentAt = f.clock.Now()
-	f.sent.Push(fetch)
-	f.hosts.Witness(fetch.group.id, fetch.wants, func(reply *protocol.WitnessReply, err error) {
-=======
-	fetch.sentAt = f.clock.Now()
-	f.sent.Push(fetch)
 	f.hosts.Witness(fetch.group.id, fetch.wants, fetch.prompt, func(reply *protocol.WitnessReply, err error) {
->>>>>>> faster
 		if err != nil {
 			f.clock.After(retryAfter, func() { f.answered(fetch, nil) })
 		} else {
@@ -309,16 +293,8 @@ func (f *Fetcher) watch() time.Duration {
 	}
 	for f.sent.Len() > 0 {
 		fetch := f.sent.Peek()
-<<<<<<< HEAD
 		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > f.flushedAt {
-			return max(due, f.clock.Now())
-||||||| d9dab741
-		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > f.clock.Now() {
-			return due
-=======
-		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > now {
-			return min(due, max(f.watchAt, fetch.sentAt+watchAfter))
->>>>>>> faster
+			return max(min(due, max(f.watchAt, fetch.sentAt+watchAfter)), now)
 		}
 		if f.sent.Pop(); !fetch.Over {
 			f.giveUp(fetch)

@@ -54,14 +54,8 @@ type Config struct {
 	// Seed must differ from that of every other finisher, earlier ones of this node included.
 	Seed  uint64
 	Codes cache.Codes
-<<<<<<< HEAD
-	// Untimed means that a late step says nothing of the machine, as when other work shares the loop. See stops.go.
-	Untimed bool
-||||||| d9dab741
-=======
 	// SpareCores may record the attempts of a chain that one core is too slow for. See replay.go.
 	SpareCores int
->>>>>>> faster
 }
 
 // An Attempt is a prediction on its way through the log. Once it is submitted, only Tx and Owner are its maker's to read.
@@ -150,29 +144,12 @@ type Reasons struct {
 type Finisher struct {
 	Counts Counts
 
-<<<<<<< HEAD
-	config   Config
-	clock    *step.Clock
-	log      *predict.Log
-	world    World
-	executor *execute.Executor
-	events   []Event
-	stops    stops
-||||||| d9dab741
-	config   Config
-	clock    *step.Clock
-	log      *predict.Log
-	world    World
-	executor *execute.Executor
-	events   []Event
-=======
 	config  Config
 	clock   *step.Clock
 	log     *predict.Log
 	world   World
 	library execute.Library
 	events  []Event
->>>>>>> faster
 
 	submitter
 	resolver
@@ -201,18 +178,7 @@ func (f *Finisher) Events() []Event {
 
 // Flush sends what has gathered, and returns when the next step is due.
 func (f *Finisher) Flush() time.Duration {
-<<<<<<< HEAD
-	f.noteStops()
-	due := f.flushQuestions()
-	f.flushRuns()
-	return f.expectStep(min(due, f.flushLog()))
-||||||| d9dab741
-	due := f.flushQuestions()
-	f.flushRuns()
-	return min(due, f.flushLog())
-=======
 	f.startWorkers()
 	f.flushLoans()
 	return min(f.flushQuestions(), f.flushLog())
->>>>>>> faster
 }

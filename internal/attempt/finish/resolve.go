@@ -94,25 +94,6 @@ func (f *Finisher) startWorkers() {
 	}
 }
 
-<<<<<<< HEAD
-// A Run is an ordered entry with its inputs.
-type Run struct {
-	// Outcome is nil until it has been run, and if its code was not at hand or the EVM crashed.
-	Outcome *entry.Outcome
-
-	attempt *Attempt
-	work    entry.Work
-	library execute.Library
-||||||| d9dab741
-// A Run is an ordered entry with its inputs.
-type Run struct {
-	// Outcome is nil until it has been run, and if its code was not at hand.
-	Outcome *entry.Outcome
-
-	attempt *Attempt
-	work    entry.Work
-	library execute.Library
-=======
 // collect ends the attempts that workers have concluded.
 func (f *Finisher) collect() {
 	done := f.graph.collect(f.collected)
@@ -139,7 +120,6 @@ func (f *Finisher) collect() {
 	}
 	clear(done)
 	f.collected = done[:0]
->>>>>>> faster
 }
 
 // findOutcome takes an attempt that is done, and has no outcome. It is run once more if it may only have lacked code that can be fetched.

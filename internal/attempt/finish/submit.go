@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/attempt/predict"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -48,9 +47,6 @@ type call struct {
 func (f *Finisher) Submit(a *Attempt) {
 	f.lastTag++
 	a.tag = f.lastTag
-	if f.log.Head.Rules < compat.Version3 {
-		a.LogClaim = entry.ClaimedLogs(a.LogClaim)
-	}
 	f.outbox.Push(a)
 	for _, k := range a.Overwritten {
 		f.blame(k)

@@ -111,40 +111,12 @@ func Budget(heavy bool) uint64 {
 
 // Run runs a transaction. rounds is how many of its runs have had to guess before. Only a heavy one may pass fair.GasBudget.
 func (r *Runner) Run(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy bool) *Run {
-<<<<<<< HEAD
-	env.Budget = fair.GasBudget
-	if heavy {
-		env.Budget = evm.NoLimit
-	}
-	run := &Run{Env: env}
-	r.tx, r.source, r.run, r.guesses, r.reads = tx, source, run, firstGuesses<<min(2*rounds, 10), r.reads[:0]
-	r.machine.Interprets = r.Interprets
-	run.Result = r.machine.Predict(env, &tx.Message, (*state)(r))
-	r.tx, r.source, r.run = nil, nil, nil
-||||||| d9dab741
-	env.Budget = fair.GasBudget
-	if heavy {
-		env.Budget = evm.NoLimit
-	}
-	run := &Run{Env: env}
-	r.tx, r.source, r.run, r.guesses, r.reads = tx, source, run, firstGuesses<<min(2*rounds, 10), r.reads[:0]
-	if r.Interprets {
-		run.Result = r.machine.Trace(env, &tx.Message, (*state)(r), nil)
-	} else {
-		run.Result = r.machine.Run(env, &tx.Message, (*state)(r))
-	}
-	r.tx, r.source, r.run = nil, nil, nil
-=======
 	run := r.begin(tx, env, source, rounds, heavy)
 	defer r.end()
-	if r.Interprets {
-		run.Result = r.machine.Trace(run.Env, &tx.Message, (*state)(r), nil)
-	} else {
-		run.Result = r.machine.Run(run.Env, &tx.Message, (*state)(r))
-	}
+	r.machine.Interprets = r.Interprets
+	run.Result = r.machine.Predict(run.Env, &tx.Message, (*state)(r))
 	return r.complete(run)
 }
->>>>>>> faster
 
 func (r *Runner) begin(tx *evm.Tx, env evm.Env, source Source, rounds int, heavy bool) *Run {
 	env.Budget = Budget(heavy)

@@ -78,7 +78,7 @@ func (c *Catalog) extend(ctx context.Context, s *contents, p *activityPage) erro
 	}
 	indexes := []segment.Ref{index}
 	if p.rest.Relation != protocol.MovesTokens { // every version has posted the topics
-		firstNew, err := c.firstAfterRules1(ctx, s)
+		firstNew, err := c.firstSelfIndexed(ctx, s)
 		if err != nil {
 			return err
 		}

@@ -82,13 +82,7 @@ type state struct {
 func New(store objects.Store, file *cluster.File) *Catalog {
 	c := &Catalog{state: &state{
 		vouchedBefore: file.History.VouchedBeforeBlock,
-<<<<<<< HEAD
 		store:         store, genesis: map[common.Hash][]byte{},
-||||||| d9dab741
-		store:         store, from: max(file.History.DroppedBeforeBlock, 1), genesis: map[common.Hash][]byte{},
-=======
-		store:         store, from: max(file.History.DroppedBeforeBlock, file.GenesisBlock+1), genesis: map[common.Hash][]byte{},
->>>>>>> faster
 		adding:  make(chan struct{}, 1),
 		wholeAt: lru.NewCache[segment.Ref, time.Time](cachedFiles),
 		files:   lru.NewCache[segment.Ref, *segment.File](cachedFiles),
@@ -98,14 +92,8 @@ func New(store objects.Store, file *cluster.File) *Catalog {
 	for _, account := range file.Genesis {
 		c.genesis[crypto.Keccak256Hash(account.Code)] = account.Code
 	}
-<<<<<<< HEAD
 	c.droppedByFile.Store(file.History.DroppedBeforeBlock)
-	c.current.Store(&contents{})
-||||||| d9dab741
-	c.current.Store(&contents{})
-=======
 	c.current.Store(&contents{first: file.GenesisBlock + 1})
->>>>>>> faster
 	c.disputes.Store(new([]dispute))
 	return c
 }

@@ -50,7 +50,7 @@ func NotedDrop(ctx context.Context, store objects.Store) (before uint64, _ error
 
 // DroppedBefore returns the first block that the operator wants kept, by the cluster file or by the store's notes. No read may depend on it.
 func (c *Catalog) DroppedBefore() uint64 {
-	return max(c.droppedByFile.Load(), c.droppedByNote.Load(), 1)
+	return max(c.droppedByFile.Load(), c.droppedByNote.Load(), c.FirstBlock())
 }
 
 // KeepWhatIsLeft takes back the cluster file's word for all blocks after the last gap.

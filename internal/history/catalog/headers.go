@@ -50,10 +50,10 @@ func (c *Catalog) indexedHeader(ctx context.Context, gone error, covers func(seg
 	})
 }
 
-// headersOf yields those of a merge's parts. What an index lacks it takes from the segments that are still there.
+// headersOf yields those of a merge's parts. What an index lacks it takes from the segments that are still there. Address indexes have none.
 func (c *Catalog) headersOf(ctx context.Context, s *contents, parts []segment.Ref, files []*segment.File) iter.Seq2[*segment.Block, error] {
 	return func(yield func(*segment.Block, error) bool) {
-		for i, number := 0, parts[0].FirstBlock; i < len(parts); i++ {
+		for i, number := 0, parts[0].FirstBlock; i < len(parts) && !parts[0].OnlyAddresses; i++ {
 			for ; number <= parts[i].LastBlock; number++ {
 				source := parts[i]
 				if source.Level > 0 && !files[i].HasHeaders(number, number) {

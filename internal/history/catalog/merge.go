@@ -88,14 +88,10 @@ func (c *Catalog) mergeInto(ctx context.Context, to objects.Store, s *contents, 
 	}
 	first, last := parts[0], parts[len(parts)-1]
 	ref := segment.Ref{FirstBlock: first.FirstBlock, LastBlock: last.LastBlock, First: first.First, Last: last.Last, Level: first.Level + 1, ID: rand.Uint64(), Log: last.Log}
-<<<<<<< HEAD
+	ref.OnlyAddresses = first.OnlyAddresses
 	if len(parts) == 1 && first.Level > 0 {
 		ref.Level, ref.ID = first.Level, rand.N(max(first.ID, 1)) // chain prefers the lower ID
 	}
-||||||| d9dab741
-=======
-	ref.OnlyAddresses = first.OnlyAddresses
->>>>>>> faster
 	data, pipe := io.Pipe()
 	written := make(chan error, 1)
 	go func() {

@@ -25,14 +25,14 @@ func (c *Catalog) Nonce(ctx context.Context, sender common.Address, at entry.Pos
 		between, next, err := c.countGone(ctx, s, sender, at+1, s.end().Last)
 		var later uint64
 		if next != nil {
-			later = next.Nonce
+			later = next.NonceBefore(sender)
 		} else if err == nil {
 			later, err = atEnd(s.end())
 		}
 		if between == 0 || err != nil {
 			return later, err
 		}
-		// Another account may have the same term. The counts then add up to more than the later nonce.
+		// Another account may have the same term, and an entry with authorizations may use several nonces. The counts then do not add up to the later nonce.
 		before, _, err := c.countGone(ctx, &contents{indexes: s.indexes}, sender, 1, at)
 		if err == nil && first+before+between != later {
 			err = gone
@@ -41,7 +41,7 @@ func (c *Catalog) Nonce(ctx context.Context, sender common.Address, at entry.Pos
 	})
 }
 
-// countGone returns an account's first transaction from first to last that is in a segment, if any.
+// countGone returns the first entry from first to last that raises an account's nonce and is in a segment, if any.
 // It counts the earlier positions that the account's term leads to, and that are in no segment.
 func (c *Catalog) countGone(ctx context.Context, s *contents, sender common.Address, first, last entry.Position) (count uint64, kept *entry.Entry, _ error) {
 	for _, index := range s.indexes {
@@ -55,7 +55,7 @@ func (c *Catalog) countGone(ctx context.Context, s *contents, sender common.Addr
 					count++
 				} else if r, err := c.Record(ctx, entry.Position(p)); err != nil {
 					return 0, nil, err
-				} else if r.Entry.Sender == sender {
+				} else if r.Entry.NextNonce(sender) != 0 {
 					return count, r.Entry, nil
 				}
 			}
@@ -73,7 +73,7 @@ func (s *contents) hasPosition(p entry.Position) bool {
 	return i < len(s.segments) && s.segments[i].First <= p
 }
 
-// Sent returns one more than the nonce of an account's last transaction up to a position, or 0 if it had sent none.
+// Sent returns one more than the nonce of an account's last transaction or valid authorization up to a position, or 0 if it had sent none.
 func (c *Catalog) Sent(ctx context.Context, sender common.Address, at entry.Position) (uint64, error) {
 	return persist(ctx, c, func(s *contents) (uint64, error) {
 		if at > s.end().Last {
@@ -99,8 +99,8 @@ func (c *Catalog) Sent(ctx context.Context, sender common.Address, at entry.Posi
 			if err != nil {
 				return 0, err
 			}
-			if r.Entry.Sender == sender {
-				return r.Entry.Nonce + 1, nil
+			if next := r.Entry.NextNonce(sender); next != 0 {
+				return next, nil
 			}
 			rest = entry.Position(p) - 1 // another account has the same term
 		}

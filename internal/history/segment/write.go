@@ -214,30 +214,17 @@ func (b *Builder) appendBytes(t *table, number uint64, item []byte) {
 	if len(t.plain) == 0 {
 		t.first = number
 	}
-<<<<<<< HEAD
-	b.item, _ = item.MarshalMsg(b.item[:0]) // every item encodes
-	t.plain = appendItem(t.plain, b.item)
-	if b.plainBytes += len(b.item); len(t.plain) >= pageBytes {
-||||||| d9dab741
-	b.item, _ = item.MarshalMsg(b.item[:0]) // every item encodes
-	t.plain = append(binary.AppendUvarint(t.plain, uint64(len(b.item))), b.item...)
-	if b.plainBytes += len(b.item); len(t.plain) >= pageBytes {
-=======
-	t.plain = append(binary.AppendUvarint(t.plain, uint64(len(item))), item...)
+	t.plain = appendItem(t.plain, item)
 	if b.plainBytes += len(item); len(t.plain) >= pageBytes {
->>>>>>> faster
 		b.flush(t)
 	}
 }
 
-<<<<<<< HEAD
 func appendItem(plain, item []byte) []byte {
 	return append(binary.AppendUvarint(plain, uint64(len(item))), item...)
 }
-||||||| d9dab741
-=======
+
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
->>>>>>> faster
 
 func (b *Builder) flush(t *table) {
 	if len(t.plain) == 0 {

@@ -3,6 +3,7 @@ package entry
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -137,6 +138,15 @@ func (a *Attempt) NextNonce(account common.Address) uint64 {
 		}
 	}
 	return 0
+}
+
+// NonceBefore returns an account's nonce before the attempt, which must raise that.
+func (a *Attempt) NonceBefore(account common.Address) uint64 {
+	if account == a.Sender {
+		return a.Nonce
+	}
+	list := a.Delegations.Authorizations()
+	return list[slices.IndexFunc(list, func(one Authorization) bool { return one.Valid && one.Authority == account })].Nonce
 }
 
 // HasAuthorizations reports whether the entry's transaction is of type 4.

@@ -36,7 +36,7 @@ func (a *auditor) compareHalted(ctx context.Context, at entry.Position) {
 		}
 		host := a.net.Member(name)
 		differs := func(format string, args ...any) { a.Mismatches.Addf(name+" "+format, args...) }
-		if err := a.compareHost(ctx, host, at, a.facts(at)[host.Group], differs); err != nil {
+		if _, err := a.compareHost(ctx, host, at, a.facts(at)(host.Group), differs); err != nil {
 			a.Unchecked = append(a.Unchecked, fmt.Sprintf("%s: %v", name, err))
 		}
 	}

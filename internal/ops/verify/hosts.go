@@ -185,30 +185,25 @@ func (o *Oracle) value(key entry.Key, sends bool) (value common.Hash) {
 	return value
 }
 
-<<<<<<< HEAD
-// facts divides the oracle's state among the groups.
-func (a *auditor) facts(at entry.Position) map[entry.Group][]fact {
-||||||| d9dab741
-// facts divides the oracle's state among the groups.
-func (a *auditor) facts() map[entry.Group][]fact {
-=======
-func (a *auditor) hostOf(address common.Address) entry.Group {
-	g, _ := a.net.Placement().At(address, a.Position)
+func (a *auditor) hostOf(address common.Address, at entry.Position) entry.Group {
+	g, _ := a.net.Placement().At(address, at)
 	return g
 }
 
-// facts divides the state that the oracle has in memory among the groups.
-func (a *auditor) facts() map[entry.Group][]fact {
->>>>>>> faster
+// facts returns what each group must have, in the order of its keys. The replay must have come to just after the position.
+func (a *auditor) facts(at entry.Position) (of func(entry.Group) iter.Seq[fact]) {
+	changed, unchanged := a.changed(at), a.unchanged(at)
+	return func(g entry.Group) iter.Seq[fact] {
+		slices.SortFunc(changed[g], func(a, b fact) int { return compareKeys(a.key, b.key) })
+		return merge(append(unchanged[g], slices.Values(changed[g])))
+	}
+}
+
+// changed divides the state that the oracle has in memory among the groups.
+func (a *auditor) changed(at entry.Position) map[entry.Group][]fact {
 	facts := map[entry.Group][]fact{}
 	a.oracle.State(a.senders, func(key entry.Key, value common.Hash) {
-<<<<<<< HEAD
-		g, _ := a.net.Placement().At(key.Address, at)
-||||||| d9dab741
-		g, _ := a.net.Placement().At(key.Address, a.Position)
-=======
-		g := a.hostOf(key.Address)
->>>>>>> faster
+		g := a.hostOf(key.Address, at)
 		facts[g] = append(facts[g], fact{key, value})
 	})
 	return facts
@@ -225,28 +220,13 @@ func (a *auditor) inTransit(g entry.Group, address common.Address, at entry.Posi
 }
 
 func (a *auditor) compareState(ctx context.Context) {
-<<<<<<< HEAD
-	facts := a.facts(a.Position)
-||||||| d9dab741
-	facts := a.facts()
-=======
-	facts := a.facts()
-	unchanged := a.unchanged()
->>>>>>> faster
+	factsOf := a.facts(a.Position)
 	var mu sync.Mutex
 	var groups errgroup.Group
 	groups.SetLimit(16)
 	for g, cursors := range a.cursors {
 		groups.Go(func() error {
-<<<<<<< HEAD
-			want := facts[g]
-||||||| d9dab741
-			want := facts[g]
-			slices.SortFunc(want, func(a, b fact) int { return compareKeys(a.key, b.key) })
-=======
-			slices.SortFunc(facts[g], func(a, b fact) int { return compareKeys(a.key, b.key) })
-			want := merge(append(unchanged[g], slices.Values(facts[g])))
->>>>>>> faster
+			want := factsOf(g)
 			for _, c := range cursors {
 				if _, halted := a.halted[c.host.Name]; halted {
 					continue
@@ -258,13 +238,7 @@ func (a *auditor) compareState(ctx context.Context) {
 				}
 				values, err := 0, c.page.err
 				if err == nil {
-<<<<<<< HEAD
-					err = a.compareHost(ctx, c.host, a.Position, want, differs)
-||||||| d9dab741
-					err = a.compareHost(ctx, c.host, want, differs)
-=======
-					values, err = a.compareHost(ctx, c.host, want, differs)
->>>>>>> faster
+					values, err = a.compareHost(ctx, c.host, a.Position, want, differs)
 				}
 				mu.Lock()
 				if err != nil {
@@ -280,20 +254,11 @@ func (a *auditor) compareState(ctx context.Context) {
 	groups.Wait()
 }
 
-<<<<<<< HEAD
-// compareHost checks that a host has exactly the sorted facts, and the code that they name.
-func (a *auditor) compareHost(ctx context.Context, host *peers.Member, at entry.Position, want []fact, differs func(string, ...any)) error {
-	slices.SortFunc(want, func(a, b fact) int { return compareKeys(a.key, b.key) })
-||||||| d9dab741
-// compareHost checks that a host has exactly the sorted facts, and the code that they name.
-func (a *auditor) compareHost(ctx context.Context, host *peers.Member, want []fact, differs func(string, ...any)) error {
-=======
 // compareHost checks that a host has exactly the sorted facts, and the code that they name. It returns how many values the host has.
-func (a *auditor) compareHost(ctx context.Context, host *peers.Member, facts iter.Seq[fact], differs func(string, ...any)) (values int, _ error) {
+func (a *auditor) compareHost(ctx context.Context, host *peers.Member, at entry.Position, facts iter.Seq[fact], differs func(string, ...any)) (values int, _ error) {
 	nextFact, stop := iter.Pull(facts)
 	defer stop()
 	want, more := nextFact()
->>>>>>> faster
 	only := []*peers.Member{host}
 	code := map[common.Hash]bool{}
 	for next := new(entry.Key); next != nil; {

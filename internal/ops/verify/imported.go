@@ -102,7 +102,7 @@ func (im *imported) code(address common.Address, hash common.Hash) []byte {
 
 // unchanged returns, for each group, sorted streams of the imported keys that it now hosts, and that the replay has not written.
 // The oracle must have been flushed.
-func (a *auditor) unchanged() map[entry.Group][]iter.Seq[fact] {
+func (a *auditor) unchanged(at entry.Position) map[entry.Group][]iter.Seq[fact] {
 	w, streams := a.oracle.world, map[entry.Group][]iter.Seq[fact]{}
 	if w.imported == nil {
 		return nil
@@ -117,10 +117,10 @@ func (a *auditor) unchanged() map[entry.Group][]iter.Seq[fact] {
 	}
 	for _, part := range w.imported.groups {
 		hosts := map[entry.Group]bool{} // more than one, after a move
-		_ = part.EachValue(func(address common.Address) bool { hosts[a.hostOf(address)] = true; return false }, nil)
+		_ = part.EachValue(func(address common.Address) bool { hosts[a.hostOf(address, at)] = true; return false }, nil)
 		for g := range hosts {
 			streams[g] = append(streams[g], func(yield func(fact) bool) {
-				_ = part.EachValue(func(address common.Address) bool { return a.hostOf(address) == g },
+				_ = part.EachValue(func(address common.Address) bool { return a.hostOf(address, at) == g },
 					func(key entry.Key, value common.Hash) bool { return isWritten(key) || yield(fact{key, value}) })
 			})
 		}

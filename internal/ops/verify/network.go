@@ -86,16 +86,8 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(file.ChainID))
 	a := &auditor{
 		net: net, log: &logReader{net: net, sealed: catalog.New(remote.Store(net), file), signer: signer},
-<<<<<<< HEAD
-		oracle: New(file.ChainID), chain: NewChain(),
-		unsettled: map[entry.Position]expectation{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
-||||||| d9dab741
-		oracle: New(file.ChainID), chain: NewChain(),
-		unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
-=======
 		oracle: New(file.ChainID), chain: chainFrom(file.GenesisBlock),
-		unsettled: map[entry.Position]entry.Settlement{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
->>>>>>> faster
+		unsettled: map[entry.Position]expectation{}, senders: map[common.Address]struct{}{}, moving: map[entry.Placement]bool{},
 	}
 	release, err := a.oracle.openImport(ctx, file)
 	if err != nil {

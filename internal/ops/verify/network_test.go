@@ -81,7 +81,6 @@ func TestNetwork(t *testing.T) {
 		})
 	}
 
-<<<<<<< HEAD
 	// A relay of the test's own tells the sequencer's log, with one bit changed in each settlement.
 	flip := func(packed []byte) {
 		if len(packed) > 0 {
@@ -99,51 +98,22 @@ func TestNetwork(t *testing.T) {
 		t.Run("wrong "+part+" in the log", func(t *testing.T) {
 			protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 				reply, err := protocol.Tail.Call(ctx, honest, request)
-				for i := 0; err == nil && i < len(reply.Batches); i++ {
-					for k := range reply.Batches[i].Settled {
-						falsify(&reply.Batches[i].Settled[k])
-||||||| d9dab741
-	t.Run("a wrong input in the log", func(t *testing.T) {
-		// A relay of the test's own tells the sequencer's log, with one bit changed in each settlement's inputs.
-		honest := c.Dial(certs.Operator).WithRole(cluster.Sequencer)[0].Peer
-		liar := c.StartAll(cluster.Relay, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
-		protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
-			reply, err := protocol.Tail.Call(ctx, honest, request)
-			for i := 0; err == nil && i < len(reply.Batches); i++ {
-				for _, s := range reply.Batches[i].Settled {
-					if len(s.Inputs) > 0 {
-						s.Inputs[len(s.Inputs)-1] ^= 1
-=======
-	t.Run("a wrong input in the log", func(t *testing.T) {
-		// A relay of the test's own tells the sequencer's log, with one bit changed in each settlement's inputs.
-		honest := c.Dial(certs.Operator).WithRole(cluster.Sequencer)[0].Peer
-		liar := c.StartAll(cluster.Relay, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
-		protocol.Tail.Handle(liar.Server, func(ctx context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
-			reply, err := protocol.Tail.Call(ctx, honest, request)
-			if err != nil {
-				return nil, err
-			}
-			batches, err := reply.Batches.Unpack()
-			for _, b := range batches {
-				for _, s := range b.Settled {
-					if len(s.Inputs) > 0 {
-						s.Inputs[len(s.Inputs)-1] ^= 1
->>>>>>> faster
+				if err != nil {
+					return nil, err
+				}
+				batches, err := reply.Batches.Unpack()
+				for _, b := range batches {
+					for k := range b.Settled {
+						falsify(&b.Settled[k])
 					}
 				}
+				reply.Batches = entry.CompressAll(batches)
 				return reply, err
 			})
 			audit, err := verify.Network(t.Context(), c.File, c.Dial(certs.Operator))
 			if err != nil || audit.Mismatches.Count == 0 || !strings.Contains(audit.Err().Error(), "the log notes the "+part) {
 				t.Error(audit, err)
 			}
-<<<<<<< HEAD
-||||||| d9dab741
-			return reply, err
-=======
-			reply.Batches = entry.CompressAll(batches)
-			return reply, err
->>>>>>> faster
 		})
 	}
 }

@@ -24,7 +24,7 @@ func (a *auditor) expectSettlement(e *entry.Entry, inputs []byte, receipt *entry
 		if !c.Write && !e.IsStep() {
 			continue
 		}
-		if after[i] = a.valueOf(c.Key); c.Kind == entry.Code && after[i] != (common.Hash{}) {
+		if after[i] = a.valueOf(c.Key); c.Kind == entry.Code && entry.IsCodeHash(after[i]) {
 			o.Code = append(o.Code, a.oracle.Account(c.Address).Code)
 		}
 	}

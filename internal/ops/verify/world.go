@@ -21,16 +21,10 @@ type world struct {
 	slots    table[slotKey, common.Hash]
 	code     table[common.Hash, []byte]
 
-<<<<<<< HEAD
 	codeBytes       int
 	codeBudgetBytes int // see LimitCode; 0 keeps all
-||||||| d9dab741
-	codeBytes int
-=======
-	codeBytes int
 	// imported, if any, has whatever the maps lack. Only Network sets it.
 	imported *imported
->>>>>>> faster
 }
 
 func (w *world) keepCode(hash common.Hash, code []byte) {

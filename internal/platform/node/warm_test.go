@@ -12,7 +12,7 @@ import (
 func TestAGatewayWaitsForItsHandshakesButNotForEver(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	gateway := c.Start("gateway-0", idle)
-	frozen, err := node.Listen(gateway.Network.Member("host-0-0").Addr)
+	frozen, err := node.Listen(c.Sockets, gateway.Network.Member("host-0-0").Addr)
 	if err != nil {
 		t.Fatal(err)
 	}

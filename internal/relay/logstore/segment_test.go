@@ -149,7 +149,7 @@ func TestAFileThatIsMissingShortOrAnothersIsNamedAsDamaged(t *testing.T) {
 
 // The index of a segment that a crash has left unsealed is built from its batches, and one damaged batch loses all of that index.
 func TestDamageInAnUnsealedSegmentCostsOnlyTheDamagedBatch(t *testing.T) {
-	known.Bug(t, 362)
+	known.Bug(t, 362).FailsWith("a file is damaged")
 	log, sound := logtest.New(file, 1), vfs.NewCrashableMem()
 	a := open(t, sound, "a", time.Hour)
 	grow(t, log, a, 60)

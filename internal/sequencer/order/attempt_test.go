@@ -21,7 +21,7 @@ func TestAnAttemptThatStaysDoesNotKeepItsBatchAlive(t *testing.T) {
 	var sealed []weak.Pointer[byte]
 	for i := range byte(batches) {
 		small, large := entry.Attempt{Sender: common.Address{1, i}, Raw: []byte{i}}, entry.Attempt{Sender: common.Address{2, i}, Raw: make([]byte, batchBytes)}
-		p := &protocol.Proposal{Requests: []*protocol.SubmitRequest{
+		p := &protocol.Proposal{WallMs: 100 * int64(i), Requests: []*protocol.SubmitRequest{
 			{Submissions: []protocol.Submission{{Attempt: large}}},
 			{Settled: []entry.Settlement{{Position: m.head.Position + 1, Sender: large.Sender, Verdict: entry.Committed}}, Submissions: []protocol.Submission{{Attempt: small}}},
 		}}

@@ -15,7 +15,7 @@ import (
 func TestAnAddressGetsACreditThatCameBeforeItsSettlement(t *testing.T) {
 	m, senders := New(&cluster.File{Groups: 1, Anonymous: &cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: 10_000}}), byte(0)
 	apply := func(request protocol.SubmitRequest) {
-		m.Apply(&protocol.Proposal{Rules: compat.Version3, WallMs: 1000, Requests: []*protocol.SubmitRequest{&request}})
+		m.Apply(&protocol.Proposal{Rules: compat.Rules.Newest, WallMs: 1000, Requests: []*protocol.SubmitRequest{&request}})
 	}
 	place := func(ip string, bytes int64) (settle func()) {
 		senders++

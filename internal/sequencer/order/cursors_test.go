@@ -67,7 +67,7 @@ func TestAClientGetsOnlyItsShareOfFiltersAndUnusedOnesMakeRoom(t *testing.T) {
 			m, wallMs := New(file), int64(0)
 			block := func() {
 				wallMs += 100
-				m.Apply(&protocol.Proposal{WallMs: wallMs})
+				m.Apply(&protocol.Proposal{Rules: compat.Version2, WallMs: wallMs})
 			}
 			install := func(client string, id int) bool {
 				change := &protocol.CursorChange{ID: client + strconv.Itoa(id), Install: &protocol.FilterQuery{Client: client, Logs: c.logs}, Room: c.room}
@@ -114,7 +114,7 @@ func TestAGreedyClientGetsNoOtherClientsIdleFilterDeleted(t *testing.T) {
 	m, wallMs, installed := New(file), int64(0), 0
 	block := func() {
 		wallMs += 100
-		m.Apply(&protocol.Proposal{Rules: compat.Version3, WallMs: wallMs})
+		m.Apply(&protocol.Proposal{Rules: compat.Rules.Newest, WallMs: wallMs})
 	}
 	install := func(client string) bool {
 		installed++

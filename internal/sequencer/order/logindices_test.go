@@ -3,6 +3,7 @@ package order
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -46,7 +47,7 @@ func TestAPayerThatFillsABlockWithLogsLeavesRoomForOthers(t *testing.T) {
 	fits := func(ip string, logs uint32) bool {
 		senders++
 		s := protocol.Submission{Attempt: entry.Attempt{Sender: common.BigToAddress(big.NewInt(senders)), LogClaim: logs}, Payer: protocol.Payer{IP: ip}}
-		_, replies := m.Apply(&protocol.Proposal{Rules: compat.Version3, WallMs: wallMs, Requests: []*protocol.SubmitRequest{{Submissions: []protocol.Submission{s}}}})
+		_, replies := m.Apply(&protocol.Proposal{Rules: compat.Rules.Newest, WallMs: wallMs, Requests: []*protocol.SubmitRequest{{Submissions: []protocol.Submission{s}}}})
 		return replies[0].Admissions[0].Status != protocol.BlockFull
 	}
 	for m.Snapshot() == nil {
@@ -79,15 +80,18 @@ func TestAPayerThatFillsABlockWithBytesLeavesRoomForOthers(t *testing.T) {
 	} {
 		file, senders := &cluster.File{Groups: 1}, int64(0)
 		m, wallMs := New(file), int64(1_000_000)
-		placed := func(ip string, a entry.Attempt, count int) int {
-			request := new(protocol.SubmitRequest)
+		placed := func(ip string, a entry.Attempt, count int) (entries int) {
+			var all []protocol.Submission
 			for range count {
 				senders++
 				a.Sender = common.BigToAddress(big.NewInt(senders))
-				request.Submissions = append(request.Submissions, protocol.Submission{Attempt: a, Payer: protocol.Payer{IP: ip}})
+				all = append(all, protocol.Submission{Attempt: a, Payer: protocol.Payer{IP: ip}})
 			}
-			batch, _ := m.Apply(&protocol.Proposal{Rules: compat.Version3, WallMs: wallMs, Requests: []*protocol.SubmitRequest{request}})
-			return len(batch.Entries)
+			for some := range slices.Chunk(all, limits.SubmitBytes/(len(a.Raw)+256)) { // as many as one request may have
+				batch, _ := m.Apply(&protocol.Proposal{Rules: compat.Rules.Newest, WallMs: wallMs, Requests: []*protocol.SubmitRequest{{Submissions: some}}})
+				entries += len(batch.Entries)
+			}
+			return entries
 		}
 		for isFirst := true; isFirst || m.Snapshot() == nil; isFirst = false {
 			wallMs += 1000

@@ -34,7 +34,8 @@ func fill(v reflect.Value) {
 
 func TestNoSettingButTheGenesisDecidesABatch(t *testing.T) {
 	file, edited := &cluster.File{ChainID: 7, Groups: 7, Anonymous: new(cluster.Quota)}, new(cluster.File)
-	if fill(reflect.ValueOf(edited).Elem()); edited.GenesisHash() != file.GenesisHash() {
+	fill(reflect.ValueOf(edited).Elem())
+	if edited.Import, edited.GenesisBlock = "", 0; edited.GenesisHash() != file.GenesisHash() {
 		t.Fatal("nodes would refuse the edited file")
 	}
 	for _, begunByRelease2 := range []bool{false, true} {

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -26,6 +27,8 @@ import (
 //	settle at=P from=S nonce=N [void]
 //	hot keys=(K,…)
 //	              says which of them are
+//	rules version=N
+//	              those of the proposals that follow, if they are not to be the newest
 //	hear          a heartbeat, which is answered with the lane
 //	wait ms=N
 //	jump ms=N     the leader's clock jumps
@@ -64,6 +67,7 @@ func address(name string) common.Address { return common.BytesToAddress([]byte(n
 func nameOf(a common.Address) string { return string(common.TrimLeftZeroes(a[:])) }
 
 type player struct {
+	rules   compat.Version
 	file    *cluster.File
 	machine *Machine
 	wallMs  int64
@@ -74,7 +78,7 @@ func (p *player) say(format string, args ...any) { fmt.Fprintf(&p.out, format+"\
 
 func (p *player) pass(ms int64) {
 	p.wallMs += ms
-	p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs})
+	p.machine.Apply(&protocol.Proposal{Rules: p.rules, WallMs: p.wallMs})
 }
 
 func (p *player) play(t *testing.T, c command) {
@@ -101,6 +105,9 @@ func (p *player) play(t *testing.T, c command) {
 			s.Verdict = entry.Void
 		}
 		request.Settled = []entry.Settlement{s}
+	case "rules":
+		p.rules = compat.Version(c.number("version"))
+		return
 	case "hot":
 		for _, name := range c.words("keys") {
 			key := &entry.Key{Address: address(name)}
@@ -110,7 +117,7 @@ func (p *player) play(t *testing.T, c command) {
 		}
 		return
 	case "hear":
-		_, replies := p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+		_, replies := p.machine.Apply(&protocol.Proposal{Rules: p.rules, WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
 		p.say("the lane is %s, in term %d", replies[0].Lane.Node, replies[0].Lane.Term)
 		return
 	case "beat": // each node sends a request every 100 ms, and says how long its work waits
@@ -122,7 +129,7 @@ func (p *player) play(t *testing.T, c command) {
 					t.Fatal(err)
 				}
 				request.LaneOnly = request.Gateway[0] == 'l'
-				p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+				p.machine.Apply(&protocol.Proposal{Rules: p.rules, WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
 			}
 		}
 		p.say("the lane is %s, in term %d", p.machine.lane.Node, p.machine.lane.Term)
@@ -153,7 +160,7 @@ func (p *player) play(t *testing.T, c command) {
 	default:
 		t.Fatalf("unknown command %q", c.Cmd)
 	}
-	batch, replies := p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+	batch, replies := p.machine.Apply(&protocol.Proposal{Rules: p.rules, WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
 	p.report(batch, replies[0])
 }
 
@@ -164,7 +171,7 @@ func (p *player) heat(c command, request *protocol.SubmitRequest) {
 		args := []datadriven.CmdArg{{Key: "tx", Vals: name}, {Key: "from", Vals: name}, {Key: "write", Vals: c.words("keys")}, {Key: "asof", Vals: head}}
 		request.Submissions = []protocol.Submission{p.submission(command{&datadriven.TestData{CmdArgs: args}})}
 		p.wallMs += int64(c.number("apart"))
-		p.machine.Apply(&protocol.Proposal{WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
+		p.machine.Apply(&protocol.Proposal{Rules: p.rules, WallMs: p.wallMs, Requests: []*protocol.SubmitRequest{request}})
 	}
 }
 

@@ -18,13 +18,13 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// Version 1 did not index the addresses that a transaction touches, and its segments never change. So the blocks of rules 1 get
+// Versions 1 to 3 did not index the addresses that a transaction touches, and their segments never change. So the blocks of their rules get
 // address indexes beside their segments. Those are merged like other indexes, but never copied or mended: one that is lost or damaged is made again.
 
 type addressIndexes struct {
 	listed  atomic.Pointer[[]segment.Ref] // chained; nil once one has been found to be gone or damaged
 	damaged sync.Map                      // of segment.Ref, until they are deleted
-	// firstNew is what firstAfterRules1 returns, once no segment that comes later can change that. Until then it is 0.
+	// firstNew is what firstSelfIndexed returns, once no segment that comes later can change that. Until then it is 0.
 	firstNew atomic.Uint64
 }
 
@@ -38,15 +38,15 @@ func (a *addressIndexes) note(ref segment.Ref, err error) {
 	}
 }
 
-// firstAfterRules1 returns a position from which on no segment has a block of rules 1.
-func (c *Catalog) firstAfterRules1(ctx context.Context, s *contents) (_ entry.Position, failure error) {
+// firstSelfIndexed returns a position from which on no segment has a block from before compat.IndexedAddresses.
+func (c *Catalog) firstSelfIndexed(ctx context.Context, s *contents) (_ entry.Position, failure error) {
 	if known := c.addresses.firstNew.Load(); known != 0 {
 		return entry.Position(known), nil
 	}
 	isNew := func(i int) bool {
 		b, err := readAny(ctx, c, s.segments[i], func(f *segment.File) (*segment.Block, error) { return f.Block(ctx, s.segments[i].FirstBlock) })
 		failure = cmp.Or(failure, err)
-		return err == nil && b.Rules != compat.Version1
+		return err == nil && b.Rules.Has(compat.IndexedAddresses)
 	}
 	i := 0
 	if len(s.segments) > 0 && !isNew(0) {
@@ -76,7 +76,7 @@ func (c *Catalog) addressIndexWith(ctx context.Context, s *contents, p entry.Pos
 	if _, err := s.withPosition(p); err != nil {
 		return segment.Ref{}, err
 	}
-	return segment.Ref{}, rpc.Errorf(rpc.NotReady, "history has yet to index position %d, of the first release, by address", p)
+	return segment.Ref{}, rpc.Errorf(rpc.NotReady, "history has yet to index position %d, of an earlier release, by address", p)
 }
 
 // listAddressIndexes returns them chained. It deletes those that are damaged, or part of a larger one.
@@ -104,7 +104,7 @@ func (c *Catalog) listAddressIndexes(ctx context.Context) ([]segment.Ref, error)
 // A new index takes no more segments once it has so many postings.
 func (c *Catalog) IndexAddresses(ctx context.Context, postings int) (worked bool, _ error) {
 	s := c.current.Load()
-	firstNew, err := c.firstAfterRules1(ctx, s)
+	firstNew, err := c.firstSelfIndexed(ctx, s)
 	old := s.segments[:sort.Search(len(s.segments), func(i int) bool { return s.segments[i].First >= firstNew })]
 	if err != nil || len(old) == 0 {
 		return false, err
@@ -114,7 +114,7 @@ func (c *Catalog) IndexAddresses(ctx context.Context, postings int) (worked bool
 		return false, err
 	}
 	if parts := c.mergeable(indexes, All); parts != nil {
-		return true, c.merge(ctx, parts)
+		return true, c.mergeInto(ctx, c.store, s, parts)
 	}
 
 	var index segment.AddressIndex
