@@ -90,6 +90,9 @@ func Unpack(t testing.TB, packed []byte) *Network {
 			file.History.Store = filepath.Join(n.Dir, "history")
 		}
 		must(file.Save(path))
+		if _, err := os.Stat(path + ".spare"); err == nil {
+			must(file.Save(path + ".spare"))
+		}
 	}
 	return n
 }

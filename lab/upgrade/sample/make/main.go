@@ -83,7 +83,7 @@ func (m *maker) runAndKill() {
 	m.RevokedKey = m.weft("team", "add", "payments", "--dir", dir)
 	m.Key = m.weft("team", "set", "payments", "--new-key", "--dir", dir)
 	time.Sleep(2 * time.Second) // until the gateways know the keys
-	team, anybody, payer := dial(0, m.Key), dial(1, ""), &testnet.Account{Key: must(crypto.GenerateKey()), Gas: 3_000_000}
+	team, anybody, payer := dial(0, m.Key), dial(1, ""), &testnet.Account{Key: deployerKey(), Gas: 3_000_000}
 	send := func(to *common.Address, data []byte) gjson.Result {
 		return call(team, "eth_sendRawTransactionSync", payer.Sign(to, data))
 	}
@@ -96,7 +96,7 @@ func (m *maker) runAndKill() {
 	for second := range 27 {
 		next := time.Now().Add(time.Second)
 		head := testnet.Quantity(call(anybody, "eth_blockNumber"))
-		for _, back := range []uint64{0, 100, 255, 260} {
+		for _, back := range []uint64{0, 1, 100, 200, 255, 256, 260} {
 			send(&m.Probe, word(head-min(back, head)))
 		}
 		send(&m.Counter, make([]byte, second%2))
@@ -130,6 +130,17 @@ func (m *maker) runAndKill() {
 	m.weft("dev", "kill", "role:sequencer", "role:relay", "--dir", dir)
 	time.Sleep(4 * time.Second) // until history saves what it has not sealed
 	m.weft("dev", "kill", "all", "--dir", dir)
+}
+
+// deployerKey returns a key whose first two contracts begin in one group. So once the first has moved, each group has work.
+func deployerKey() *ecdsa.PrivateKey {
+	for {
+		key := must(crypto.GenerateKey())
+		deployer := crypto.PubkeyToAddress(key.PublicKey)
+		if placement.ByHash(crypto.CreateAddress(deployer, 0), groups) == placement.ByHash(crypto.CreateAddress(deployer, 1), groups) {
+			return key
+		}
+	}
 }
 
 // burst has new senders call a new count twice each, through both gateways.
@@ -213,8 +224,9 @@ func (m *maker) pack() {
 	for _, name := range []string{"copy", "scratch", dir + "/certs", dir + "/logs", dir + "/control.json"} {
 		check(os.RemoveAll(m.path(name)))
 	}
-	saved := m.path(sample.BackupFolder + "/cluster.json")
-	check(os.WriteFile(saved, bytes.ReplaceAll(must(os.ReadFile(saved)), []byte(m.work), nil), 0o644))
+	for _, saved := range must(filepath.Glob(m.path(sample.BackupFolder + "/cluster.json*"))) { // and its spare
+		check(os.WriteFile(saved, bytes.ReplaceAll(must(os.ReadFile(saved)), []byte(m.work), nil), 0o644))
+	}
 	check(os.WriteFile(m.path(sample.FactsFile), must(json.Marshal(m.Facts)), 0o644))
 	var packed bytes.Buffer
 	w := zip.NewWriter(&packed)

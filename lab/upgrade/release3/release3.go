@@ -1,0 +1,19 @@
+// Package release3 holds the sample network of the third release, 48af630c. network.zip never changes.
+package release3
+
+import (
+	_ "embed"
+	"testing"
+
+	"weft.dev/weft/lab/upgrade/sample"
+)
+
+//go:embed network.zip
+var packed []byte
+
+// Unpack makes a copy in a folder of the test's.
+func Unpack(t testing.TB) *sample.Network {
+	n := sample.Unpack(t, packed)
+	n.NeedsTime = true
+	return n
+}
