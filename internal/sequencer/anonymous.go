@@ -59,7 +59,7 @@ func rehearse(file *cluster.File, nonces *table.Table, records []*pb.Entry, gave
 		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
 			continue
 		}
-		_, batch, _, err := d.derive(consensus.Record{Data: e.Data}, nil)
+		batch, err := d.batchOf(e.Data)
 		if err != nil || batch.Rules.Has(compat.LoggedAnonymousQuota) {
 			return hash, err
 		}

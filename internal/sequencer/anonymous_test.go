@@ -74,7 +74,7 @@ func TestAnEarlierReleasesQuotaIsToldByItsHashes(t *testing.T) {
 		d := &deriver{file: fileWith(deploy), table: nonces}
 		_, err := d.load(nil)
 		first := keylessRecord(0, protocol.Checkpoint{})
-		_, batch, _, errDerive := d.derive(consensus.Record{Data: first.Data}, nil)
+		batch, errDerive := d.batchOf(first.Data)
 		if err := errors.Join(err, errDerive); err != nil {
 			t.Fatal(err)
 		}
@@ -107,7 +107,7 @@ func TestAnEarlierReleasesQuotaIsToldByAHostsProof(t *testing.T) {
 	}
 	d, only := &deriver{file: c.File, table: nonces}, keylessRecord(0, protocol.Checkpoint{})
 	_, err = d.load(nil)
-	_, batch, _, errDerive := d.derive(consensus.Record{Data: only.Data}, nil)
+	batch, errDerive := d.batchOf(only.Data)
 	if err := errors.Join(err, errDerive); err != nil {
 		t.Fatal(err)
 	}

@@ -103,7 +103,7 @@ func splitSnapshot(data []byte) (parts snapshotParts, err error) {
 	return parts, err
 }
 
-// An applier turns committed records into batches and replies. The deriver, and the last three fields, belong to the stage of the rules.
+// An applier turns committed records into batches and replies. The deriver, and the last five fields, belong to the stage of the rules.
 type applier struct {
 	compaction
 	deriver
@@ -116,45 +116,28 @@ type applier struct {
 	overfull  atomic.Bool // too much has been applied while saving: see mostUnsavedBytes
 	crowded   atomic.Bool // see mostUnfinishedBytes
 	swamped   atomic.Bool // likewise
-	mayPledge atomic.Bool // the log follows rules 3 or later
+	mayPledge atomic.Bool // see compat.Pledges
 	moving    atomic.Bool // a move is under way
 	anchor    atomic.Pointer[anchor]
 	restoring atomic.Int32 // snapshots among the tasks: until each is applied, the relay does not know what it lacks
 
-<<<<<<< HEAD
-	index         uint64 // of the last record. The next must follow it, or be a snapshot
+	index uint64 // of the last record. The next must follow it, or be a snapshot
+
 	roster        protocol.Roster
 	rosterAt      time.Time // when this node had put it in force
 	rosterChanged bool      // since the last batch
 	snapshotAt    time.Time
-	bytes         int // applied since then
-||||||| d9dab741
-	index      uint64 // of the last record. The next must follow it, or be a snapshot
-	roster     protocol.Roster
-	snapshotAt time.Time
-	bytes      int // applied since then
-=======
-	index uint64 // of the last record. The next must follow it, or be a snapshot
-
-	roster     protocol.Roster
-	snapshotAt time.Time
-	bytes      int // applied since then. Records count as if they were not compressed, since their batches are not
->>>>>>> faster
+	bytes         int // applied since then. Records count as if they were not compressed, since their batches are not
 }
 
 func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
 	a := &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
-<<<<<<< HEAD
 	a.anchor.Store(new(anchor))
-||||||| d9dab741
-	return &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
-=======
 	p := &a.pipeline
 	p.open(a.decode, a.apply, a.publish)
 	s.env.MeasureLoop("decode", p.decode.meter.busy)
 	s.env.MeasureLoop("rules", p.rules.meter.busy)
 	s.env.MeasureLoop("publish", p.publish.meter.busy)
->>>>>>> faster
 	return a
 }
 
@@ -167,20 +150,7 @@ func (a *applier) run() error {
 			} else if err != nil {
 				return err
 			}
-<<<<<<< HEAD
-			if t.record.Kind != consensus.Proposed {
-				if err := a.checkFile(t.record.Members); err != nil {
-					return err
-				}
-			}
-			a.s.progress.applyingSince.Store(0)
-		case <-a.s.ctx.Done():
-||||||| d9dab741
-			a.s.progress.applyingSince.Store(0)
-		case <-a.s.ctx.Done():
-=======
 		case <-ctx.Done():
->>>>>>> faster
 			return nil
 		}
 	}
@@ -196,26 +166,27 @@ func (a *applier) do(ctx context.Context, t task) error {
 	}
 	a.index = t.record.Index
 	switch {
-	case t.record.Kind == consensus.Restored:
-		defer a.restoring.Add(-1)
-		return t.blame(a.pipeline.alone(ctx, func() error { return a.restore(t.record.Data) }))
+	case t.record.Kind != consensus.Proposed:
+		return a.pipeline.alone(ctx, func() error { return a.reconfigure(t) })
 	case len(t.record.Data) == 0:
 		return nil
-	case t.record.Kind == consensus.Changed:
-<<<<<<< HEAD
-		a.rosterChanged = true
-		return a.applyRoster(t.record.Data)
-	default:
-		return a.apply(t.record, t.round)
-||||||| d9dab741
-		return a.applyRoster(t.record.Data)
-	default:
-		return a.apply(t.record, t.round)
-=======
-		return t.blame(a.pipeline.alone(ctx, func() error { return a.applyRoster(t.record.Data) }))
->>>>>>> faster
 	}
 	return a.pipeline.add(ctx, t)
+}
+
+// reconfigure applies a snapshot, or a change of the nodes.
+func (a *applier) reconfigure(t task) (err error) {
+	if t.record.Kind == consensus.Restored {
+		defer a.restoring.Add(-1)
+		err = a.restore(t.record.Data)
+	} else if len(t.record.Data) > 0 {
+		a.rosterChanged = true
+		err = a.applyRoster(t.record.Data)
+	}
+	if err != nil {
+		return t.blame(err)
+	}
+	return a.checkFile(t.record.Members)
 }
 
 func (a *applier) notRestored() string {
@@ -233,7 +204,7 @@ func (a *applier) restore(data []byte) error {
 		return err
 	}
 	a.advance()
-	a.needApplied(true)
+	a.needApplied(a.index, true)
 	if len(data) == 0 {
 		return nil
 	}
@@ -247,7 +218,7 @@ func (a *applier) restore(data []byte) error {
 // advance notes the machine's new head, before anything is answered from it.
 func (a *applier) advance() {
 	a.s.env.FollowRules(a.head().Rules)
-	a.mayPledge.Store(a.head().Rules >= compat.Version3)
+	a.mayPledge.Store(a.head().Rules.Has(compat.Pledges))
 	if a.frozen != nil {
 		return
 	}
@@ -288,18 +259,10 @@ func (a *applier) apply(j *job) (err error) {
 		return err
 	}
 	a.advance()
-<<<<<<< HEAD
-	a.needApplied(protocol.IsIrreplaceable(record.Data))
-	if len(batch.Entries) > 0 || len(batch.Teams) > 0 || a.rosterChanged {
+	a.needApplied(j.record.Index, protocol.IsIrreplaceable(j.record.Data))
+	if j.header.Last > before || len(j.header.Teams) > 0 || a.rosterChanged { // here, since a read may show the batch before it is published
 		a.rosterChanged = false
-		proof := protocol.ProofOf(batch)
-||||||| d9dab741
-	if len(batch.Entries) > 0 {
-		proof := protocol.ProofOf(batch)
-=======
-	if j.header.Last > before { // here, since a read may show the batch before it is published
 		proof := protocol.ProofOf(j.header)
->>>>>>> faster
 		proof.Log, proof.Roster = a.roster.Log, a.roster.Revision()
 		if err := a.s.witness.check(proof); err != nil {
 			return err

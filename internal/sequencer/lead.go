@@ -250,19 +250,9 @@ type leadership struct {
 	rules     compat.Version // for its proposals
 	tenure    uint64         // likewise
 	seed      entry.MixSeed  // likewise
-<<<<<<< HEAD
 	seededAt  uint64         // the revision of the roster when the seed was drawn
-	proposed  time.Time
-	stamped   time.Duration // on that proposal
-	buffer    []byte
-||||||| d9dab741
-	proposed  time.Time
-	stamped   time.Duration // on that proposal
-	buffer    []byte
-=======
 	gathering gathering
 	encoder   protocol.ProposalEncoder
->>>>>>> faster
 
 	demoted   uint64 // the last sequencer that lost its vote, to be removed
 	demotedAt time.Time

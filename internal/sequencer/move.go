@@ -25,18 +25,15 @@ func (s *sequencer) serveMoves() {
 			reply(nil, rpc.Errorf(rpc.Invalid, "there is no group %d", request.To))
 			return
 		}
-<<<<<<< HEAD
+		if !request.Cancel && request.Page == nil && s.isClosed(request.To) {
+			reply(nil, rpc.Errorf(rpc.Invalid, "group %d is being removed", request.To))
+			return
+		}
 		if request.Page == nil && !request.Cancel {
 			if err := mover.CheckGenesis(s.env.Cluster.Genesis, request.Range); err != nil {
 				reply(nil, err)
 				return
 			}
-||||||| d9dab741
-=======
-		if !request.Cancel && request.Page == nil && s.isClosed(request.To) {
-			reply(nil, rpc.Errorf(rpc.Invalid, "group %d is being removed", request.To))
-			return
->>>>>>> faster
 		}
 		if why := s.full(); why != "" && request.Page != nil { // a follower that drives the move may not know
 			reply(&protocol.MoveReply{Refusal: "the log is full: " + why}, nil)

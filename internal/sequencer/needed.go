@@ -25,10 +25,11 @@ func (s *sequencer) needWrites(writes []*consensus.Write) {
 	}
 }
 
-func (a *applier) needApplied(isIrreplaceable bool) {
+// needApplied takes the record's index, since the applier's own may be ahead of the rules.
+func (a *applier) needApplied(index uint64, isIrreplaceable bool) {
 	seq := a.head().Seq
 	if isIrreplaceable {
 		a.s.log.Need(seq)
 	}
-	a.anchor.Store(&anchor{a.index, seq})
+	a.anchor.Store(&anchor{index, seq})
 }

@@ -24,29 +24,13 @@ const (
 // A progress tells whether the log moves and saved transactions finish. Each stage of the pipeline leaves
 // its part where any goroutine can read it, so the answer comes even if that stage is the one that hangs.
 type progress struct {
-<<<<<<< HEAD
-	appliedAt     atomic.Int64 // on the clock of uptime
-	writingSince  atomic.Int64 // 0 while the writer is idle
-	applyingSince atomic.Int64 // likewise for the applier
-	clockErrorMs  atomic.Int64 // as of the last record. A survey may be of one that was replayed at the start
-	unconfirmed   atomic.Pointer[string]
-	unlisted      atomic.Pointer[[]string]
-	survey        atomic.Pointer[protocol.LogHealth]
-||||||| d9dab741
-	appliedAt     atomic.Int64 // on the clock of uptime
-	writingSince  atomic.Int64 // 0 while the writer is idle
-	applyingSince atomic.Int64 // likewise for the applier
-	clockErrorMs  atomic.Int64 // as of the last record. A survey may be of one that was replayed at the start
-	unconfirmed   atomic.Pointer[string]
-	survey        atomic.Pointer[protocol.LogHealth]
-=======
 	appliedAt    atomic.Int64 // on the clock of uptime
 	loop, writer meter
 	position     atomic.Uint64 // the end of the log, as applied
 	clockErrorMs atomic.Int64  // as of the last record. A survey may be of one that was replayed at the start
 	unconfirmed  atomic.Pointer[string]
+	unlisted     atomic.Pointer[[]string]
 	survey       atomic.Pointer[protocol.LogHealth]
->>>>>>> faster
 
 	// These are the applier's.
 	surveyedAt time.Duration

@@ -13,13 +13,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
-<<<<<<< HEAD
-	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/raftlog"
-||||||| d9dab741
-	"weft.dev/weft/internal/sequencer/consensus"
-=======
->>>>>>> faster
 	"weft.dev/weft/internal/sequencer/table"
 )
 

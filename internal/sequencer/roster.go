@@ -11,12 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/cluster"
-<<<<<<< HEAD
-	"weft.dev/weft/internal/model/compat"
-||||||| d9dab741
-=======
 	"weft.dev/weft/internal/model/placement"
->>>>>>> faster
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/certs"
@@ -122,16 +117,10 @@ func inTurn[Request, Reply any](turn chan struct{}, handle func(context.Context,
 type view struct {
 	roster    protocol.Roster
 	head      protocol.Head
-<<<<<<< HEAD
 	rosterAge time.Duration
-||||||| d9dab741
-	roster protocol.Roster
-	head   protocol.Head
-=======
 	placement *placement.Map
 	moves     []protocol.MoveState
 	status    *consensus.Status // from before the look; set only by lookToChange
->>>>>>> faster
 }
 
 func (s *sequencer) look(ctx context.Context) (*view, error) {
@@ -142,16 +131,8 @@ func (s *sequencer) look(ctx context.Context) (*view, error) {
 				return
 			}
 			r, _ := s.env.Roster()
-<<<<<<< HEAD
-			r.Retired = s.applier.roster.Retired
-			done(&view{r, m.Head(), time.Since(s.applier.rosterAt)}, nil)
-||||||| d9dab741
-			r.Retired = s.applier.roster.Retired
-			done(&view{r, m.Head()}, nil)
-=======
 			r.Retired, r.Fleet = s.applier.roster.Retired, s.applier.roster.Fleet
-			done(&view{roster: r, head: m.Head(), placement: m.Placement(), moves: m.Moves(new(protocol.MovesRequest)).Moves}, nil)
->>>>>>> faster
+			done(&view{roster: r, head: m.Head(), rosterAge: time.Since(s.applier.rosterAt), placement: m.Placement(), moves: m.Moves(new(protocol.MovesRequest)).Moves}, nil)
 		})
 	})
 }
@@ -174,15 +155,20 @@ func (s *sequencer) lookToChange(ctx context.Context) (*view, error) {
 func (s *sequencer) commit(ctx context.Context, planned *view, c *change, by string, deeds ...string) (err error) {
 	ended := s.audit(by, deeds...)
 	defer func() { ended(err) }()
-	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
+	return s.reconfigure(ctx, planned, c.id, func() error { return s.proposeRoster(c.kind, c.id, &c.roster) })
+}
+
+// reconfigure is commit for any change of Raft's configuration. That is about the sequencer with the ID, if any.
+func (s *sequencer) reconfigure(ctx context.Context, planned *view, id uint64, propose func() error) error {
+	_, err := onLoop(ctx, s, func() (*protocol.None, error) {
 		if s.status.Term != planned.status.Term || s.status.Members != planned.status.Members {
 			return nil, consensus.ErrChanging // what was checked no longer holds
 		}
-		if c.id == s.raft.ID {
+		if id == s.raft.ID {
 			s.raft.Resign() // the next leader removes this one
 			return nil, errNotLeader
 		}
-		return nil, s.proposeRoster(c.kind, c.id, &c.roster)
+		return nil, propose()
 	})
 	// In one term the next change of Raft's configuration can only be this one, and a look sees all that is committed.
 	for now := planned; err == nil; now, err = s.lookToChange(ctx) {
@@ -231,57 +217,14 @@ func (s *sequencer) changeNodes(ctx context.Context, request *protocol.ChangeReq
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
-<<<<<<< HEAD
-	// A voter loses its vote first, and is removed in a second record: see consensus/demotion.go. Version 2 would not take that for a change of voters.
-	demotes := c.kind == pb.ConfChangeRemoveNode && slices.Contains(before.Members.Voters, c.id) && now.head.Rules >= compat.Version3
-	_, changed := s.env.Roster()
-	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
-		if s.status.Term != before.Term || s.status.Members != before.Members {
-			return nil, consensus.ErrChanging // what was checked no longer holds
+	// A voter loses its vote first, and is removed in a second record: see consensus/demotion.go.
+	if c.kind == pb.ConfChangeRemoveNode && slices.Contains(now.status.Members.Voters, c.id) {
+		if err := s.reconfigure(ctx, now, c.id, func() error { return s.demote(c.id) }); err != nil {
+			return nil, err
 		}
-		if c.id == s.raft.ID {
-			s.raft.Resign() // the next leader removes this one
-			return nil, errNotLeader
-		}
-		if demotes {
-			changed = s.membersChanged
-			return nil, s.demote(c.id)
-		}
-		return nil, s.proposeRoster(c.kind, c.id, &c.roster)
-	})
-	if err != nil {
-		return nil, err
+		return s.changeNodes(ctx, request)
 	}
-	select {
-	case <-changed:
-		return s.changeNodes(ctx, request) // which finds it in effect, unless another leader's won
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-||||||| d9dab741
-	_, changed := s.env.Roster()
-	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
-		if s.status.Term != before.Term || s.status.Members != before.Members {
-			return nil, consensus.ErrChanging // what was checked no longer holds
-		}
-		if c.id == s.raft.ID {
-			s.raft.Resign() // the next leader removes this one
-			return nil, errNotLeader
-		}
-		return nil, s.proposeRoster(c.kind, c.id, &c.roster)
-	})
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-changed:
-		return s.changeNodes(ctx, request) // which finds it in effect, unless another leader's won
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-=======
 	return &c.roster, s.commit(ctx, now, c, rpc.DescribeCaller(ctx), describeNodeChange(request)...)
->>>>>>> faster
 }
 
 // checkKnown compares the caller's list, if any, with the leader's. That is its own file's until the log has a newer,

@@ -68,20 +68,19 @@ type sequencer struct {
 	recalledReckoning time.Duration // that of the last life on this machine that had one, or 0. It is set at the start
 
 	// The rest belongs to the loop.
-	raft           *consensus.Node
-	clock          *clock.Clock
-	gap            *clock.Gap // in the log's time, for which the present leader awaits the operator's word before it opens
-	status         consensus.Status
-	membersChanged chan struct{} // closed, and replaced, when status has other Members
-	lead           *leadership   // nil unless this node leads
-	readToken      uint64        // the last given to Raft, in any term
-	transport      transport
-	standstill     standstill
-	notarySearch   notarySearch
-	memo           *node.Memo
-	memoFailure    error
-	relayedSeq     uint64 // the end of the relay's log at the start
-	lost           string // why this leader must not go on
+	raft         *consensus.Node
+	clock        *clock.Clock
+	gap          *clock.Gap // in the log's time, for which the present leader awaits the operator's word before it opens
+	status       consensus.Status
+	lead         *leadership // nil unless this node leads
+	readToken    uint64      // the last given to Raft, in any term
+	transport    transport
+	standstill   standstill
+	notarySearch notarySearch
+	memo         *node.Memo
+	memoFailure  error
+	relayedSeq   uint64 // the end of the relay's log at the start
+	lost         string // why this leader must not go on
 }
 
 // Run is a sequencer. It stops if its disk fails.
@@ -110,8 +109,6 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		turn:   make(chan struct{}, 1),
 		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
-
-		membersChanged: make(chan struct{}),
 	}
 	if err := cmp.Or(s.notes.open(env, stored.Snapshot == nil), s.checkOutvoted()); err != nil {
 		return err
@@ -127,16 +124,8 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.standstill.rebooted = memo == nil
 	lost, forgot := log.Lost()
 	s.raft, err = consensus.New(consensus.Config{
-<<<<<<< HEAD
 		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: memo, MayBegin: s.mayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log, Forgot: forgot, Lost: lost,
-||||||| d9dab741
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
-=======
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: s.recall(), MayBegin: s.mayBegin, ZoneOf: s.zoneOf,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log,
->>>>>>> faster
 	}, stored)
 	if err != nil {
 		return err
@@ -167,13 +156,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveOperator()
 	s.serveTime()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
-<<<<<<< HEAD
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.seekNotaries, s.watchLinks, embedded.Wait} {
-||||||| d9dab741
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
-=======
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.watchMachines, s.heal, s.scrubTable, s.saveNotes, s.spreadLoss, s.watchLinks, embedded.Wait} {
->>>>>>> faster
+	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.watchMachines, s.heal, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.seekNotaries, s.watchLinks, embedded.Wait} {
 		workers.Go(work)
 	}
 	for _, work := range []func(context.Context) error{s.applier.pipeline.runRules, s.applier.pipeline.runPublisher, table.Merge} {
@@ -211,7 +194,7 @@ func (s *sequencer) loop() error {
 			(<-s.events)()
 		}
 		s.flush()
-		if s.lead != nil && s.lead.open && !s.raft.IsResigning() {
+		if s.lead != nil && s.lead.open {
 			alarm.Reset(s.propose(time.Now()))
 			s.confirm(time.Now())
 			s.flush()
@@ -297,10 +280,6 @@ func (s *sequencer) followStatus() {
 	if status.Owed > s.status.Owed {
 		s.notes.change(func(n *notes) { n.Committed = max(n.Committed, status.Owed) })
 	}
-	if status.Members != s.status.Members {
-		close(s.membersChanged)
-		s.membersChanged = make(chan struct{})
-	}
 	if s.status = status; s.lead == nil && leading {
 		s.stepUp()
 		s.applier.relay.SetLeading(true)
@@ -328,24 +307,10 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(fmt.Sprintf("no log is founded, because the cluster file of %s lists other sequencers than this one's: "+
 			"restart them with the same file", s.nameOf(s.raft.Dissenter())))
 	case len(s.status.Unheard) > 0:
-<<<<<<< HEAD
-		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", s.namesOf(s.status.Unheard)))
+		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold: start them or, if they are gone for good, see \"weft node give-up\"", s.namesOf(s.status.Unheard)))
 	case len(s.status.Damaged) > 0:
 		s.env.SetNotReady(fmt.Sprintf("the Raft log of %v is damaged, and no sequencer has the records that it lost, "+
 			"so the sequencers may have lost saved transactions; see \"When sequencers wait\" in docs/nodes.md", s.namesOf(s.status.Damaged)))
-||||||| d9dab741
-		var names []string
-		for _, id := range s.status.Unheard {
-			names = append(names, s.nameOf(id))
-		}
-		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold", names))
-=======
-		var names []string
-		for _, id := range s.status.Unheard {
-			names = append(names, s.nameOf(id))
-		}
-		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold: start them or, if they are gone for good, see \"weft node give-up\"", names))
->>>>>>> faster
 	case s.status.Members.Index == 0 && s.status.Leader == 0 && s.standstill.waitsFor != "":
 		s.env.SetNotReady(s.standstill.waitsFor)
 	case s.status.Owed > 0 && s.status.Leader == 0:

@@ -12,12 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-<<<<<<< HEAD
 	machine "weft.dev/weft/internal/platform/uptime"
-||||||| d9dab741
-=======
-	"weft.dev/weft/internal/relay"
->>>>>>> faster
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -174,7 +169,7 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	var err error
 	examine := func(witness string, p protocol.Proof) {
 		if err == nil && s.notes.read().Loss == nil {
-			if _, err = s.examine(lookups, witness, p, relay.ByTenure); errors.Is(err, errNotCompared) {
+			if _, err = s.examine(lookups, witness, p); errors.Is(err, errNotCompared) {
 				err = nil // a node gets no answers meanwhile, and so shows its proof again
 			}
 		}
@@ -220,7 +215,7 @@ func (s *sequencer) inDoubt() bool {
 // noteSurvey learns of a peer's restart.
 func (s *sequencer) noteSurvey(peer uint64, survey *protocol.Survey) {
 	st := &s.standstill
-	if survey == nil || st.lives[peer] == survey.Life {
+	if survey == nil || survey.Recovered || st.lives[peer] == survey.Life {
 		return
 	}
 	st.lives[peer], st.restarted[peer] = survey.Life, true

@@ -71,7 +71,9 @@ func openOn(ctx context.Context, env *node.Env, disk vfs.FS) (*raftlog.Log, *tab
 	if err != nil {
 		return nil, nil, consensus.Stored{}, err
 	}
-<<<<<<< HEAD
+	if env.Cluster.Import != "" {
+		t.Base = order.ImportedTable(env.Genesis())
+	}
 	log, stored, err := raftlog.OpenChecked(disk, env.FS.PathJoin(env.Dir, raftFolder), env.Log, checkTable(ctx, env, t))
 	if err != nil {
 		t.Close()
@@ -81,14 +83,6 @@ func openOn(ctx context.Context, env *node.Env, disk vfs.FS) (*raftlog.Log, *tab
 
 func checkTable(ctx context.Context, env *node.Env, t *table.Table) func(*pb.Snapshot) error {
 	return func(s *pb.Snapshot) error {
-||||||| d9dab741
-	log, stored, err := raftlog.OpenChecked(env.FS, env.FS.PathJoin(env.Dir, raftFolder), env.Log, func(s *pb.Snapshot) error {
-=======
-	if env.Cluster.Import != "" {
-		t.Base = order.ImportedTable(env.Genesis())
-	}
-	log, stored, err := raftlog.OpenChecked(env.FS, env.FS.PathJoin(env.Dir, raftFolder), env.Log, func(s *pb.Snapshot) error {
->>>>>>> faster
 		env.SetNotReady("reading the table of nonces")
 		err := fetchTable(ctx, t, s, nil)
 		if errors.Is(err, table.ErrDamaged) {

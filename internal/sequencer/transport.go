@@ -50,16 +50,9 @@ func (s *sequencer) nameOf(id uint64) string {
 	return fmt.Sprintf("%x", id)
 }
 
-func (s *sequencer) zoneOf(id uint64) string {
-	if m := s.member(id); m != nil {
-		return m.Zone
-	}
-	return ""
-}
-
 // encode returns a request that is good until the next call.
 func (s *sequencer) encode(m consensus.Message) *protocol.RaftRequest {
-	request := &protocol.RaftRequest{From: m.From, For: m.For, Clocks: s.readClocks(), Survey: m.Survey, Report: m.Report}
+	request := &protocol.RaftRequest{From: m.From, Clocks: s.readClocks(), Survey: m.Survey, Report: m.Report}
 	request.Fitness = s.fitness.own
 	if m.Raft != nil {
 		s.transport.buffer, _ = proto.MarshalOptions{}.MarshalAppend(s.transport.buffer[:0], m.Raft) // every message is valid
@@ -132,7 +125,7 @@ func (s *sequencer) servePeers() {
 	s.transport.meeting = map[uint64]bool{}
 	s.env.Server.ShowsProgress.Store(true)
 	protocol.Raft.HandleInline(s.env.Server, func(connection context.Context, request *protocol.RaftRequest, reply func(*protocol.None, error)) {
-		m := consensus.Message{From: request.From, For: request.For, Survey: request.Survey, Report: request.Report}
+		m := consensus.Message{From: request.From, Survey: request.Survey, Report: request.Report}
 		if len(request.Raft) > 0 {
 			m.Raft = new(pb.Message)
 			if err := proto.Unmarshal(request.Raft, m.Raft); err != nil {

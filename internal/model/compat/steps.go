@@ -35,6 +35,8 @@ const (
 	UnclaimedCredits Step = 3
 	// IdleFilterRoom: idle filters have a room of their own.
 	IdleFilterRoom Step = 3
+	// Pledges: a sequencer may pledge its memory to notaries. See package consensus.
+	Pledges Step = 3
 	// ReportedStops: a node that says that its process keeps stopping loses the lane. LaneByWait replaces this.
 	ReportedStops Step = 3
 )

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -42,15 +43,9 @@ type Config struct {
 	Lost   protocol.LogEnd // the last record that such a disk is known to have had, if any
 	// MayBegin, if set, must agree before a survey ends without a running leader: by founding a log, or by going on with the one that it found.
 	MayBegin func(founding bool) bool
-<<<<<<< HEAD
 	// Notaries are the sequencers that are up, this one included, and some nodes of other roles. The caller keeps the list up to date.
 	// Without any, the node makes no pledge: see pledging.
 	Notaries []protocol.Notary
-||||||| d9dab741
-=======
-	// ZoneOf, if set, returns a member's zone. It affects only the records' routes.
-	ZoneOf func(id uint64) string
->>>>>>> faster
 
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -82,7 +77,6 @@ type Write struct {
 // data: the caller fills that in on the way, and then calls SnapshotSent.
 type Message struct {
 	From, To uint64
-	For      []uint64 // if set, the nodes that Raft is for: To passes it on to those besides itself. Raft.To means nothing
 	Raft     *pb.Message
 	Survey   *protocol.Survey
 	Report   *protocol.Report
@@ -136,25 +130,16 @@ type Node struct {
 
 	// votersSince is the last record applied that changed the voters, or that may have: a snapshot can hide a change that was undone.
 	votersSince uint64
+	unchanged   span // what the sender of the last snapshot knew of that
 
 	continuity continuity
-<<<<<<< HEAD
 	pledging   pledging
-||||||| d9dab741
-=======
-	fence      fence
->>>>>>> faster
 	slowLinks  slowLinks
-	routes     routes
-	catchUp    catchUp
-
-	resigningUntil int // a tick
 }
 
 // New starts a node from what its disk holds. A stored snapshot is the first Record.
 func New(config Config, stored Stored) (*Node, error) {
 	n := &Node{Config: config, memory: raft.NewMemoryStorage(), offers: map[uint64]offer{}, known: map[uint64]bool{}, members: &protocol.Membership{Voters: config.Seeds}}
-	n.catchUp.followers = map[uint64]*heldAppends{}
 	if err := n.remember(stored); err != nil {
 		return nil, fmt.Errorf("load the Raft log: %w", err)
 	}
@@ -165,7 +150,7 @@ func New(config Config, stored Stored) (*Node, error) {
 		HeartbeatTick:             heartbeatTicks,
 		ElectionTick:              quorumTicks,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             appendBytes,
+		MaxSizePerMsg:             limits.PieceBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          16 << 20,
@@ -196,8 +181,9 @@ func (n *Node) Tick() {
 	n.tickRecovery()
 	if n.recovery.surveyed {
 		n.tickElection()
-		n.tickRoutes()
-		n.tickCatchUp()
+	}
+	if n.recovery.done && n.ticks%surveyTicks == 0 {
+		n.seekVouchers()
 	}
 	n.tickPledging()
 }
@@ -212,7 +198,6 @@ func (n *Node) Step(m Message) {
 		n.answer(m.From, m.Survey)
 	case m.Report != nil:
 		n.hear(m.From, m.Report)
-<<<<<<< HEAD
 	case n.shuns(m.From):
 		n.putOff(m)
 	case m.Raft.GetType() == msgCommitted:
@@ -223,16 +208,7 @@ func (n *Node) Step(m Message) {
 		}
 		n.hearUnchanged(m.Raft)
 		n.stepRaft(m.Raft)
-||||||| d9dab741
-	case m.Raft != nil && n.admit(m.Raft):
-		n.hearUnchanged(m.Raft)
-		_ = n.raft.Step(m.Raft) // it refuses only replies from former members
-=======
-	case m.Raft != nil && n.carry(m) && n.admit(m.Raft):
-		_ = n.raft.Step(m.Raft) // it refuses only replies from former members
->>>>>>> faster
 		n.noteContact(m.Raft)
-		n.hearEstablished(m.Raft)
 	}
 }
 
@@ -241,7 +217,6 @@ func (n *Node) Propose(data []byte) (protocol.LogEnd, error) {
 	if !n.Leading() || n.raft.Propose(data) != nil {
 		return protocol.LogEnd{}, ErrNotLeading
 	}
-	n.catchUp.proposedBytes += len(data) + entryOverheadBytes
 	return n.last(), nil
 }
 

@@ -20,8 +20,6 @@ const (
 	jitterTicks  = 12
 	// A leader resigns if a quorum is silent for this long.
 	quorumTicks = 60
-	// resignTicks is how long an heir has to win before the leader makes records again.
-	resignTicks = 15
 )
 
 // An election times this node's candidacy. The library's own timer draws from
@@ -104,10 +102,6 @@ func (n *Node) ResignFor(fit func(Follower) bool) bool {
 	if heir.ID != 0 {
 		n.collect() // the heir must get the last records first
 		n.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &n.ID, To: &heir.ID, Term: n.raft.BasicStatus().Term})
-		n.resigningUntil = n.ticks + resignTicks
 	}
 	return heir.ID != 0
 }
-
-// IsResigning reports whether the caller should hold its proposals back. A follower that had one more record than the heir would not vote for it.
-func (n *Node) IsResigning() bool { return n.ticks < n.resigningUntil }

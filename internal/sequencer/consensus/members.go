@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -90,12 +91,7 @@ func (n *Node) applyChange(encoded []byte) []byte {
 	before := n.members.Voters
 	if n.setMembers(n.raft.ApplyConfChange(&change)); !slices.Equal(before, n.members.Voters) {
 		n.votersSince = n.handed.Index
-<<<<<<< HEAD
 		n.repeatRead()
-||||||| d9dab741
-=======
-		n.fence.lastAtChange, _ = n.memory.LastIndex()
->>>>>>> faster
 	}
 	return change.Context
 }
@@ -104,6 +100,22 @@ func (n *Node) setMembers(s *pb.ConfState) {
 	n.members = &protocol.Membership{Index: n.handed.Index, Voters: s.GetVoters(), Learners: s.GetLearners()}
 	for _, id := range slices.Concat(s.GetVoters(), s.GetLearners()) {
 		n.known[id] = true
+	}
+}
+
+// A span is committed records of which none changes the voters. That stays true, however late it is heard.
+type span struct{ after, through uint64 }
+
+// tellUnchanged has a snapshot say what its records would have. The library has no use for the Context of such a message.
+func (n *Node) tellUnchanged(m *pb.Message) {
+	if m.GetType() == pb.MsgSnap {
+		m.Context = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.votersSince), n.handed.Index)
+	}
+}
+
+func (n *Node) hearUnchanged(m *pb.Message) {
+	if m.GetType() == pb.MsgSnap && len(m.Context) == 16 {
+		n.unchanged = span{binary.BigEndian.Uint64(m.Context), binary.BigEndian.Uint64(m.Context[8:])}
 	}
 }
 

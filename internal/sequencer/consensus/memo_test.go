@@ -30,12 +30,12 @@ func (w *world) stall(waiting *machine) {
 	}
 }
 
-// Those that keep running meet every quorum. In turn, all of them restart.
-func TestRestartedNodesGoOnWhileHalfKeepRunning(t *testing.T) {
+// Those that keep running make a quorum with each one that restarts. In turn, all of them restart.
+func TestRestartedProcessesGoOnWhileAMinorityIsDead(t *testing.T) {
 	t.Parallel()
 	for size := 2; size <= 7; size++ {
-		for dead := range size / 2 {
-			for restarted := 1; dead+restarted <= size/2; restarted++ {
+		for dead := 0; dead <= (size-1)/2; dead++ {
+			for restarted := 1; restarted <= size-dead-size/2; restarted++ {
 				w, leader, others := withMemos(t, 1, size)
 				all := append(others, leader)
 				for _, m := range all[:dead] {
@@ -63,6 +63,18 @@ func TestProcessesThatAllRestartTogetherGoOn(t *testing.T) {
 			w.start(m)
 		}
 	}
+	w.progress(others...)
+}
+
+// It has surveyed all, and the leader dies before it has caught up.
+func TestAnIntactNodeDoesNotWaitForTheHolderOfItsFloor(t *testing.T) {
+	w, leader, others := withMemos(t, 1, 3)
+	w.quiet(5)
+	w.start(others[0])
+	w.isolate(leader)
+	leader.Propose([]byte("never saved"))
+	survey(others[0], leader, others[1])
+	leader.Node = nil
 	w.progress(others...)
 }
 
@@ -99,7 +111,7 @@ func TestAMemoProvesNothingOfADiskThatHasForgotten(t *testing.T) {
 				w.start(forgetful)
 			}
 			w.stall(forgetful)
-			w.start(absent)
+			w.start(absent) // which must not make it vouch
 			w.stall(forgetful)
 			w.heal()
 			w.progress(w.machines...)
@@ -127,7 +139,7 @@ func TestAPeerThatHasRestartedVouchesForNobody(t *testing.T) {
 	mover, laggard := others[0], others[1]
 	left := w.move(mover)
 	if w.start(laggard); laggard.answers(holder).Steady {
-		t.Error("it would be a witness before it has recovered")
+		t.Error("it would vouch before it has recovered")
 	}
 	w.progress(w.machines...)
 	w.run(5)
@@ -206,19 +218,20 @@ func TestALifeThatHasNotCaughtUpLeavesNoVouchers(t *testing.T) {
 
 // Its peers' votes can make a node lead before its own disk has the term.
 func TestARestartedLeaderNeverLeadsItsTermAgain(t *testing.T) {
-	w, leader, others := withMemos(t, 1, 4)
+	w, leader, others := withMemos(t, 1, 3)
 	heir, term := others[0], leader.Status().Term+1
 	heir.Step(Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &leader.id, Term: new(term - 1)}})
 	heir.memo = heir.Output().Memo // and neither its write nor its messages have arrived yet
+	w.authors[heir.memo] = heir.recovery.life
 	w.start(heir)
 	w.isolate(leader)
-	w.until("its survey ends", func() bool { return heir.recovery.surveyed })
+	w.until("it has been vouched for", func() bool { return heir.recovery.surveyed })
 	if heir.recovery.abstain < term {
 		t.Errorf("it may stand in term %d again", term)
 	}
 }
 
-func TestANodeWithAWitnessDoesNotWaitForALearner(t *testing.T) {
+func TestAnIntactNodeDoesNotWaitForALearner(t *testing.T) {
 	w, first, others := withMemos(t, 1, 2)
 	never := w.add()
 	never.Node = nil
@@ -277,7 +290,7 @@ func TestGivingUpAfterALossOfPower(t *testing.T) {
 }
 
 // tormentWithMemos is torment where most starts are those of a process alone, and a node may move to a second machine
-// and back, to find the disk and the memo that it left there. It ends with the rest restarted in turn, beside as many dead as leave half running.
+// and back, to find the disk and the memo that it left there. It ends with a minority dead, and the rest restarted in turn.
 func tormentWithMemos(t *testing.T, seed uint64, allMove bool) *world {
 	w := newWorld(t, seed, 3+int(seed%3))
 	w.memos, w.loss, w.delay = true, 0.1*w.rand.Float64(), 0.9*w.rand.Float64()
@@ -331,7 +344,7 @@ func tormentWithMemos(t *testing.T, seed uint64, allMove bool) *world {
 	}
 	w.progress(w.machines...)
 	w.run(2 * surveyTicks)
-	dead := len(w.machines)/2 - 1
+	dead := (len(w.machines) - 1) / 2
 	for _, m := range w.machines[:dead] {
 		m.Node = nil
 	}
@@ -495,7 +508,7 @@ func TestADiskThatIsKnownToBeOldGivesUpNoLearner(t *testing.T) {
 	w.stall(first)
 }
 
-// A survey among the voters after the change need not have met a quorum of those before it, so it waits.
+// A survey among the voters after the change need not have met a quorum of those before it, so nobody vouches.
 func TestRestartedProcessesGoOnAmidAChangeOfVoters(t *testing.T) {
 	known.Bug(t, 49).FailsWith("never happened: progress")
 	w, leader, others := withMemos(t, 1, 3)
@@ -514,7 +527,6 @@ func TestRestartedProcessesGoOnAmidAChangeOfVoters(t *testing.T) {
 	w.progress(added, others[0], others[1])
 }
 
-<<<<<<< HEAD
 // Nothing is forgotten, and with the peer the restarted node has a quorum. But a peer that has restarted can't vouch.
 func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
 	for _, meanwhile := range []string{"nothing happens", "the list of nodes changes", "a learner is added", "the peer restarts", "the peer fetches a snapshot"} {
@@ -560,54 +572,6 @@ func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
 	}
 }
 
-||||||| d9dab741
-// Nothing is forgotten, and with the peer the restarted node has a quorum. But a peer that has restarted can't vouch.
-func TestARestartedProcessGoesOnAfterItHasBeenAway(t *testing.T) {
-	for _, meanwhile := range []string{"nothing happens", "the list of nodes changes", "a learner is added", "the peer restarts", "the peer fetches a snapshot"} {
-		t.Run(meanwhile, func(t *testing.T) {
-			if meanwhile == "the peer restarts" {
-				known.Bug(t, 49)
-			}
-			w, leader, others := withMemos(t, 1, 5)
-			away, peer, rest := others[0], others[1], []*machine{leader, others[2], others[3]}
-			w.isolate(away)
-			switch meanwhile {
-			case "the list of nodes changes":
-				if _, err := leader.ProposeChange(pb.ConfChangeUpdateNode, 0, nil); err != nil {
-					t.Fatal(err)
-				}
-			case "a learner is added":
-				learner := w.add()
-				learner.Node = nil
-				if _, err := leader.ProposeChange(pb.ConfChangeAddLearnerNode, learner.id, nil); err != nil {
-					t.Fatal(err)
-				}
-			case "the peer restarts":
-				w.start(peer)
-			case "the peer fetches a snapshot":
-				w.isolate(peer)
-				w.progress(rest...)
-				w.quiet(5)
-				for _, m := range rest {
-					m.save(Stored{State: m.state})
-					m.compact()
-				}
-				w.part(away)
-			}
-			w.progress(leader, peer)
-			if fetched := peer.disk.Snapshot.GetMetadata().GetIndex() > 1; fetched != (meanwhile == "the peer fetches a snapshot") {
-				t.Fatalf("the peer has fetched a snapshot: %v", fetched)
-			}
-			others[2].Node, others[3].Node = nil, nil
-			w.start(away)
-			w.heal()
-			w.progress(leader, peer, away)
-		})
-	}
-}
-
-=======
->>>>>>> faster
 // While there were four voters, a life elsewhere did not need the laggard. Now there are the same three again.
 func TestNobodyVouchesAcrossAChangeThatWasUndone(t *testing.T) {
 	for _, bySnapshot := range []bool{false, true} {

@@ -51,7 +51,9 @@ func (n *Node) remember(s Stored) error {
 		}
 		n.handed = protocol.LogEnd{Term: meta.GetTerm(), Index: meta.GetIndex()}
 		n.setMembers(meta.ConfState)
-		n.votersSince = n.handed.Index
+		if n.votersSince = n.handed.Index; n.handed.Index <= n.unchanged.through {
+			n.votersSince = min(n.votersSince, n.unchanged.after)
+		}
 		n.out.Committed = append(n.out.Committed, Record{n.handed, Restored, s.Snapshot.Data, n.members})
 	}
 	if s.State != nil {
@@ -95,9 +97,8 @@ func (n *Node) last() protocol.LogEnd {
 
 func (n *Node) send(m *pb.Message) {
 	if m.GetTo() != nobody && !n.repeats(m) {
-		if n.tellEstablished(m); !n.holds(m) {
-			n.route(m)
-		}
+		n.tellUnchanged(m)
+		n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: m.GetTo(), Raft: m})
 	}
 }
 

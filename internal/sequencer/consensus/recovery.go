@@ -31,19 +31,12 @@ const (
 //     survey, and among them the leader of the highest term, which could still
 //     count an old acknowledgement. A silent candidate could still count an old
 //     vote, at most one term on (see admit), so it adopts that next term.
-<<<<<<< HEAD
 //   - Or it proves that it has forgotten nothing, which a quorum must vouch for (see Memo).
 //     It adopts their highest term, or its last life's, and has no floor.
 //   - Or its last life had pledged itself to a bare quorum, and it has heard all of those (see pledging).
-||||||| d9dab741
-//   - Or it proves that it has forgotten nothing, which a quorum must vouch for (see Memo).
-//     It adopts their highest term, or its last life's, and has no floor.
-=======
-//   - Or, of an even number of voters, it has half of them refuse every leader that it may have followed (see fence).
->>>>>>> faster
 //
 // The voters that it knows may be a minority by now, which has gone back together. So unless a running
-// leader vouches for them, or it has a fence, it must also hear each sequencer that may have become a voter since (see newcomers).
+// leader vouches for them, or it has that proof, it must also hear each sequencer that may have become a voter since (see newcomers).
 //
 // It never votes in the adopted term, and neither stands nor votes for a log
 // below the floor. The floor may name a record that was never committed and is
@@ -54,6 +47,7 @@ type recovery struct {
 	ticks   int
 	reports map[uint64]*protocol.Report
 	lives   map[uint64]uint64 // each peer's, as of its last survey
+	counted map[uint64]uint64 // how often that has changed: see Memo
 
 	givenUp      map[uint64]bool // see GiveUp
 	tooFewVoters bool            // see Status
@@ -86,15 +80,7 @@ func (r *recovery) reaches(end protocol.LogEnd) bool {
 }
 
 func (n *Node) beginRecovery() {
-<<<<<<< HEAD
 	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, floor: n.Lost, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, counted: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
-||||||| d9dab741
-	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, counted: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
-	n.tickRecovery()
-=======
-	n.recovery = recovery{life: n.Rand.Uint64(), commit: n.Committed, reports: map[uint64]*protocol.Report{}, lives: map[uint64]uint64{}, answered: map[uint64]uint64{}, givenUp: map[uint64]bool{}}
-	n.tickRecovery()
->>>>>>> faster
 }
 
 func (n *Node) tickRecovery() {
@@ -115,7 +101,7 @@ func (n *Node) ask() {
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
 		if peer != n.ID {
-			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life, Round: r.round, Fence: n.fence.term}})
+			n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Survey: &protocol.Survey{Life: r.life, Round: r.round}})
 		}
 	}
 }
@@ -124,26 +110,20 @@ func (n *Node) answer(peer uint64, survey *protocol.Survey) {
 	r := &n.recovery
 	if r.lives[peer] != survey.Life {
 		r.lives[peer] = survey.Life
+		r.counted[peer]++
 		if f, ok := n.follower(peer); ok {
 			n.forgetProgress(f)
 		}
 	}
-<<<<<<< HEAD
 	if !survey.Recovered {
 		n.returnPledge(peer)
-||||||| d9dab741
-=======
-	if r.surveyed {
-		n.adoptTerm(survey.Fence)
->>>>>>> faster
 	}
 	// A leader that is changing the voters can't say who they are: an earlier life of the peer may have seen that change committed.
 	last, s, changing := n.last(), n.raft.BasicStatus(), n.changesVoters()
 	n.out.Messages = append(n.out.Messages, Message{From: n.ID, To: peer, Report: &protocol.Report{
-		Life: survey.Life, Round: survey.Round, OwnLife: r.life, Leads: s.Lead == n.ID && !changing, Established: n.isEstablished(),
-		Term: max(s.GetTerm(), n.fence.term), // a witness that restarts may have forgotten the fence
+		Life: survey.Life, Round: survey.Round, OwnLife: r.life, Term: s.GetTerm(), Leads: s.Lead == n.ID && !changing,
 		Last: last, Commit: max(s.GetCommit(), r.commit), Surveyed: r.surveyed, Floor: r.floor, Members: *n.members,
-		Steady: r.done && !changing, Forgot: n.continuity.Forgot,
+		Counted: r.counted[peer], Steady: r.done && !changing, Forgot: n.continuity.Forgot, VotersSince: n.votersSince,
 	}})
 }
 
@@ -155,6 +135,7 @@ func (n *Node) hear(peer uint64, report *protocol.Report) {
 	if r.tooFewVoters = n.lacksVoterOf(report) && r.surveyed; r.tooFewVoters {
 		return
 	}
+	n.noteVoucher(peer, report)
 	if last := r.reports[peer]; r.done || last != nil && report.Round < last.Round {
 		return
 	}
@@ -280,7 +261,7 @@ type tally struct {
 }
 
 func (n *Node) tally(voters []uint64) tally {
-	t := tally{best: n.last(), term: max(n.raft.BasicStatus().GetTerm(), n.fence.term)}
+	t := tally{best: n.last(), term: n.raft.BasicStatus().GetTerm()}
 	for _, id := range voters {
 		report := n.recovery.reports[id]
 		if report == nil {
@@ -303,6 +284,7 @@ func (n *Node) conclude() {
 	awaited := n.awaited(members.Voters)
 	t, voter := n.tally(awaited), slices.Contains(members.Voters, n.ID)
 	all := n.endRound(awaited)
+	intact := r.ticks > patienceTicks && n.isIntact()
 	led := t.leaderTerm > 0 && t.leaderTerm == t.term
 	enough := led && t.surveyed > (len(members.Voters)-1)/2
 	pledgedTerm, pledgedFloor, pledged := n.pledged()
@@ -312,19 +294,15 @@ func (n *Node) conclude() {
 		r.damaged = n.damaged(members.Voters, t.best)
 	}
 	switch {
-<<<<<<< HEAD
 	case n.hasSecondLog():
 	case r.surveyed && intact: // whoever held the floor may be gone
 		r.floor = protocol.LogEnd{}
-||||||| d9dab741
-	case r.surveyed && intact: // whoever held the floor may be gone
-		r.floor = protocol.LogEnd{}
-=======
->>>>>>> faster
 	case r.surveyed:
 		if all && behind(t.best, r.floor) {
 			r.floor = t.best
 		}
+	case intact && (led || n.MayBegin == nil || n.MayBegin(false)):
+		n.join(max(t.term, n.continuity.last.Term), protocol.LogEnd{}, led)
 	case all && !enough && !n.mayBegin(members):
 	case all && !enough && len(r.damaged) > 0:
 	case all && members.Index == 0:
@@ -338,14 +316,8 @@ func (n *Node) conclude() {
 		n.join(t.term, later(t.best, t.floor), true)
 	case enough && r.ticks > patienceTicks:
 		n.join(t.term+1, later(t.best, t.floor), true)
-<<<<<<< HEAD
 	case pledged && (led || n.MayBegin == nil || n.MayBegin(false)):
 		n.join(pledgedTerm, pledgedFloor, led)
-||||||| d9dab741
-=======
-	case voter && r.ticks > patienceTicks && n.isFenced(members.Voters, t.term):
-		n.join(t.term, later(t.best, t.floor), false)
->>>>>>> faster
 	}
 	r.done = r.surveyed && r.reaches(n.last())
 }

@@ -252,3 +252,20 @@ func TestAMemoProvesNothingOfALaterDiskWithOtherVoters(t *testing.T) {
 	w.heal()
 	w.progress(holder, mover, laggard)
 }
+
+// The disk may come back from elsewhere with that change committed, and would then seem to have the memo's voters.
+func TestAMemoNamesNoVouchersAmidAChangeOfVoters(t *testing.T) {
+	w, leader, others := withMemos(t, 1, 4)
+	w.isolate(others[0])
+	w.isolate(others[1])
+	if _, err := leader.ProposeChange(pb.ConfChangeRemoveNode, others[0].id, nil); err != nil {
+		t.Fatal(err)
+	}
+	if w.quiet(2); leader.memo.Vouchers != nil || others[2].memo.Vouchers != nil {
+		t.Errorf("the memos are %+v and %+v", leader.memo, others[2].memo)
+	}
+	w.heal()
+	if w.progress(leader, others[1], others[2]); leader.memo.Vouchers == nil {
+		t.Error("the vouchers did not come back")
+	}
+}

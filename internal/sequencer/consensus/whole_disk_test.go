@@ -32,7 +32,7 @@ func TestGivingUpOnceTheRightDiskIsBack(t *testing.T) {
 			}
 			m.disk = right
 			w.start(m)
-			w.stall(m)
+			w.stall(m) // no life inherits vouchers
 			if err := m.GiveUp([]uint64{gone.id}); err != nil {
 				t.Fatal(err)
 			}
@@ -123,9 +123,6 @@ func TestAKillAmidReplacingRecordsLeavesAWholeDisk(t *testing.T) {
 				}
 				if m.continuity.Forgot {
 					t.Fatal("it is taken for old")
-				}
-				if err := m.GiveUp([]uint64{others[0].id}); err != nil {
-					t.Fatal(err)
 				}
 				w.progress(m, others[1])
 			})

@@ -18,19 +18,17 @@ import (
 )
 
 // A world is nodes on a fake network with fake disks. It fails the test as soon
-// as two nodes commit different records, a read misses a committed one, or a fence does not hold.
+// as two nodes commit different records, a read misses a committed one, or a node is vouched for that has missed a life.
 type world struct {
-	t            *testing.T
-	rand         *rand.Rand
-	seeds        []uint64
-	machines     []*machine // by id, from 1
-	flight       []Message
-	cut          map[[2]uint64]bool
-	loss         float64
-	delay        float64 // the chance that a message or a write waits another step
-	losesAppends bool
+	t        *testing.T
+	rand     *rand.Rand
+	seeds    []uint64
+	machines []*machine // by id, from 1
+	flight   []Message
+	cut      map[[2]uint64]bool
+	loss     float64
+	delay    float64 // the chance that a message or a write waits another step
 
-<<<<<<< HEAD
 	log            map[uint64]Record // what anyone has committed
 	end            uint64
 	reads          []uint64 // for each token, end when it was asked
@@ -45,29 +43,7 @@ type world struct {
 	spends            []spendCall
 	seekNotariesTicks int
 	lateness          float64 // the chance that a notary answers a search too late
-||||||| d9dab741
-	log     map[uint64]Record // what anyone has committed
-	end     uint64
-	reads   []uint64 // for each token, end when it was asked
-	trace   uint32
-	counts  map[string]int
-	memos   bool             // the machines keep them; otherwise each start follows a loss of power
-	authors map[*Memo]uint64 // the life that wrote each
-=======
-	log     map[uint64]Record // what anyone has committed
-	end     uint64
-	reads   []uint64 // for each token, end when it was asked
-	trace   uint32
-	counts  map[string]int
-	memos   bool // the machines keep them; otherwise each start follows a loss of power
-	claims  []claim
-	sent    map[[2]uint64]int // records, by link
-	dropped []Message         // the latest that did not arrive
->>>>>>> faster
 }
-
-// zoneOf spreads the machines over three zones.
-func zoneOf(id uint64) string { return "abc"[id%3:][:1] }
 
 type machine struct {
 	*Node   // nil while it is down
@@ -77,19 +53,14 @@ type machine struct {
 	state   *pb.HardState // perhaps not yet on the disk
 	applied Record
 	memo    *Memo
-<<<<<<< HEAD
 	book    *notary.Book
-||||||| d9dab741
-=======
-	stalls  bool // its disk saves nothing for now
->>>>>>> faster
 
-	votedIn  uint64 // the last term in which any life has voted
 	tookPart uint64 // the last life that ended its survey
+	missed   bool   // that was not the author of the memo that this life began with
 }
 
 func newWorld(t *testing.T, seed uint64, size int) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]uint64]bool{}, log: map[uint64]Record{}, counts: map[string]int{}, sent: map[[2]uint64]int{}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]uint64]bool{}, log: map[uint64]Record{}, counts: map[string]int{}, authors: map[*Memo]uint64{}}
 	for id := range uint64(size) {
 		w.seeds = append(w.seeds, id+1)
 	}
@@ -107,18 +78,13 @@ func (w *world) add() *machine {
 }
 
 func (w *world) start(m *machine) {
-	node, err := New(Config{ID: m.id, Seeds: w.seeds, Memo: m.memo, ZoneOf: zoneOf, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
+	node, err := New(Config{ID: m.id, Seeds: w.seeds, Memo: m.memo, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(slog.DiscardHandler)}, m.disk)
 	if err != nil {
 		w.t.Fatal(err)
 	}
 	m.Node, m.unsaved, m.state, m.applied = node, nil, m.disk.State, Record{}
-<<<<<<< HEAD
 	m.book = notary.New(node.recovery.life)
 	m.missed = w.authors[m.memo] != m.tookPart
-||||||| d9dab741
-	m.missed = w.authors[m.memo] != m.tookPart
-=======
->>>>>>> faster
 }
 
 func (w *world) isolate(m *machine) {
@@ -181,7 +147,6 @@ func (w *world) deliver(message Message) {
 	}
 	from, to := w.machines[message.From-1], w.machines[message.To-1]
 	arrives := to.Node != nil && !w.cut[[2]uint64{from.id, to.id}] && w.rand.Float64() >= w.loss
-	arrives = arrives && !(w.losesAppends && message.Raft.GetType() == pb.MsgApp)
 	if message.Raft.GetType() == pb.MsgSnap && from.Node != nil {
 		from.SnapshotSent(to.id, arrives)
 	}
@@ -189,13 +154,11 @@ func (w *world) deliver(message Message) {
 		w.trace = crc32.Update(w.trace, crc32.IEEETable, []byte{byte(from.id), byte(to.id), byte(message.Raft.GetType())})
 		message.Raft = proto.CloneOf(message.Raft)
 		to.Step(message)
-	} else {
-		w.dropped = append(w.dropped[max(len(w.dropped)-1000, 0):], message)
 	}
 }
 
 func (w *world) serve(m *machine) {
-	for len(m.unsaved) > 0 && !m.stalls && w.rand.Float64() >= w.delay {
+	for len(m.unsaved) > 0 && w.rand.Float64() >= w.delay {
 		write := m.unsaved[0]
 		m.state = cmp.Or(write.State, m.state)
 		if write.Sync || write.Snapshot != nil || len(write.Entries) > 0 || raft.MustSync(m.state, m.disk.State, 0) {
@@ -206,7 +169,6 @@ func (w *world) serve(m *machine) {
 	}
 	out := m.Output()
 	if w.memos && out.Memo != nil {
-<<<<<<< HEAD
 		m.memo, w.authors[out.Memo] = out.Memo, m.recovery.life
 	}
 	if m.recovery.tooFewVoters && !w.foundersDiffer {
@@ -214,34 +176,11 @@ func (w *world) serve(m *machine) {
 	}
 	if m.missed && m.isIntact() {
 		w.t.Fatalf("node %d is vouched for, though it has taken part elsewhere: %+v", m.id, m.members)
-||||||| d9dab741
-		m.memo, w.authors[out.Memo] = out.Memo, m.recovery.life
-	}
-	if m.missed && m.isIntact() {
-		w.t.Fatalf("node %d is vouched for, though it has taken part elsewhere: %+v", m.id, m.members)
-=======
-		m.memo = out.Memo
->>>>>>> faster
 	}
 	if m.recovery.surveyed && m.tookPart != m.recovery.life {
-<<<<<<< HEAD
 		w.checkPledge(m)
 		if m.tookPart = m.recovery.life; m.isIntact() && m.recovery.ticks > patienceTicks {
 			w.counts["proofs"]++
-||||||| d9dab741
-		if m.tookPart = m.recovery.life; m.isIntact() && m.recovery.ticks > patienceTicks {
-			w.counts["proofs"]++
-=======
-		w.noteFence(m)
-		m.tookPart = m.recovery.life
-	}
-	for _, message := range out.Messages {
-		if records := len(message.Raft.GetEntries()); records > 0 {
-			w.sent[[2]uint64{m.id, message.To}] += records
-		}
-		if kind := message.Raft.GetType(); kind == pb.MsgVote || kind == pb.MsgVoteResp && !message.Raft.GetReject() {
-			m.votedIn = max(m.votedIn, message.Raft.GetTerm())
->>>>>>> faster
 		}
 	}
 	w.flight, m.unsaved = append(w.flight, out.Messages...), append(m.unsaved, out.Writes...)
@@ -265,9 +204,6 @@ func (w *world) serve(m *machine) {
 			}
 		}
 	}
-	if len(out.Committed) > 0 {
-		w.checkClaims()
-	}
 	for _, token := range out.Reads {
 		if w.counts["reads"]++; m.applied.Index < w.reads[token] {
 			w.t.Fatalf("node %d read at %d, but %d was committed before", m.id, m.applied.Index, w.reads[token])
@@ -279,9 +215,7 @@ func (w *world) serve(m *machine) {
 func (w *world) work() {
 	for _, m := range w.machines {
 		if m.Node != nil && m.Leading() {
-			if data := fmt.Append(nil, w.rand.Uint64()); !m.IsResigning() {
-				m.Propose(data)
-			}
+			m.Propose(fmt.Append(nil, w.rand.Uint64()))
 			m.Read(uint64(len(w.reads)))
 			w.reads = append(w.reads, w.end)
 		}
