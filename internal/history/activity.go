@@ -22,19 +22,23 @@ func (h *historian) serveActivity(large *semaphore.Weighted, sealSoon func(block
 		}
 		for i := 0; err == nil && i < len(page.Transactions); i++ {
 			h.env.FollowRules(page.Transactions[i].Place.Rules)
+			err = h.auditListed(ctx, &page.Transactions[i].Place)
 		}
-		return page, err
+		if err != nil {
+			return nil, err
+		}
+		return page, nil
 	}))
 }
 
-// indexAddresses indexes the first release's blocks by address, on one core. Of the nodes that share a store, the writer does.
+// indexAddresses indexes earlier releases' blocks by address, on one core. Of the nodes that share a store, the writer does.
 func (h *historian) indexAddresses(ctx context.Context) {
 	for took := time.Duration(0); wait.For(ctx, h.round+100*took); { // to find that all is done takes a look at each of those segments' names
 		for more := true; more && h.merges.Load(); {
 			began := time.Now()
 			worked, err := h.catalog.IndexAddresses(ctx, addressIndexPostings)
 			if err != nil && ctx.Err() == nil {
-				h.env.Log.Warn("can't index the first release's blocks by address", "error", err)
+				h.env.Log.Warn("can't index earlier releases' blocks by address", "error", err)
 			}
 			more, took = worked && err == nil, min(time.Since(began), time.Second)
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,4 +105,30 @@ func (h *historian) auditNow(ctx context.Context, r *segment.Record) error {
 		return err
 	}
 	return ctx.Err()
+}
+
+// auditBlock is auditNow for all of a block's records.
+func (h *historian) auditBlock(ctx context.Context, number uint64) error {
+	if number == 0 || h.auditedThrough() == entry.Forever {
+		return nil
+	}
+	b, err := h.catalog.Linked().Block(ctx, number)
+	if err != nil || b.Rules > compat.Version1 || b.Last <= h.auditedThrough() {
+		return err
+	}
+	var failure error
+	err = h.catalog.Linked().EachOf(ctx, b, func(r *segment.Record) { failure = cmp.Or(failure, h.auditNow(ctx, r)) })
+	return cmp.Or(err, failure)
+}
+
+// auditListed is auditNow and Undisputed for a transaction that a search has found.
+func (h *historian) auditListed(ctx context.Context, place *entry.Place) error {
+	if place.Rules > compat.Version1 || place.Position <= h.auditedThrough() {
+		return nil
+	}
+	r, err := h.catalog.Linked().Record(ctx, place.Position)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(h.auditNow(ctx, r), h.catalog.Undisputed(place.Position, place.Position))
 }

@@ -50,6 +50,9 @@ func (h *historian) serveProofs(sealSoon func(block uint64)) {
 		if err != nil { // the gateway goes on asking, since a node that has the secret may soon have the block too
 			return nil, rpc.Errorf(rpc.NotReady, "%s signs no checkpoints: it has no valid %s", h.env.Self.Name, certs.CheckpointsFile)
 		}
+		if err := h.auditBlock(ctx, request.Block); err != nil {
+			return nil, err
+		}
 		return prover.Prove(ctx, key, request)
 	})
 	// Not through handle: a node that has found a fork must still tell of its vows.

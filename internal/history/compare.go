@@ -13,49 +13,11 @@ import (
 //
 // If they differ, some node is faulty, and history can't tell which. So the writer stops, and drops all that it has
 // not stored yet. The next writer tries again, and gets past the block if the fault was this one's.
-<<<<<<< HEAD
-func compareBlock(b *block, records []*segment.Record) error {
-	for i, r := range records {
-		if err := compareRecord(r, b.notes[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-||||||| d9dab741
-func compareBlock(b *block, records []*segment.Record) error {
-	describe := func(s *entry.Settlement) string {
-		return fmt.Sprintf("verdict %d, gas %d and logs with checksum %016x", s.Verdict, s.GasUsed, s.Receipt)
-	}
-	for i, r := range records {
-		given := b.notes[i]
-		if given == nil {
-			continue
-		}
-		if own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce); !agree(&own, given) {
-			return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
-				given.Position, b.Number, describe(&own), describe(given))
-		}
-	}
-	return nil
-=======
 func compare(r *segment.Record, given *entry.Settlement) error {
 	if given == nil {
 		return nil
 	}
-	own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce)
-	if agree(&own, given) {
-		return nil
-	}
-	describe := func(s entry.Settlement) string {
-		return fmt.Sprintf("verdict %d, gas %d and logs with checksum %016x", s.Verdict, s.GasUsed, s.Receipt)
-	}
-	return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
-		given.Position, r.Entry.Block, describe(own), describe(*given))
->>>>>>> faster
-}
-
-func compareRecord(r *segment.Record, given *entry.Settlement) error {
-	if own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce); given != nil && !agree(&own, given) {
+	if own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce); !agree(&own, given) {
 		return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
 			given.Position, r.Entry.Block, describe(&own), describe(given))
 	}

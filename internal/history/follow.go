@@ -282,19 +282,11 @@ func (t *tailer) fetchCompressed(ctx context.Context, after uint64) (*compressed
 		var oldest *compressedPage
 		mayHave := false
 		for _, source := range t.sources() {
-<<<<<<< HEAD
 			call, cancel := source.Peer.WhileArriving(ctx, tailTimeout)
-			reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
+			reply, err := fetchFrom(call, source, after)
 			if err != nil {
 				err = cmp.Or(context.Cause(call), err)
 			}
-||||||| d9dab741
-			call, cancel := context.WithTimeout(ctx, tailTimeout)
-			reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: after, OrOldest: true})
-=======
-			call, cancel := context.WithTimeout(ctx, tailTimeout)
-			reply, err := fetchFrom(call, source, after)
->>>>>>> faster
 			switch cancel(); {
 			case err != nil:
 				failure, mayHave = err, mayHave || rpc.CodeOf(err) != rpc.Pruned && time.Since(began) < longestSilence/3

@@ -69,7 +69,7 @@ type historian struct {
 	shared  bool
 	catalog *catalog.Catalog
 	library *Library
-	vows *checkpoint.Keeper
+	vows    *checkpoint.Keeper
 	metrics *metrics
 	round   time.Duration
 
@@ -128,14 +128,8 @@ func Run(ctx context.Context, env *node.Env) error {
 	roster, _ := env.Roster()
 	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
-<<<<<<< HEAD
-	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
-	h.auditors.New = func() any { return NewRunner(env.Cluster.ChainID, h.library) }
-||||||| d9dab741
-	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
-=======
 	h.library, h.vows, h.metrics = NewLibrary(h.catalog, env.Network), h.newKeeper(), newMetrics(h)
->>>>>>> faster
+	h.auditors.New = func() any { return NewRunner(env.Cluster.ChainID, h.library) }
 	h.serve()
 	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
 		return h.drop(ctx, request)

@@ -16,8 +16,8 @@ import (
 const mostScannedChanges = 64
 
 // checkBlock must pass before the present block's records are sealed.
-func (r *replayer) checkBlock(ctx context.Context, b *block, records []*segment.Record) error {
-	return cmp.Or(compareBlock(b, records), cmp.Or(r.checkInputs(ctx, records)...))
+func (r *replayer) checkBlock(ctx context.Context, ran *replayed) error {
+	return cmp.Or(ran.contradiction, cmp.Or(r.checkInputs(ctx, ran.records)...))
 }
 
 // checkInputs compares the inputs of the present block's records with what their writers wrote, and returns an error or nil for each.

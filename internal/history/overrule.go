@@ -14,19 +14,19 @@ import (
 // ErrNoCulprit means that a Salvage differs from a settlement, and may itself be what is faulty.
 var ErrNoCulprit = errors.New("nothing shows which of the two is wrong")
 
-// replayPastFaults returns a block's records once each agrees with its settlement, or may overrule it.
+// replayPastFaults returns a block once each record agrees with its settlement, or may overrule it.
 //
 // A wrong result spreads through the inputs that later settlements note. So whatever depends on
 // an overruled entry runs on the salvager's own results, and is overruled in turn if it then differs.
-func (w *salvager) replayPastFaults(ctx context.Context, b *block) (records []*segment.Record, code [][]byte, err error) {
-	differs := func(i int) bool { return compareRecord(records[i], b.notes[i]) != nil }
+func (w *salvager) replayPastFaults(ctx context.Context, b *block) (ran *replayed, err error) {
+	differs := func(i int) bool { return compare(ran.records[i], b.notes[i]) != nil }
 	var wrongInputs []error
 	for again := true; again; {
-		records, code, err = w.replay(ctx, w.withoutDoubtfulInputs(b), farBehind) // as many cores as it takes without asking other nodes
+		ran, err = w.replay(ctx, w.withoutDoubtfulInputs(b), farBehind) // as many cores as it takes without asking other nodes
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		again, wrongInputs = false, w.checkInputs(ctx, records)
+		again, wrongInputs = false, w.checkInputs(ctx, ran.records)
 		for i, e := range b.entries {
 			if wrongInputs[i] != nil && w.hasFaultyInput(e, b.notes[i]) {
 				w.doubtWriters(e)
@@ -47,18 +47,18 @@ func (w *salvager) replayPastFaults(ctx context.Context, b *block) (records []*s
 		if w.FirstDoubtful == 0 && w.doubtful[e.Position] {
 			w.FirstDoubtful = e.Position
 		}
-		switch err := compareRecord(records[i], b.notes[i]); {
+		switch err := compare(ran.records[i], b.notes[i]); {
 		case err == nil && wrongInputs[i] != nil:
-			return nil, nil, fmt.Errorf("%w; %w", wrongInputs[i], ErrNoCulprit)
+			return nil, fmt.Errorf("%w; %w", wrongInputs[i], ErrNoCulprit)
 		case err != nil && !w.doubtful[e.Position]:
-			return nil, nil, fmt.Errorf("%w; %w", err, ErrNoCulprit)
+			return nil, fmt.Errorf("%w; %w", err, ErrNoCulprit)
 		case err != nil:
 			w.Overruled = append(w.Overruled, e.Position)
-		case w.doubtful[e.Position] && w.wasSettledRightly(records[i], b.notes[i]):
+		case w.doubtful[e.Position] && w.wasSettledRightly(ran.records[i], b.notes[i]):
 			delete(w.doubtful, e.Position)
 		}
 	}
-	return records, code, nil
+	return ran, nil
 }
 
 // hasFaultyInput reports whether a faulty node may have passed a value on to an entry: it has settled that, or one since any of its writers.

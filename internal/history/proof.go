@@ -29,7 +29,6 @@ func (h *historian) prove(ctx context.Context, block uint64) error {
 	return err
 }
 
-<<<<<<< HEAD
 // contradicts reports whether history's hashes show that a batch of this log's name is of another side.
 func (h *historian) contradicts(ctx context.Context, p protocol.Proof) (bool, error) {
 	if p.Seq == 0 || p.Log != h.env.Server.Log.Load() {
@@ -37,15 +36,6 @@ func (h *historian) contradicts(ctx context.Context, p protocol.Proof) (bool, er
 	}
 	side, err := h.catalog.Linked().SideOfHash(ctx, p.Block, p.Hash)
 	return side == segment.OtherSide, err
-||||||| d9dab741
-=======
-// sideOf compares a batch with history's hashes, if it has this log's name.
-func (h *historian) sideOf(ctx context.Context, p protocol.Proof) (segment.Side, error) {
-	if p.Log != h.env.Server.Log.Load() {
-		return segment.Unlinked, nil
-	}
-	return h.catalog.Linked().SideOfHash(ctx, p.Block, p.Hash)
->>>>>>> faster
 }
 
 // checkEnd returns entry.ErrFork if the relays go on from another batch than the last that is sealed. All that the node

@@ -1,7 +1,6 @@
 package history_test
 
 import (
-<<<<<<< HEAD
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -87,74 +86,4 @@ func forgetHash(n *network, relay string, seq uint64) {
 		}
 	}
 	n.must(errors.Join(found, keys.Close(), db.Flush(), db.Close()))
-||||||| d9dab741
-=======
-	"context"
-	"strings"
-	"testing"
-	"time"
-
-	"github.com/ethereum/go-ethereum/common"
-
-	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/rpc"
-)
-
-// The sides of a release's fork have the same tenures, and differ only in their batches' hashes.
-func TestHistoryTellsAHostWithAPrunedProofThatItIsOfAForksOtherSide(t *testing.T) {
-	n := start(t, 1, cluster.HistorySettings{})
-	n.trade()
-	head, err := n.operator.Latest(t.Context())
-	n.must(err)
-	n.awaitPruning(n.trade())
-	own := head.Proof()
-	own.Log = n.envs["history-0"].Server.Log.Load()
-	forked := own
-	forked.Hash ^= 1 << 40
-	sequencer := n.File.WithRole(cluster.Sequencer)[0].Name
-	n.Stop(sequencer) // or its memory would still have the batch
-	n.run(sequencer)
-	n.awaitState(sequencer, "")
-	head, err = n.operator.Latest(t.Context())
-	n.must(err)
-
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	hostWith := func(p protocol.Proof) *peers.Network {
-		host := n.Dial("host-0-0")
-		host.SetLog(p.Log)
-		host.Reach(p)
-		return host
-	}
-	follow := func(p protocol.Proof) error {
-		_, err := protocol.Follow.Call(ctx, hostWith(p).Relays()[0].Peer, &protocol.FollowRequest{After: head.Position, Need: head.Position})
-		return err
-	}
-	replay := func(p protocol.Proof) error {
-		_, err := protocol.Replay.Call(ctx, hostWith(p).History()[0].Peer, &protocol.ReplayRequest{After: p.Position, Reached: p})
-		return err
-	}
-	n.must(follow(own))
-	n.must(replay(own))
-	n.until("the relay refuses the other side", func() bool { // a busy history node may miss the relay's deadline
-		err := follow(forked)
-		return err != nil && strings.Contains(err.Error(), "has seen another batch")
-	})
-	n.until("the leader says that the host is astray", func() bool {
-		ruling, err := protocol.ShowProof.Call(ctx, hostWith(forked).Member(sequencer).Peer, &protocol.Testimony{Proof: forked})
-		return err == nil && ruling.Astray != ""
-	})
-	if err := replay(forked); rpc.CodeOf(err) != rpc.Invalid || !strings.Contains(err.Error(), entry.ErrFork.Error()) {
-		t.Errorf("history replays onto the other side: %v", err)
-	}
-
-	n.Stop("history-0")
-	n.send(newSender()(&common.Address{1}, nil)) // the log has not stopped
-	if err := follow(own); err != nil {
-		t.Errorf("while history is away, a host that does not need it gets %v", err)
-	}
->>>>>>> faster
 }

@@ -41,14 +41,6 @@ type results struct {
 	outcomes []result
 }
 
-<<<<<<< HEAD
-// replay returns a block's records, and the code that it brought, created or took from an earlier block, which may be dropped before it.
-// behind is as for pool.run.
-func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*segment.Record, [][]byte, error) {
-||||||| d9dab741
-// replay returns a block's records, and the code that it brought or created. behind is as for pool.run.
-func (r *replayer) replay(ctx context.Context, b *block, behind float64) ([]*segment.Record, [][]byte, error) {
-=======
 type result struct {
 	verdict entry.Verdict // 0 if it is not known
 	changes []entry.Change
@@ -57,14 +49,14 @@ type result struct {
 
 // A replayed is a block as a segment takes it.
 type replayed struct {
-	records       []segment.Encoded // good until the next block but one is replayed
-	code          [][]byte          // that the block brought or created
+	records       []*segment.Record
+	encoded       []segment.Encoded // the same. They are good until the next block but one is replayed
+	code          [][]byte          // that the block brought, created or took from an earlier block, which may be dropped before it
 	contradiction error             // from the first record that differs from its settlement
 }
 
 // replay runs a block. behind is as for coresFor.
 func (r *replayer) replay(ctx context.Context, b *block, behind float64) (*replayed, error) {
->>>>>>> faster
 	r.library.add(b.code)
 	jobs := make([]*job, len(b.entries))
 	_ = inParallel(coresFor(len(jobs), behind), len(jobs), func(i int) error {
@@ -74,28 +66,18 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) (*repla
 		return nil
 	})
 	present, encoders := &results{b.First, make([]result, len(jobs))}, r.nextEncoders()
-	records, contradictions := make([]segment.Encoded, len(jobs)), make([]error, len(jobs))
+	records, encoded, contradictions := make([]*segment.Record, len(jobs)), make([]segment.Encoded, len(jobs)), make([]error, len(jobs))
 	keep := func(core int, j *job) {
 		o, record := j.outcome, segment.RecordOf(j.Work, j.outcome)
 		present.outcomes[j.index] = result{o.Verdict, o.Changes, o.Code}
-		records[j.index], contradictions[j.index] = encoders[core].Encode(record), compare(record, b.notes[j.index])
+		records[j.index], encoded[j.index], contradictions[j.index] = record, encoders[core].Encode(record), compare(record, b.notes[j.index])
 	}
 	if err := r.run(ctx, slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j == nil }), behind, keep); err != nil {
 		return nil, err
 	}
 
-<<<<<<< HEAD
-	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
 	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-WindowBlocks, 0)), present)
-	records, code := make([]*segment.Record, len(b.entries)), b.code
-||||||| d9dab741
-	present := &results{b.First, make([]*entry.Outcome, len(b.entries))}
-	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
-	records, code := make([]*segment.Record, len(b.entries)), b.code
-=======
-	r.window = append(slices.Delete(r.window, 0, max(len(r.window)-windowBlocks, 0)), present)
 	code := b.code
->>>>>>> faster
 	var lost error
 	for i := range jobs {
 		if jobs[i] == nil {
@@ -106,23 +88,13 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) (*repla
 			} else if err != nil {
 				return nil, err
 			}
-			j.index = i
+			j.index, jobs[i] = i, j
 			keep(0, j)
 		}
-<<<<<<< HEAD
-		o := j.outcome
-		records[i], code = segment.RecordOf(j.Work, o), append(append(code, o.Code...), j.Code...)
-		present.outcomes[i] = &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
-||||||| d9dab741
-		o := j.outcome
-		records[i], code = segment.RecordOf(j.Work, o), append(code, o.Code...)
-		present.outcomes[i] = &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}
-=======
-		code = append(code, present.outcomes[i].code...)
->>>>>>> faster
+		code = append(append(code, present.outcomes[i].code...), jobs[i].Code...)
 	}
 	r.metrics.entries.Add(float64(len(records)))
-	return &replayed{records, code, cmp.Or(contradictions...)}, lost
+	return &replayed{records, encoded, code, cmp.Or(contradictions...)}, lost
 }
 
 func (r *replayer) nextEncoders() []*segment.Encoder {
@@ -184,28 +156,10 @@ func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry
 
 // outcome returns that of an earlier position. One from before the window, as after a restart, is run again from its record.
 func (r *replayer) outcome(ctx context.Context, p entry.Position) (*entry.Outcome, error) {
-<<<<<<< HEAD
 	if o, isRecent := r.recent(p); o != nil {
 		return o, nil
 	} else if isRecent {
 		return nil, errInputLost
-||||||| d9dab741
-	for _, block := range slices.Backward(r.window) {
-		if p >= block.first && int(p-block.first) < len(block.outcomes) {
-			if o := block.outcomes[p-block.first]; o != nil {
-				return o, nil
-			}
-			return nil, errInputLost
-		}
-=======
-	for _, block := range slices.Backward(r.window) {
-		if p >= block.first && int(p-block.first) < len(block.outcomes) {
-			if o := block.outcomes[p-block.first]; o.verdict != 0 {
-				return &entry.Outcome{Verdict: o.verdict, Changes: o.changes, Code: o.code}, nil
-			}
-			return nil, errInputLost
-		}
->>>>>>> faster
 	}
 	if p > r.catalog.End().Last {
 		if err := r.sealAll(ctx); err != nil {
@@ -219,7 +173,10 @@ func (r *replayer) outcome(ctx context.Context, p entry.Position) (*entry.Outcom
 func (r *replayer) recent(p entry.Position) (*entry.Outcome, bool) {
 	for _, block := range slices.Backward(r.window) {
 		if p >= block.first && int(p-block.first) < len(block.outcomes) {
-			return block.outcomes[p-block.first], true
+			if o := &block.outcomes[p-block.first]; o.verdict != 0 {
+				return &entry.Outcome{Verdict: o.verdict, Changes: o.changes, Code: o.code}, true
+			}
+			return nil, true
 		}
 	}
 	return nil, false

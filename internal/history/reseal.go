@@ -53,7 +53,7 @@ func (h *historian) reseal(ctx context.Context, bad segment.Ref) error {
 	ctx, cancel := context.WithTimeout(ctx, resealTimeout)
 	defer cancel()
 	before := new(segment.Block)
-	if bad.FirstBlock > 1 {
+	if bad.FirstBlock > h.catalog.FirstBlock() {
 		var err error
 		if before, err = h.catalog.Block(ctx, bad.FirstBlock-1); err != nil {
 			return err
@@ -81,14 +81,14 @@ func (h *historian) redraft(ctx context.Context, bad segment.Ref, blocks <-chan 
 			if b.Number != number {
 				return fmt.Errorf("the relays have pruned block %d", number)
 			}
-			records, code, err := r.replay(ctx, b, 0)
+			ran, err := r.replay(ctx, b, 0)
 			if err == nil {
-				err = r.checkBlock(ctx, b, records)
+				err = r.checkBlock(ctx, ran)
 			}
 			if err != nil {
 				return err
 			}
-			draft.Add(&b.Block, records, code)
+			draft.AddEncoded(&b.Block, ran.encoded, ran.code)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -14,13 +14,7 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-<<<<<<< HEAD
-||||||| d9dab741
-	"weft.dev/weft/internal/model/protocol"
-=======
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/codecache"
->>>>>>> faster
 	"weft.dev/weft/internal/platform/peers"
 )
 

@@ -128,22 +128,10 @@ func (w *salvager) add(ctx context.Context, b *block, log uint64) error {
 			return err
 		}
 	}
-<<<<<<< HEAD
-	records, code, err := w.replayPastFaults(ctx, b)
-||||||| d9dab741
-	records, code, err := w.replay(ctx, b, farBehind) // as many cores as it takes without asking other nodes
-	if err == nil {
-		err = compareBlock(b, records)
-	}
-=======
-	ran, err := w.replay(ctx, b, farBehind) // as many cores as it takes without asking other nodes
-	if err == nil {
-		err = ran.contradiction
-	}
->>>>>>> faster
+	ran, err := w.replayPastFaults(ctx, b)
 	if err == nil {
 		w.log = log
-		w.draft.AddEncoded(&b.Block, ran.records, ran.code)
+		w.draft.AddEncoded(&b.Block, ran.encoded, ran.code)
 	}
 	return err
 }

@@ -85,32 +85,18 @@ func (h *historian) serve() {
 	})
 	handle(h, protocol.Sender, func(ctx context.Context, request *protocol.SenderRequest) (*protocol.SenderReply, error) {
 		began := time.Now()
-<<<<<<< HEAD
-		sent, err := h.catalog.Linked().Nonce(ctx, request.Address, request.At, firstNonces[request.Address], func(end segment.Ref) (uint64, error) {
-			return h.relayedNonce(ctx, request.Address, end)
-		})
-||||||| d9dab741
-		sent, err := h.catalog.Linked().Sent(ctx, request.Address, request.At)
-		sent = max(sent, firstNonces[request.Address]) // no segment has those
-=======
 		first, err := genesis.Sender(request.Address)
 		if err != nil {
 			return nil, err
 		}
-		sent, err := h.catalog.Linked().Sent(ctx, request.Address, request.At)
-		sent = max(sent, first.Nonce) // no segment has those
->>>>>>> faster
+		sent, err := h.catalog.Linked().Nonce(ctx, request.Address, request.At, first.Nonce, func(end segment.Ref) (uint64, error) {
+			return h.relayedNonce(ctx, request.Address, end)
+		})
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
 	handle(h, protocol.CompareBatch, func(ctx context.Context, p *protocol.Proof) (*protocol.CompareBatchReply, error) {
-<<<<<<< HEAD
 		differs, err := h.contradicts(ctx, *p)
 		return &protocol.CompareBatchReply{OtherSide: differs}, err
-||||||| d9dab741
-=======
-		side, err := h.sideOf(ctx, *p)
-		return &protocol.CompareBatchReply{SameSide: side == segment.SameSide, OtherSide: side == segment.OtherSide}, err
->>>>>>> faster
 	})
 	handle(h, protocol.Entries, h.entries)
 	handle(h, protocol.Replay, inReplayTurn(h.replayGroup))
@@ -254,16 +240,10 @@ func (h *historian) entries(ctx context.Context, request *protocol.EntriesReques
 }
 
 func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
-<<<<<<< HEAD
 	// The reply's proof will replace the host's, so nobody can compare that later.
 	shown := peers.CallerProof(ctx)
 	if differs, _ := h.contradicts(ctx, shown); differs { // the host may not need an object that can't be read
 		return nil, rpc.Errorf(rpc.Invalid, "%v: this host has seen another batch %d than history has. Wipe the host", entry.ErrFork, shown.Seq)
-||||||| d9dab741
-=======
-	if side, _ := h.sideOf(ctx, request.Reached); side == segment.OtherSide { // the host may not need an object that can't be read
-		return nil, rpc.Errorf(rpc.Invalid, "%v: this host's store has seen another batch %d than history has. Wipe the host", entry.ErrFork, request.Reached.Seq)
->>>>>>> faster
 	}
 	reply := &protocol.OutcomesReply{Through: request.After, Stored: h.catalog.End().Last}
 	if request.After >= reply.Stored {

@@ -259,13 +259,18 @@ func readRun(ctx context.Context, store objects.Store, object objects.Object) ([
 	}
 	var batches []*entry.Batch
 	var compressed entry.CompressedBatches
-	if compat.Version(data[0]) == compat.Version1 {
+	switch compat.Version(data[0]) {
+	case compat.Version1:
 		err = stored.From1(data[1:], &batches, func(old *version1.Unsealed) []*entry.Batch {
 			return stored.EachPointer(old.Batches, stored.BatchFrom1)
 		})
-	} else if err = stored.Whole(compressed.UnmarshalMsg(data[1:])); err == nil {
-		batches, err = compressed.Unpack()
-		err = compat.UnknownShape(err)
+	case compat.Version2:
+		batches, err = stored.Tail(data[1:])
+	default:
+		if err = stored.Whole(compressed.UnmarshalMsg(data[1:])); err == nil {
+			batches, err = compressed.Unpack()
+			err = compat.UnknownShape(err)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", object.Name, err)

@@ -152,13 +152,7 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 	} else if err != nil {
 		return err
 	}
-<<<<<<< HEAD
-	if err := w.checkBlock(ctx, b, records); err != nil {
-||||||| d9dab741
-	if err := compareBlock(b, records); err != nil {
-=======
-	if err := ran.contradiction; err != nil {
->>>>>>> faster
+	if err := w.checkBlock(ctx, ran); err != nil {
 		w.metrics.contradictions.Inc()
 		w.log.Error("history contradicts the log", "error", err)
 		if b.Number < w.droppedBefore { // the operator has given it up, so that sealing can go on
@@ -190,7 +184,7 @@ func (w *writer) addToDraft(ctx context.Context, b *segment.Block, ran *replayed
 	w.last = b.Number
 	w.adding.Go(func() {
 		began := time.Now()
-		w.draft.AddEncoded(b, ran.records, ran.code)
+		w.draft.AddEncoded(b, ran.encoded, ran.code)
 		w.metrics.building.Add(int64(time.Since(began)))
 	})
 	backupWaits := wanted <= w.last && wanted > w.last-blocks

@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"bytes"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"reflect"
@@ -16,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/lab/upgrade/sample"
 )
@@ -77,4 +80,44 @@ func TestHistorysUnsealedBatchesAreThoseOfTheRaftLog(t *testing.T) {
 			t.Error("no entry is unsealed")
 		}
 	})
+}
+
+// The archive is converted as it is opened. Only the third release's relay has a journal.
+func TestARelaysBatchesAreThoseOfTheRaftLog(t *testing.T) {
+	journalled := 0
+	forEachRelease(t, func(t *testing.T, n *sample.Network) {
+		file, err := cluster.Load(filepath.Join(n.Dir, cluster.FileName))
+		must(t, err)
+		silent := slog.New(slog.DiscardHandler)
+		remains, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, "sequencer-0"), Log: silent})
+		must(t, err)
+		dir := filepath.Join(launch.NodeFolder(n.Dir, "relay-0"), node.RelayStore)
+		archive, err := logstore.Open(logstore.Options{FS: vfs.Default, Dir: dir, Log: silent, Damaged: func(err error) { t.Error(err) }})
+		must(t, err)
+		defer archive.Close()
+		for batches, err := range (&logstore.Journal{FS: vfs.Default, Dir: dir}).After(archive.Head()) {
+			must(t, errors.Join(err, archive.Append(batches)))
+			journalled += len(batches)
+		}
+		compared := 0
+		for _, derived := range remains.Batches {
+			if derived.Seq > archive.Head().Seq {
+				break
+			}
+			must(t, archive.Read(func(v *logstore.View) error {
+				page, err := v.Tail(derived.Seq - 1)
+				if err == nil && !bytes.Equal(page[0], derived.Pack().Compress()) {
+					t.Fatalf("the relay has another batch %d than the Raft log yields", derived.Seq)
+				}
+				return err
+			}))
+			compared += len(derived.Entries)
+		}
+		if compared == 0 {
+			t.Error("the two have no entry in common")
+		}
+	})
+	if journalled == 0 {
+		t.Error("no batch came from a journal")
+	}
 }

@@ -63,8 +63,8 @@ type Prover struct {
 func New(chainID uint64, history *catalog.Catalog, others Others) *Prover {
 	return &Prover{
 		chainID: chainID, history: history.Linked(), others: others,
-		cores:    semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))),
-		cached:   lru.NewBasicLRU[catalog.BlockEnd, *trees](cachedBlocks),
+		cores:  semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))),
+		cached: lru.NewBasicLRU[catalog.BlockEnd, *trees](cachedBlocks),
 		vowing: semaphore.NewWeighted(1),
 	}
 }

@@ -59,9 +59,9 @@ func (k *Keeper) Answer(ctx context.Context, request *protocol.VowsRequest) (*pr
 // A poll is what the keepers have answered to one request.
 type poll struct {
 	nodes    []string
-	vows  []protocol.Vow // of all who answered
-	counting int               // how many of the nodes have answered, have the same list, and count
-	absent   []string          // the nodes that have not answered, or have another list
+	vows     []protocol.Vow // of all who answered
+	counting int            // how many of the nodes have answered, have the same list, and count
+	absent   []string       // the nodes that have not answered, or have another list
 }
 
 // askAll begins with the keeper itself. So whoever copies from all nodes, after any other node has taken a vow, finds the vow here.

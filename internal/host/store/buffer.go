@@ -166,16 +166,10 @@ func (s *Store) spill() error {
 	}
 	h.spilled, h.packs, h.open = h.position, nil, pack{}
 	s.head.Store(&h)
-<<<<<<< HEAD
 	s.unsaved, s.savedChecks = false, checks
-||||||| d9dab741
-	s.unsaved = false
-=======
-	s.unsaved = false
 	if s.isRead.Swap(false) || len(b.writes) <= fewWrites {
 		b.cacheWrites()
 	}
->>>>>>> faster
 	b.empty(h.position)
 	s.owners.spilled()
 	return nil

@@ -171,14 +171,11 @@ func (s *Store) Position() (p entry.Position, started bool) {
 // Count returns how many results were ever applied.
 func (s *Store) Count() uint64 { return s.head.Load().tally.Results }
 
-<<<<<<< HEAD
 // LastResult returns the position of the last result, even if that is pruned. The genesis has 0.
 func (s *Store) LastResult() entry.Position { return s.head.Load().lastResult }
-||||||| d9dab741
-=======
+
 // Lineage sums up all the results that were ever applied.
 func (s *Store) Lineage() protocol.Lineage { return s.head.Load().tally.Lineage() }
->>>>>>> faster
 
 // Oldest returns the first position that has not been pruned.
 func (s *Store) Oldest() entry.Position { return s.head.Load().oldest }

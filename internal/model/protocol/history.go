@@ -114,8 +114,6 @@ type RunReply struct {
 type ReplayRequest struct {
 	Group entry.Group
 	After entry.Position
-	// Reached is the proof of the host's store. History gives nothing to a store that is of another side of the log.
-	Reached Proof
 }
 
 // A SegmentsRequest asks for those that end after a block.

@@ -15176,22 +15176,15 @@ func (z *Repair) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ReplayRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z ReplayRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 2
 	// string "Group"
-	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	// string "After"
 	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.After))
-	// string "Reached"
-	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-	o, err = z.Reached.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Reached")
-		return
-	}
 	return
 }
 
@@ -15233,12 +15226,6 @@ func (z *ReplayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.After = entry.Position(zb0003)
 			}
-		case "Reached":
-			bts, err = z.Reached.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Reached")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15252,8 +15239,8 @@ func (z *ReplayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ReplayRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.Uint64Size + 8 + z.Reached.Msgsize()
+func (z ReplayRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.Uint64Size
 	return
 }
 
