@@ -47,6 +47,34 @@ func TestNoncesOutlastTheirTransactions(t *testing.T) {
 	}
 }
 
+// The first four positions are dropped. Every other position is a sponsor's transaction that uses some of the account's nonces.
+func TestNoncesThatAuthorizationsHaveUsedOutlastThemToo(t *testing.T) {
+	account, sponsor := common.Address{1}, common.Address{2}
+	for _, used := range [][]uint64{{0, 1, 0, 1, 0, 2, 0, 1}, {0, 2, 0, 2, 0, 1, 0, 0}} { // by position
+		nonceAt := func(at entry.Position) (nonce uint64) {
+			for _, n := range used[:at] {
+				nonce += n
+			}
+			return nonce
+		}
+		c := without(t, blockByBlock(t, func(r *segment.Record) [][]byte {
+			var list []entry.Authorization
+			for nonce := nonceAt(r.Entry.Position - 1); nonce < nonceAt(r.Entry.Position); nonce++ {
+				list = append(list, entry.Authorization{Authority: account, Nonce: nonce, Valid: true})
+			}
+			r.Entry.Sender, r.Entry.Delegations = sponsor, entry.NewDelegations(false, list)
+			return nil
+		}), 4).Linked()
+		for at := range entry.Position(9) {
+			got, err := c.Nonce(t.Context(), account, at, 0, func(end segment.Ref) (uint64, error) { return nonceAt(end.Last), nil })
+			isInDoubt := used[3] > 1 && at < 4 && rpc.CodeOf(err) == rpc.Pruned // an index does not say how many nonces a position has used
+			if !isInDoubt && (got != nonceAt(at) || err != nil) {
+				t.Errorf("with %v, the nonce at position %d is %d, not %d: %v", used, at, got, nonceAt(at), err)
+			}
+		}
+	}
+}
+
 func expectHeaders(t *testing.T, c *catalog.Catalog, first, last uint64) {
 	t.Helper()
 	for number := uint64(1); number <= last; number++ {

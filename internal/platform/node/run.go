@@ -193,6 +193,9 @@ func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, 
 // play runs the role and its server for as long as the node is on the roster.
 func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, serve func(context.Context)) error {
 	roster, err := e.openLabel()
+	if err == nil {
+		err = e.awaitOlderNodes(ctx, &roster)
+	}
 	var log uint64
 	if err == nil {
 		log, err = e.checkStores(roster.Log)
