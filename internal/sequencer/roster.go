@@ -253,6 +253,7 @@ func planRevocation(old protocol.Roster, serial uint64) (*change, error) {
 	}
 	c := &change{roster: old, kind: pb.ConfChangeUpdateNode}
 	c.roster.OldestOperator = serial
+	c.roster.Quarantines.Version++ // and so the revision, without which no node gets another lease
 	return c, nil
 }
 

@@ -32,7 +32,7 @@ type Roster struct {
 	Nodes   []cluster.Node
 	Retired []string // former nodes, whose names may not be used again
 	// OldestOperator revokes the operator's certificates with lower serial numbers, and those that were counted on another log.
-	// It only grows, and Version does not count it.
+	// It only grows. Quarantines.Version counts its changes, since cluster files do not hold it either.
 	OldestOperator uint64
 
 	Quarantines Quarantines
@@ -47,7 +47,7 @@ type PastLog struct {
 	Log, LastBlock uint64
 }
 
-// Revision grows whenever the nodes that may be trusted change.
+// Revision grows whenever the nodes or the operator's certificates that may be trusted change.
 func (r *Roster) Revision() uint64 { return r.Version + r.Quarantines.Version }
 
 // A ChangeRequest removes a node, adds some, or does both to give a node other addresses.

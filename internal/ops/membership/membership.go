@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -85,8 +84,7 @@ func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, 
 
 // Remove takes a node off the list, unless the network needs it.
 func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
-	leaving, err := e.File.Node(name)
-	if err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
+	if _, err := e.File.Node(name); err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
 		return err
 	}
 	if err := e.change(ctx, &protocol.ChangeRequest{Remove: name, Force: force}); err != nil {
@@ -96,16 +94,7 @@ func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
 	if e.dev == nil {
 		fmt.Fprintln(e.out, "  It does not exit: stop it, as the next node on its machine may be given its ports.")
 	}
-	patience, meanwhile := confirmTime, "may accept its certificate"
-	if leaving.Role == cluster.Gateway || leaving.Role == cluster.Lane { // whose calls are taken only under a lease
-		patience, meanwhile = protocol.Lease+protocol.LeaseMargin, "give no data to any gateway or lane"
-	}
-	if late := e.unaware(ctx, patience, protocol.Roster{Version: e.File.Version}); len(late) > 0 {
-		if ctx.Err() != nil {
-			meanwhile = "may accept its certificate"
-		}
-		fmt.Fprintf(e.out, "These nodes did not confirm that, and %s until they hear from the others: %s.\n", meanwhile, strings.Join(late, ", "))
-	}
+	e.awaitLeases(ctx, protocol.Roster{Version: e.File.Version})
 	return nil
 }
 

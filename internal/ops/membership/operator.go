@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -16,9 +15,6 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
-
-// confirmTime is how long the nodes get to hear of a revocation.
-const confirmTime = 3 * time.Second
 
 // ReplaceOperator makes a new certificate for the operator beside a cluster file, and revokes all the earlier ones.
 // It needs the authority's key, but not the old certificate.
@@ -50,9 +46,7 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 		next = certs.NextSerial(roster.Log, roster.OldestOperator)
 	}
 	fmt.Fprintf(out, "%s has the operator's new certificate, and all earlier ones are revoked. Restart any tool that keeps running, such as \"weft backup\".\n", dir)
-	if late := e.unaware(ctx, confirmTime, protocol.Roster{OldestOperator: roster.OldestOperator}); len(late) > 0 {
-		fmt.Fprintf(out, "These nodes did not confirm that, and will refuse the old ones once they hear from the others: %s.\n", strings.Join(late, ", "))
-	}
+	e.awaitLeases(ctx, protocol.Roster{OldestOperator: roster.OldestOperator})
 	return nil
 }
 
@@ -71,9 +65,20 @@ func rosterAsAuthority(ctx context.Context, path string, out io.Writer) (*protoc
 	return ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{})
 }
 
-// unaware returns the nodes that do not confirm in time that their roster is as new as that given. It tells them of a new operator.
-func (e *Editor) unaware(ctx context.Context, patience time.Duration, least protocol.Roster) (names []string) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// awaitLeases returns once each node has a roster as new as that given, or has no lease on an older one. It names the latter.
+func (e *Editor) awaitLeases(ctx context.Context, least protocol.Roster) {
+	switch late := strings.Join(e.unaware(ctx, least), ", "); {
+	case late == "":
+	case ctx.Err() != nil:
+		fmt.Fprintf(e.out, "These nodes did not confirm that, and may accept a revoked certificate for up to %v more: %s.\n", protocol.Lease, late)
+	default:
+		fmt.Fprintf(e.out, "These nodes did not confirm that, and serve no gateway and no state until they hear from the others: %s.\n", late)
+	}
+}
+
+// unaware returns the nodes that do not confirm within a lease that their roster is as new as that given. It tells them of a new operator.
+func (e *Editor) unaware(ctx context.Context, least protocol.Roster) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.Lease+protocol.LeaseMargin)
 	defer cancel()
 	late := slices.Clone(e.network.Members())
 	for len(late) > 0 && wait.For(ctx, pollInterval) {

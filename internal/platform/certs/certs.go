@@ -3,7 +3,7 @@
 // One authority signs them all. A certificate's DNS name is its node's name, and
 // its organizational unit is the role. A host's also has its group. They live in the folder "certs" beside the
 // cluster file, as NAME.crt and NAME.key. A node needs its own two and ca.crt;
-// ca.key is needed only to make more.
+// ca.key is needed only to make more, and for a pass: see IsPass.
 //
 // An operator's certificates have serial numbers that grow, so that one number in the log revokes all the earlier ones.
 // A replacement counts on from that number, and reads no clock. See Revoked.
@@ -182,17 +182,13 @@ func AsAuthority(dir string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	public, private, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
-	signed, err := x509.CreateCertificate(rand.Reader, operatorLeaf(authoritySerial), ca.Leaf, public, ca.PrivateKey)
+	pass, err := newPass(ca, authoritySerial)
 	if err != nil {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
 	pool.AddCert(ca.Leaf)
-	return configOf(tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}, pool), nil
+	return configOf(pass, pool), nil
 }
 
 // HasAuthority reports whether a folder has the key that signs certificates.
@@ -226,6 +222,7 @@ func leaf(name string, role cluster.Role) *x509.Certificate {
 }
 
 // Load returns the named node's configuration, for serving and for calling alike.
+// The operator's shows a pass, if the folder has the authority's key.
 func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
 	own, err := loadPair(dir, name)
 	if err != nil {
@@ -242,6 +239,11 @@ func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
 	}
 	if units := own.Leaf.Subject.OrganizationalUnit; len(units) != 1 || units[0] != string(role) {
 		return nil, fmt.Errorf("certificate of %s in %s is for the role %v, not %s", name, dir, units, role)
+	}
+	if role == cluster.Operator {
+		if own, err = withPass(dir, own); err != nil {
+			return nil, err
+		}
 	}
 	return configOf(own, pool), nil
 }
@@ -265,20 +267,26 @@ func template(subject pkix.Name) *x509.Certificate {
 	return &x509.Certificate{Subject: subject, NotBefore: now.AddDate(-validYears, 0, 0), NotAfter: now.AddDate(validYears, 0, 0)}
 }
 
-// issue writes a new key and its certificate, signed by ca or else by itself.
-func issue(dir, name string, certificate *x509.Certificate, ca *tls.Certificate) error {
+// sign returns a new key and its certificate, signed by ca or else by itself.
+func sign(certificate *x509.Certificate, ca *tls.Certificate) (tls.Certificate, error) {
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return err
+		return tls.Certificate{}, err
 	}
 	if ca == nil {
 		ca = &tls.Certificate{Leaf: certificate, PrivateKey: private}
 	}
 	signed, err := x509.CreateCertificate(rand.Reader, certificate, ca.Leaf, public, ca.PrivateKey)
+	return tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}, err
+}
+
+// issue writes what sign returns.
+func issue(dir, name string, certificate *x509.Certificate, ca *tls.Certificate) error {
+	pair, err := sign(certificate, ca)
 	if err != nil {
 		return err
 	}
-	key, err := x509.MarshalPKCS8PrivateKey(private)
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	if err != nil {
 		return err
 	}
@@ -287,7 +295,7 @@ func issue(dir, name string, certificate *x509.Certificate, ca *tls.Certificate)
 		return err
 	}
 	// The certificate comes last, and whole: once it is there, Make leaves the pair alone.
-	return durable.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o644)
+	return durable.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}), 0o644)
 }
 
 func loadPair(dir, name string) (tls.Certificate, error) {

@@ -19,8 +19,11 @@ const (
 	borrowEvery = 100 * time.Millisecond
 )
 
-// A rosterLease says until when a node that keeps data may trust its list of gateways and lanes. Those are the nodes that
-// clients reach. All other callers need no lease, since they copy, mend or restart the log, and must do so while it is down.
+// A rosterLease says until when a node that keeps data may trust its roster, which says whose certificates are revoked.
+// Without the lease it answers only two kinds of caller, who must be able to save the log and start it again while it is down:
+//   - an operator with a pass, which the thief of a certificate can't make;
+//   - unless it is a host, the other nodes that keep data. One of those that has been removed gets no state that way,
+//     and only the log from before its removal.
 //
 // Invariant: when protocol.Lease was left until end, the log had no roster that this node lacks.
 type rosterLease struct {
@@ -39,8 +42,14 @@ func (e *Env) extendLease(revision uint64, end time.Duration) {
 	}
 }
 
-// RequireLease has the node take calls from gateways and lanes only under its lease.
-// Gateways and lanes themselves need none: the leader checks the list behind all that they submit.
+// copiesLog reports whether a call between two roles is one by which the log is copied, mended or started again.
+func copiesLog(caller, server cluster.Role) bool {
+	keepsLog := func(r cluster.Role) bool { return r == cluster.Sequencer || r == cluster.Relay || r == cluster.History }
+	return keepsLog(server) && (keepsLog(caller) || caller == cluster.Host)
+}
+
+// RequireLease has the node take calls only as its rosterLease allows.
+// Gateways and lanes need none: the leader checks the list behind all that they submit.
 func (e *Env) RequireLease() {
 	if e.trustsSenders() {
 		return
@@ -49,12 +58,18 @@ func (e *Env) RequireLease() {
 	if e.Self.Role == cluster.Sequencer { // or else a submission would seem to have perhaps been taken
 		code = rpc.NotLeader
 	}
-	lapsed := rpc.Errorf(code, "%s has had no word of a leading sequencer for %v, so it can't tell whether the caller is still on the list of nodes", e.Self.Name, protocol.Lease)
-	e.Server.RequireLease(func() error {
-		if e.lease.left() <= 0 {
-			return lapsed
+	const lapsed = "%s has had no word of a leading sequencer for %v, so it can't tell whether %s"
+	toNodes := rpc.Errorf(code, lapsed, e.Self.Name, protocol.Lease, "the caller is still on the list of nodes")
+	toOperator := rpc.Errorf(code, lapsed, e.Self.Name, protocol.Lease,
+		"this operator's certificate has been revoked. Run the command with a cluster file that has certs/ca.key beside it")
+	e.Server.RequireLease(func(caller cluster.Role) error {
+		switch {
+		case copiesLog(caller, e.Self.Role), e.lease.left() > 0:
+			return nil
+		case caller == cluster.Operator:
+			return toOperator
 		}
-		return nil
+		return toNodes
 	})
 }
 

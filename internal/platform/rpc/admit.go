@@ -75,7 +75,7 @@ type admission struct {
 
 	members atomic.Pointer[map[string]cluster.Role]
 	rules   atomic.Uint32
-	lease   atomic.Pointer[func() error]
+	lease   atomic.Pointer[func(cluster.Role) error]
 }
 
 // SetMembers refuses, from now on, all callers but the operator and these nodes, on open connections too.
@@ -95,12 +95,13 @@ func (a *admission) RequireRules(v compat.Version) {
 	}
 }
 
-// RequireLease refuses, from now on, new calls of gateways and lanes with the error that lapsed returns, if any.
-func (a *admission) RequireLease(lapsed func() error) { a.lease.Store(&lapsed) }
+// RequireLease refuses, from now on, each new call with the error that lapsed returns for its caller's role, if any.
+// An operator who shows a pass needs no lease: see certs.IsPass.
+func (a *admission) RequireLease(lapsed func(caller cluster.Role) error) { a.lease.Store(&lapsed) }
 
 func (a *admission) checkLease(c *caller) error {
-	if lapsed := a.lease.Load(); lapsed != nil && (c.role == cluster.Gateway || c.role == cluster.Lane) {
-		return (*lapsed)()
+	if lapsed := a.lease.Load(); lapsed != nil && !c.hasPass {
+		return (*lapsed)(c.role)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/platform/certs"
 )
 
 const (
@@ -83,7 +84,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn, in *arrival, out *ou
 	defer s.connections.Add(-1)
 	c := &caller{name: certificate.DNSNames[0], role: cluster.Role(certificate.Subject.OrganizationalUnit[0]), in: in, out: out, hangUp: cancel}
 	if c.role == cluster.Operator {
-		c.serial = certificate.SerialNumber.Uint64()
+		c.serial, c.hasPass = certificate.SerialNumber.Uint64(), certs.IsPass(certificate)
 		ctx = context.WithValue(ctx, serialKey{}, c.serial)
 	}
 	c.ctx = context.WithValue(ctx, callerKey{}, c)
@@ -177,16 +178,17 @@ func handshake(ctx context.Context, conn *tls.Conn) (_ *x509.Certificate, ok boo
 
 // A caller is the far end of one connection.
 type caller struct {
-	ctx    context.Context
-	name   string
-	role   cluster.Role
-	serial uint64 // of an operator's certificate
-	hello  hello  // set before its first call
-	in     *arrival
-	out    *outbox
-	hangUp context.CancelFunc
-	log    atomic.Uint64
-	proof  atomic.Pointer[[]byte]
+	ctx     context.Context
+	name    string
+	role    cluster.Role
+	serial  uint64 // of an operator's certificate
+	hasPass bool   // that certificate is a pass
+	hello   hello  // set before its first call
+	in      *arrival
+	out     *outbox
+	hangUp  context.CancelFunc
+	log     atomic.Uint64
+	proof   atomic.Pointer[[]byte]
 }
 
 func (c *caller) reply(id uint64, body msgp.Marshaler, failure error) {

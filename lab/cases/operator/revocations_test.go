@@ -16,9 +16,9 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -97,15 +97,39 @@ func TestALogThatHasLostARevocationStops(t *testing.T) {
 // replaceOperatorBeside replaces the certificate while host-0-0 hears no other node. It reports whether that host then answers the old one.
 func replaceOperatorBeside(t *testing.T, hostIsPaused bool) (answered bool) {
 	n := testnet.Start(t, devnet.Config{Shape: oneOfEach}, testnet.WithLinks)
-	former := n.Dial()
+	former := dialWithoutAuthority(n)
+	stock := func() error {
+		_, err := protocol.Stock.Call(t.Context(), former.Member("host-0-0").Peer, &protocol.StockRequest{At: entry.Forever})
+		return err
+	}
+	n.Must(stock())
 	n.Isolate("host-0-0")
 	if hostIsPaused {
 		n.Do(launch.Pause, "host-0-0")
 	}
 	n.Weft("operator", "replace", "--cluster", n.ClusterFile)
 	n.Do(launch.Resume, "host-0-0")
-	_, err := protocol.Stock.Call(t.Context(), former.Member("host-0-0").Peer, &protocol.StockRequest{At: entry.Forever})
-	return rpc.CodeOf(err) != rpc.Denied
+	err := stock()
+	n.Until("the host is reached", func() bool { // its pause has cost the connection
+		if rpc.CodeOf(err) == rpc.Unreachable {
+			err = stock()
+		}
+		return rpc.CodeOf(err) != rpc.Unreachable
+	})
+	t.Log(err)
+	return err == nil || !strings.Contains(err.Error(), "certificate has been revoked")
+}
+
+// dialWithoutAuthority has only what a thief of the operator's certificate has.
+func dialWithoutAuthority(n *testnet.Net) *peers.Network {
+	stolen := n.T.TempDir()
+	n.Must(os.CopyFS(stolen, os.DirFS(certs.Beside(n.ClusterFile))))
+	n.Must(os.Remove(filepath.Join(stolen, "ca.key")))
+	identity, err := certs.Load(stolen, certs.Operator, cluster.Operator)
+	n.Must(err)
+	network := peers.New(n.File, certs.Operator, identity)
+	n.T.Cleanup(network.Close)
+	return network
 }
 
 func TestAHostThatHearsOnlyTheOperatorRefusesAnOldCertificate(t *testing.T) {
@@ -115,7 +139,6 @@ func TestAHostThatHearsOnlyTheOperatorRefusesAnOldCertificate(t *testing.T) {
 }
 
 func TestAHostThatHearsNobodyRefusesAnOldCertificate(t *testing.T) {
-	known.Bug(t, 173).FailsWith("answers the old certificate")
 	if replaceOperatorBeside(t, true) {
 		t.Error("the host answers the old certificate")
 	}
