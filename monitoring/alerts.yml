@@ -218,6 +218,13 @@ groups:
         annotations:
           summary: Team {{ $labels.team }} has used over nine tenths of its quota of state.
 
+      - alert: WeftTeamsHidden
+        expr: count(weft_node_private_metrics_hidden == 1) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $value }} nodes are scraped without their tokens, and hide teams and contracts, so WeftTeamNearQuota may not fire. Run "weft certs", and copy prometheus.json again.'
+
       - alert: WeftHistoryStoreAway
         expr: weft_history_store_up == 0
         for: 1m

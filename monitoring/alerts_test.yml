@@ -159,3 +159,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, node: sequencer-0}
             exp_annotations: {summary: sequencer-0 waits for an answer from the operator. "weft confirm" shows its question.}
+
+  - name: a scrape without its token is reported, since it lacks the teams
+    interval: 1m
+    input_series:
+      - {series: 'weft_node_private_metrics_hidden{node="sequencer-0"}', values: 1x12}
+      - {series: 'weft_node_private_metrics_hidden{node="sequencer-1"}', values: 1x12}
+      - {series: 'weft_node_private_metrics_hidden{node="sequencer-2"}', values: 0x12}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: WeftTeamsHidden
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: '2 nodes are scraped without their tokens, and hide teams and contracts, so WeftTeamNearQuota may not fire. Run "weft certs", and copy prometheus.json again.'}

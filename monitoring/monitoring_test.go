@@ -3,7 +3,6 @@ package monitoring
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -37,13 +36,9 @@ func TestEveryMetricExists(t *testing.T) {
 		t.Fatal(err)
 	}
 	var served strings.Builder
+	tokens := tokensOf(t, c)
 	for _, n := range c.File.Nodes {
-		response, err := http.Get("http://" + n.Ops + "/metrics")
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, _ = io.Copy(&served, response.Body) // what is lost will be missed below
-		response.Body.Close()
+		served.WriteString(get(t, n.Ops, "/metrics?token="+tokens[n.Ops]))
 	}
 	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/operators.md", "../docs/monitoring.md"} {
 		text, err := os.ReadFile(file)

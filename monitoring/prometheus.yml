@@ -7,4 +7,4 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: weft
     file_sd_configs:
-      - files: [prometheus.json] # from weft init; it labels each node with its name, role, zone and group
+      - files: [prometheus.json] # from weft init; it labels each node with its name, role, zone and group, and has its token

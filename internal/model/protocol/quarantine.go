@@ -50,7 +50,7 @@ type SettlementsReply struct {
 // Quarantines is the part of the roster that says which nodes have settled an entry wrongly. It has
 // a version of its own, because cluster files do not hold it. Its list is never changed in place.
 type Quarantines struct {
-	Version uint64 // also counts the changes of Roster.OldestOperator
+	Version uint64       // also counts the changes of Roster.OldestOperator
 	List    []Quarantine // at most one for each node
 }
 

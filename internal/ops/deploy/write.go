@@ -113,7 +113,7 @@ func Refresh(path string) error {
 			return err
 		}
 	}
-	return writeTargets(filepath.Join(dir, "prometheus.json"), file.Nodes)
+	return writeTargets(filepath.Join(dir, "prometheus.json"), certs.Beside(path), file.Nodes)
 }
 
 // written returns the machines that a folder has files for.
@@ -188,14 +188,19 @@ func writeMachine(from, to string, nodes []cluster.Node) error {
 	return err
 }
 
-func writeTargets(path string, nodes []cluster.Node) error {
+// writeTargets gives each node's token as a label, which Prometheus turns into ?token=… and does not store.
+func writeTargets(path, keys string, nodes []cluster.Node) error {
 	type target struct {
 		Targets []string          `json:"targets"`
 		Labels  map[string]string `json:"labels"`
 	}
 	targets := make([]target, len(nodes))
 	for i, n := range nodes {
-		targets[i] = target{[]string{n.Ops}, map[string]string{"node": n.Name, "role": string(n.Role), "zone": n.Zone}}
+		token, err := certs.MetricsToken(keys, n.Name)
+		if err != nil {
+			return err
+		}
+		targets[i] = target{[]string{n.Ops}, map[string]string{"node": n.Name, "role": string(n.Role), "zone": n.Zone, "__param_token": token}}
 		if n.Role == cluster.Host {
 			targets[i].Labels["group"] = strconv.Itoa(int(n.Group))
 		}

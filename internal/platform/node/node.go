@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -57,7 +56,7 @@ type Env struct {
 	progress   float64
 	describers []func(*protocol.HealthReply)
 	drain      func(context.Context)
-	registry   *prometheus.Registry
+	private    privateMetrics
 
 	hashGenesis sync.Once
 	genesis     string

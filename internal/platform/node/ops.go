@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"weft.dev/weft/internal/model/compat"
@@ -22,7 +24,7 @@ import (
 // registerMetrics adds what every node reports, whatever its role.
 func registerMetrics(env *Env, registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registerMachineMetrics(env)
+	registerMachineMetrics(env, registry)
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job."},
 		func() float64 {
 			if env.NotReady() != "" {
@@ -62,11 +64,37 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 	}))
 }
 
+// privateMetrics are those that tell of one team or one contract. Anybody may reach the ops port, so a scrape gets them only with the node's token.
+type privateMetrics struct {
+	token    string // see certs.MetricsToken
+	registry *prometheus.Registry
+}
+
+// servedWith serves the public metrics to anybody, and these too to those who show the token.
+// A scrape without it still succeeds, or an old list of targets would make every node seem down.
+func (p privateMetrics) servedWith(public prometheus.Gatherer) http.HandlerFunc {
+	page := func(hidden float64, metrics ...prometheus.Gatherer) http.Handler {
+		notice := prometheus.NewRegistry()
+		promauto.With(notice).NewGauge(prometheus.GaugeOpts{
+			Name: "weft_node_private_metrics_hidden", Help: "1 if the scrape lacked the node's token, and so has nothing about teams or contracts.",
+		}).Set(hidden)
+		// A compressor would be one of the largest things in an idle host's memory.
+		return promhttp.HandlerFor(append(prometheus.Gatherers{notice}, metrics...), promhttp.HandlerOpts{DisableCompression: true})
+	}
+	forAnybody, forOperator := page(1, public), page(0, public, p.registry)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.URL.Query().Get("token")), []byte(p.token)) == 1 {
+			forOperator.ServeHTTP(w, r)
+		} else {
+			forAnybody.ServeHTTP(w, r)
+		}
+	}
+}
+
 // serveOps serves metrics, profiles and health until the context ends.
 func serveOps(ctx context.Context, listener net.Listener, env *Env, registry *prometheus.Registry) {
 	mux := http.NewServeMux()
-	// A compressor would be one of the largest things in an idle host's memory.
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /metrics", env.private.servedWith(registry))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if why := env.NotReady(); why != "" {
@@ -99,9 +127,9 @@ func onlyLocal(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// OnScrape adds metrics whose labels are known only when they are collected.
+// OnScrape adds metrics whose labels are known only when they are collected, such as teams and contracts. They are privateMetrics.
 func (e *Env) OnScrape(collect func(chan<- prometheus.Metric)) {
-	e.registry.MustRegister(scraped(collect))
+	e.private.registry.MustRegister(scraped(collect))
 }
 
 // A scraped describes nothing in advance, so it is not run when it is registered.

@@ -103,6 +103,10 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	if err != nil {
 		return err
 	}
+	token, err := certs.MetricsToken(c.Certs, c.Self.Name)
+	if err != nil {
+		return err
+	}
 	if err := makeFolder(c.FS, c.Dir); err != nil {
 		return err
 	}
@@ -127,7 +131,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Sockets: c.Sockets, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo, logOfData: c.LogOfData,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity).Over(c.Sockets),
-		Metrics: promauto.With(registry), registry: registry, authority: certs.HashAuthority(c.Certs),
+		Metrics: promauto.With(registry), private: privateMetrics{token, prometheus.NewRegistry()}, authority: certs.HashAuthority(c.Certs),
 	}
 	defer env.Network.Close()
 	if err := certs.CheckGroup(identity, c.Self); err != nil {
