@@ -4,7 +4,8 @@
 #
 #   promises.sh build                  weft, the release after it, lab/promises and the workloads' bytecode, into BIN
 #   promises.sh loopback [DATA]        a rehearsal of all that follows on this machine, after build
-# Lay the network out as cluster.sh says, with WEFT=BIN/weft, CONF and "-- --groups 4 --retention 20s". Then:
+# Lay the network out as cluster.sh says, with WEFT=BIN/weft, CONF and "-- --groups 4 --retention 20s --trusted-proxy CLIENTS".
+# CLIENTS is the address or network of the machines that make load, whose API keys travel without TLS. Then:
 #   promises.sh start HOST DATA        on each machine: starts its nodes, or those that are down
 #   promises.sh faults HOST DATA AT    on each machine: its part of the faults below, from the Unix time AT
 #   promises.sh client OUT AT          on one more: sets up, loads, switches to the new rules, and judges the record
@@ -138,6 +139,9 @@ do_faults() {
 
 do_record() {
 	local out=$1 start=$2 hostile noisy
+	if of_gateways rpc | grep -qv '^127\.' && ! grep -q '"trustedProxies"\|"gatewayTLS"' "$file"; then
+		echo "the gateways would refuse this machine's API keys: lay the network out with --trusted-proxy" >&2 && return 1
+	fi
 	mkdir -p "$out"
 	hostile=$("$bin/weft" team add hostile --gas unlimited --state unlimited --calls unlimited --cluster "$file")
 	noisy=$("$bin/weft" team add noisy --gas $noisy_gas --calls unlimited --cluster "$file")

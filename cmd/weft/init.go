@@ -66,7 +66,7 @@ func initCommand() *cobra.Command {
 	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and set no quota, and no rate limit unless told to")
 	flags.Float64Var(&file.Limits.CallsPerSecond, "rate-limit", 1000, "calls a second from each client address (0: no limit)")
 	flags.BoolVar(&file.Limits.RequireKey, "require-key", false, "turn away every client that shows no team's API key")
-	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "an address or a network, such as 10.0.0.0/8, whose X-Forwarded-For names the client; may be repeated")
+	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "an address or a network, such as 10.0.0.0/8, whose X-Forwarded-For names the client, and which may pass on API keys without TLS; may be repeated")
 	flags.StringVar(&pem.CertFile, "tls-cert", "", "have gateways serve HTTPS with this certificate: its path on their machines")
 	flags.StringVar(&pem.KeyFile, "tls-key", "", "the path of that certificate's key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -204,6 +204,9 @@ func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 	}
 	if file.Anonymous != nil {
 		fmt.Print("\nClients without an API key share a small quota, unless a team sponsors the contract that they call, and may not deploy.\n\"weft team add NAME\" makes a key.")
+	}
+	if file.GatewayTLS == nil && len(file.Limits.TrustedProxies) == 0 {
+		fmt.Print("\nGateways will refuse API keys from other machines, since those would travel in the clear (--tls-cert, or --trusted-proxy).")
 	}
 	fmt.Printf(`
 JSON-RPC: %s

@@ -47,7 +47,7 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	api.Pages, api.Keys, api.NotReady = console.New(env.Network, api.Work), meter.Grant, env.NotReady
-	api.KeysIgnored = meter.KeysIgnored()
+	api.KeysIgnored, api.IsTLS = meter.KeysIgnored(), env.Cluster.GatewayTLS != nil
 	var metering sync.WaitGroup
 	defer metering.Wait() // for its last report
 	ctx, cancel := context.WithCancel(ctx)

@@ -44,6 +44,13 @@ func Key(r *http.Request) string {
 	return r.URL.Query().Get("key")
 }
 
+// MayBeInTheClear reports whether a request may carry an API key without TLS: it comes from this machine, or from a trusted proxy,
+// which has ended the client's TLS. Only the connection's own far end counts, and no header.
+func MayBeInTheClear(r *http.Request, trustedProxies []netip.Prefix) bool {
+	peer, _ := parse(r.RemoteAddr)
+	return peer.IsLoopback() || within(trustedProxies, peer)
+}
+
 // Address names a client without a key: its IPv4 address, or its IPv6 address's
 // /64, all of which one client may own.
 //

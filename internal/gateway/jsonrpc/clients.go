@@ -74,24 +74,33 @@ func (c *client) await(ctx context.Context, patience time.Duration) (time.Durati
 type clients struct {
 	limits cluster.Limits
 	keys   Keys
+	isTLS  bool
 
 	mu        sync.Mutex
 	byAddress lru.BasicLRU[string, *client]
 }
 
-func newClients(limits cluster.Limits, keys Keys) *clients {
-	return &clients{limits: limits, keys: keys, byAddress: lru.NewBasicLRU[string, *client](rememberedAddresses)}
+func newClients(limits cluster.Limits, keys Keys, isTLS bool) *clients {
+	return &clients{limits: limits, keys: keys, isTLS: isTLS, byAddress: lru.NewBasicLRU[string, *client](rememberedAddresses)}
 }
 
-var errNoKey = errors.New("this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
+var (
+	errNoKey = errors.New("this gateway needs an API key: add ?key=… to the URL, or send it as a bearer token")
+	// It is the same for a key that is valid and for one that is not.
+	errKeyInTheClear = errors.New("an API key is refused over plain HTTP, where others can read it: use an https:// or wss:// URL, and consider replacing this key. " +
+		`If there is no such URL, the operator must set "gatewayTLS" in the cluster file, or list the proxy that adds TLS in "limits.trustedProxies"`)
+)
 
 func (c *clients) identify(r *http.Request) (*client, error) {
 	key := identity.Key(r)
 	if key != "" && c.keys != nil {
 		switch grant, err := c.keys(r.Context(), key); {
+		case grant == nil && err == nil: // the network has no keys, so this is none
+		case !c.isTLS && !identity.MayBeInTheClear(r, c.limits.TrustedProxies):
+			return nil, errKeyInTheClear
 		case err != nil:
 			return nil, err
-		case grant != nil:
+		default:
 			return &client{grant.Team, grant.Calls, grant, grant.Events}, nil
 		}
 	}

@@ -57,6 +57,8 @@ type API struct {
 	Pages http.Handler
 	// Keys may be nil, and then every client is known by its address.
 	Keys Keys
+	// IsTLS says that the listener is a TLS one. Otherwise keys are taken only where identity.MayBeInTheClear.
+	IsTLS bool
 	// KeysIgnored, if set, ends once Keys ignores no key any more. A WebSocket whose key was ignored is then closed.
 	KeysIgnored context.Context
 	// NotReady says why GET /readyz is to fail, or returns nothing. It may be nil.
@@ -113,7 +115,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		api:            api,
 		limits:         limits,
 		log:            log,
-		clients:        newClients(limits, api.Keys),
+		clients:        newClients(limits, api.Keys, api.IsTLS),
 		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
 		batches:        share.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
 		medium:         share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
@@ -204,6 +206,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.limited.WithLabelValues("key").Inc()
 		if errors.Is(err, identity.ErrKeysUnconfirmed) {
 			respond(w, http.StatusServiceUnavailable, appendFailure(nil, nullID, passing(err)))
+		} else if errors.Is(err, errKeyInTheClear) {
+			respond(w, http.StatusForbidden, appendFailure(nil, nullID, Errorf(InvalidRequest, "%v", err)))
 		} else { // that too may pass, at a gateway that has yet to hear of a new key
 			respond(w, http.StatusUnauthorized, appendFailure(nil, nullID, Errorf(InvalidRequest, "%v", err)))
 		}

@@ -31,7 +31,7 @@ func (reads) Pad(n uint16) string  { return strings.Repeat("x", int(n)) }
 func (reads) Fail() error          { return &Error{Code: 3, Message: "no", Data: "0x01"} }
 
 func newServer(t testing.TB, limits cluster.Limits, sends map[string]Send) *Server {
-	api := API{Keys: secretKey, Reads: rpc.NewServer(), Sends: sends, Pages: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "page") })}
+	api := API{Keys: secretKey, IsTLS: true, Reads: rpc.NewServer(), Sends: sends, Pages: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "page") })}
 	if err := api.Reads.RegisterName("test", reads{}); err != nil {
 		t.Fatal(err)
 	}

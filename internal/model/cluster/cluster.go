@@ -64,7 +64,8 @@ type File struct {
 	// Only the first leader reads it, and puts it in the log. "weft certs" puts a later edit there.
 	Anonymous *Quota `json:"anonymous,omitempty"`
 	// GatewayTLS has the gateways serve HTTPS and WSS, and nothing else, which keeps API keys from eavesdroppers. Its cost was not measured.
-	// It is off because it needs a certificate. Set it if clients cross an open network, and no proxy does this. The journal has no entry on it.
+	// It is off because it needs a certificate. Without it, gateways take API keys only from their own machine and from trusted proxies.
+	// See journal/bug-538-keys-in-the-clear.md.
 	GatewayTLS *TLS `json:"gatewayTLS,omitempty"`
 	// DrainSeconds is how long a gateway that is told to stop goes on taking calls, while it fails its health check. The default is 5.
 	DrainSeconds float64 `json:"drainSeconds,omitempty"`

@@ -32,7 +32,7 @@ type Limits struct {
 	// There is no gain to measure. It is off, except in "weft dev", because anybody who has seen such a transaction on another chain can send it.
 	// Turn it on if such a factory is needed, and is not in the genesis. See journal/bug-73-no-chain-id.md.
 	AllowUnprotectedTxs bool `json:"allowUnprotectedTxs,omitempty"`
-	// TrustedProxies are the networks, such as "10.0.0.0/8", whose X-Forwarded-For header names the client.
+	// TrustedProxies are the networks, such as "10.0.0.0/8", whose X-Forwarded-For header names the client, and which may pass on API keys without TLS.
 	// Clients behind them then have a share each, and not one for all; that was not measured. None is trusted by default, since a client can
 	// forge the header. Set it if gateways are behind a load balancer. See journal/wallets.md.
 	TrustedProxies []netip.Prefix `json:"trustedProxies,omitempty"`
