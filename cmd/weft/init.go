@@ -27,8 +27,8 @@ MACHINES is a file, or - for standard input, with a line for each machine:
   ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [lane] [host] [history]
 
 A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smaller
-share. Replicas never share a machine, and are spread over the zones. If no machine
-takes history nodes, they go to those with the least on a transaction's way.`
+share. Replicas never share a machine, and every role is spread over the zones. If no
+machine takes history nodes, they go to each zone's with the least on a transaction's way.`
 
 const safeSequencers = 5
 
@@ -195,6 +195,12 @@ func printLayout(machines []deploy.Machine, file *cluster.File, out string) {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
+	for _, zone := range cluster.WeakZones(file.Nodes, file.HistoryStore() != "") {
+		fmt.Printf("\n! %v.", zone)
+	}
+	if len(file.WithRole(cluster.Sequencer)) == 1 {
+		fmt.Print("\n! A lone sequencer waits for \"weft confirm\" after each restart of its machine.")
+	}
 	fmt.Printf("\nThe chain ID is %d (--chain-id).", file.ChainID)
 	if file.ChainID == cluster.DevChainID {
 		fmt.Print(" That is the ID of every dev network: whatever is signed for one of those is valid here.")

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -91,10 +92,7 @@ func (s seal) renew(nodes []*peers.Member, claims map[string]*protocol.SealedRep
 	if len(nodes) == 0 {
 		return seal{block: math.MaxUint64, position: entry.Forever, known: true}
 	}
-	copies := min(len(nodes), 2)
-	if shared {
-		copies = 1
-	}
+	copies := cluster.HistoryCopies(len(nodes), shared)
 	holders := slices.DeleteFunc(slices.Clone(nodes), func(m *peers.Member) bool { return claims[m.Name] == nil || !claims[m.Name].Confirmed })
 	if len(holders) < copies {
 		if s.copies == 0 {

@@ -66,6 +66,37 @@ func TestHistoryGoesWhereItDisturbsLeast(t *testing.T) {
 	}
 }
 
+func TestEveryRoleOutlastsAZone(t *testing.T) {
+	for name, list := range map[string]string{
+		"the guide's": "a1 zone=a sequencer relay\nb1 zone=b sequencer relay\nc1 zone=c sequencer relay\n" +
+			"a2 zone=a sequencer gateway host\nb2 zone=b sequencer gateway host\nc2 zone=c host\nc3 zone=c host=2",
+		"uneven zones": "a1 zone=a\na2 zone=a\nb1 zone=b\nb2 zone=b\nc1 zone=c\nc2 zone=c\nc3 zone=c\nc4 zone=c\nc5 zone=c",
+		"large weights": "a1 zone=a\na2 zone=a gateway=9 relay=9 lane=9 host=9 history=9\na3 zone=a sequencer=9 history=9\n" +
+			"b1 zone=b\nb2 zone=b\nc1 zone=c",
+	} {
+		machines, err := ParseMachines(list)
+		if err != nil {
+			t.Fatal(err)
+		}
+		shape := cluster.Shape{Sequencers: 5, Relays: 3, Gateways: 2, Groups: 32, Replicas: 3, History: HistoryNodes(machines)}
+		if machines[0].Weights[cluster.Lane] > 0 {
+			shape.Lanes = 2
+		}
+		nodes, err := Place(machines, shape, Ports{Base: 7100, RPC: 8545})
+		if weak := cluster.WeakZones(nodes, false); err != nil || len(weak) > 0 {
+			t.Errorf("%s: %v, %v", name, weak, err)
+		}
+		seen := map[string]bool{}
+		for _, n := range nodes {
+			place := fmt.Sprint(n.Role, n.Group, n.Zone)
+			if seen[place] && n.Role != cluster.Sequencer { // the only team with more nodes than zones
+				t.Errorf("%s: %s is the second of its kind in zone %s", name, n.Name, n.Zone)
+			}
+			seen[place] = true
+		}
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	for list, want := range map[string]string{
 		"a\nb host=100":   "no machine is left for host-0-2",

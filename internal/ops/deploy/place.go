@@ -52,9 +52,9 @@ func HistoryNodes(machines []Machine) int {
 	return min(willing, mostHistoryNodes)
 }
 
-// Place gives each node of a shape its machine and ports. Sequencers never share
-// a machine, nor do a group's hosts, and both are spread over as many zones as
-// there are. Within that, each machine gets its weight's share.
+// Place gives each node of a shape its machine and ports. Sequencers never share a machine, nor do history nodes or a group's hosts,
+// and each of those teams is spread evenly over the zones. Any other team has a node in each zone before it has two in one.
+// Within that, each machine gets its weight's share.
 func Place(machines []Machine, shape cluster.Shape, ports Ports) ([]cluster.Node, error) {
 	if err := shape.Validate(); err != nil {
 		return nil, err
@@ -149,13 +149,13 @@ func choose(sites []*site, role cluster.Role, team []*site) *site {
 		if len(team) > 0 {
 			firsts = -firsts
 		}
-		cost := []float64{load, inZone, float64(s.total), firsts}
+		cost := []float64{min(inZone, 1), load, inZone, float64(s.total), firsts}
 		if replica {
-			cost[0], cost[1] = inZone, load
+			cost[0] = inZone
 		}
 		if role == cluster.History { // its large writes must not delay the syncs that every transaction waits for
 			busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Lane] + s.nodes[cluster.Relay]
-			cost = slices.Insert(cost, 0, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
+			cost = slices.Insert(cost, 1, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
 		}
 		if best == nil || slices.Compare(cost, bestCost) < 0 {
 			best, bestCost = s, cost

@@ -37,6 +37,8 @@ type survey struct {
 	failures map[string]error
 	activity *protocol.ActivityReply
 	next     map[string]uint64 // each host's NextBlocks
+
+	historyStoreIsShared bool
 }
 
 // NewMonitor returns a monitor of a gateway's or an operator's network.
@@ -78,7 +80,7 @@ func (m *Monitor) moves() (moves []Move) {
 }
 
 func (m *Monitor) survey() *survey {
-	s := &survey{members: m.network.Members(), next: map[string]uint64{}}
+	s := &survey{members: m.network.Members(), next: map[string]uint64{}, historyStoreIsShared: m.network.HistoryStoreIsShared}
 	s.replies, s.failures = askAll(s.members, protocol.Health, &protocol.None{})
 
 	var hosts []string

@@ -2,7 +2,8 @@ package health
 
 import "weft.dev/weft/internal/model/cluster"
 
-// judgePlacement names the nodes that are not where they are listed, and the replicas that one machine's failure would take together.
+// judgePlacement names the nodes that are not where they are listed, the replicas that one machine's failure would take together,
+// and the zones that the network can't do without.
 func (s *survey) judgePlacement(r *Report) {
 	nodes := make([]cluster.Node, len(s.members))
 	for i, m := range s.members {
@@ -13,5 +14,8 @@ func (s *survey) judgePlacement(r *Report) {
 	}
 	for _, crowd := range cluster.Crowds(nodes) {
 		r.add(false, "%v: move one with \"weft node replace\"", crowd)
+	}
+	for _, zone := range cluster.WeakZones(nodes, s.historyStoreIsShared) {
+		r.add(false, "%v: spread those over more zones, with \"weft node replace\" or \"weft node add\"", zone)
 	}
 }

@@ -54,6 +54,9 @@ func (m *Member) endsTool(err error) bool { return m.forTool && rpc.CodeOf(err) 
 // A Network is one node's view of the others. Lists of members come in this
 // node's order of preference and must not be changed.
 type Network struct {
+	// HistoryStoreIsShared says whether the cluster file gives all history nodes one store.
+	HistoryStoreIsShared bool
+
 	self    string
 	tls     *tls.Config
 	delay   time.Duration
@@ -104,6 +107,7 @@ func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
 
 func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool) *Network {
 	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), sockets: sockets.TCP, healthChecks: healthChecks{groups: map[entry.Group]*healthCheck{}}}
+	n.HistoryStoreIsShared = file.HistoryStore() != ""
 	n.stallChecks.groups = map[entry.Group]*healthCheck{}
 	if strict {
 		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
