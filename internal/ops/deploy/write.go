@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,9 +14,6 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/durable"
 )
-
-//go:embed weft@.service
-var serviceUnit []byte
 
 // Write fills a folder with a new network's files:
 //
@@ -109,7 +105,7 @@ func Refresh(path string) error {
 		}
 	}
 	for machine, nodes := range machines {
-		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
+		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes, file.History.Store); err != nil {
 			return err
 		}
 	}
@@ -160,22 +156,14 @@ func ByMachine(nodes []cluster.Node) map[string][]cluster.Node {
 	return machines
 }
 
-func writeMachine(from, to string, nodes []cluster.Node) error {
-	target := "[Unit]\nDescription=This machine's Weft nodes\n"
+func writeMachine(from, to string, nodes []cluster.Node, historyStore string) error {
 	copies := []string{cluster.FileName}
 	for _, n := range nodes {
-		target += "Wants=weft@" + n.Name + ".service\n"
 		for _, name := range certs.Files(n.Name) {
 			copies = append(copies, filepath.Join("certs", name))
 		}
 	}
-	target += "\n[Install]\nWantedBy=multi-user.target\n"
-	err := errors.Join(
-		durable.MkdirAll(filepath.Join(to, "certs"), 0o700),
-		durable.MkdirAll(filepath.Join(to, "systemd"), 0o755),
-		durable.WriteFile(filepath.Join(to, "systemd", "weft.target"), []byte(target), 0o644),
-		durable.WriteFile(filepath.Join(to, "systemd", "weft@.service"), serviceUnit, 0o644),
-	)
+	err := errors.Join(durable.MkdirAll(filepath.Join(to, "certs"), 0o700), writeUnits(to, nodes, historyStore))
 	for _, name := range copies {
 		if err != nil {
 			break

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -30,6 +31,9 @@ func answerTo[Request, Reply any](t *testing.T, from *peers.Network, to string, 
 
 // A node that starts while no sequencer leads has no lease, and can't know what was revoked while it was down.
 func TestWhoIsAnsweredWithoutALease(t *testing.T) {
+	if clocktest.Run(t, TestWhoIsAnsweredWithoutALease) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{Sequencers: 3, Relays: 1, Gateways: 1, Replicas: 2, History: 1})
 	holder := c.Dial(certs.Operator)
 	if err := os.Remove(filepath.Join(certs.Beside(c.Path), "ca.key")); err != nil {
