@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/deploy"
-	"weft.dev/weft/internal/ops/roles/rolestest"
+	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
@@ -62,7 +63,15 @@ func TestOnlyTheOperatorsScrapeShowsTeamsAndContracts(t *testing.T) {
 		return
 	}
 	const team = "secret-project"
-	c := rolestest.Start(t, cluster.Shape{Relays: 1, Gateways: 1, Lanes: 1, History: 1})
+	c := nodetest.New(t, cluster.Shape{Relays: 1, Gateways: 1, Lanes: 1, History: 1})
+	large := cluster.Account{Code: []byte{0}, Storage: map[common.Hash]common.Hash{}}
+	for slot := (common.Hash{}); len(large.Storage) < 10_000; slot = crypto.Keccak256Hash(slot[:]) {
+		large.Storage[slot] = crypto.Keccak256Hash(slot[:], slot[:])
+	}
+	c.File.Genesis[common.Address{0x80}] = large
+	for _, n := range c.File.Nodes {
+		c.Start(n.Name, roles.Run)
+	}
 	_, err := teamadmin.Change(t.Context(), c.Dial(certs.Operator), &protocol.TeamChange{Name: team, Add: true, NewKeys: []common.Hash{{1}}})
 	must(t, err)
 	tokens := tokensOf(t, c)

@@ -61,7 +61,7 @@ func (e *Env) RequireLease() {
 	const lapsed = "%s has had no word of a leading sequencer for %v, so it can't tell whether %s"
 	toNodes := rpc.Errorf(code, lapsed, e.Self.Name, protocol.Lease, "the caller is still on the list of nodes")
 	toOperator := rpc.Errorf(code, lapsed, e.Self.Name, protocol.Lease,
-		"this operator's certificate has been revoked. Run the command with a cluster file that has certs/ca.key beside it")
+		"this operator's certificate has been revoked. Meanwhile it obeys only commands whose cluster file has certs/ca.key beside it")
 	e.Server.RequireLease(func(caller cluster.Role) error {
 		switch {
 		case copiesLog(caller, e.Self.Role), e.lease.left() > 0:
