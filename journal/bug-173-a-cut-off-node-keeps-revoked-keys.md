@@ -1,6 +1,6 @@
 # Bug 173: a node that is cut off keeps revoked keys and the old list of nodes
 
-**Fixed by [leases](#leases).** The sections before that tell of the first, partial fix, and of why leases were turned down then.
+**Fixed by [leases](#leases), and for the operator's certificate by [a pass](#the-operators-pass).** The sections before that tell of the first, partial fix, and of why leases were turned down then.
 
 ## How it showed
 The documents admitted it, and the reviewer of the known limits listed it. A gateway that was cut off from the sequencers served a key that had been revoked meanwhile, and refused it once the cut was mended.
@@ -93,7 +93,36 @@ The leader now says how long it has had its list, and the command waits until th
 **A host that was cut off from the other nodes answered an old certificate of the operator.** `weft operator replace` now tells each node itself. Unlike a list of nodes, that gives no rights:
 the new certificate is the proof, and it shuts out only older ones. `TestAHostThatHearsOnlyTheOperatorRefusesAnOldCertificate` fails without that.
 
-**Still open:** a node that neither the other nodes nor the command reach, but a thief does. `TestAHostThatHearsNobodyRefusesAnOldCertificate` is expected to fail.
+**That left** a node that neither the other nodes nor the command reach, but a thief does. `TestAHostThatHearsNobodyRefusesAnOldCertificate` was expected to fail.
 To put the operator's calls under the lease would close it. That was not built, since a node can't tell a cut from the loss of all sequencers, and `weft backup` must then still copy state and history for the recovery.
 
 `weft init` also took over a `certs` folder whose cluster file had been deleted, so the new network admitted all that the old one had revoked. It now refuses that folder (`TestANewNetworkTakesNoOtherNetworksCertificates`). One that is copied in later is not noticed.
+
+## The operator's pass
+The last case was more than a leak: `weft node give-up` needs no leader, and can lose saved transactions. The argument against a lease for the operator had assumed that a certificate is the only proof. But the operator also has `ca.key`, which the thief of a certificate lacks.
+
+**Without its lease, a node now obeys only an operator who shows a pass.** That is the operator's certificate, with the same number, signed anew for a key that exists only in the command's memory.
+`certs.Load` makes it wherever the folder has `ca.key`, so no command has a flag or code for it. Health and the list of nodes stay open, so that `weft status` works anywhere. `weft operator replace` and `weft node remove` wait a lease out for a node that does not confirm.
+
+| Option | Why not, or why |
+|---|---|
+| A pass in a file, valid for some hours | It would be stolen with the certificate, and needs right clocks just when they are in doubt |
+| The certificate of `AsAuthority` for every command | It can't be revoked, so a replacement would no longer end a running command, and the leader takes its number as the one to revoke below |
+| A lease from most of the other nodes, in place of the leader's | It would spare `ca.key` in some outages, but not when most machines are lost. Not built |
+| **A pass with the certificate's own number** | Chosen. An earlier release takes it as the plain certificate |
+
+**The lease had not covered the operator at all.** It is granted for a revision of the roster, and a replacement did not raise that. So a node that heard the leader's answers, but had missed the new roster, would have kept its lease. The replacement now raises the version that quarantines count by.
+A counter of its own would be clearer, but an earlier release would drop it, and then never reach the leader's revision. The head, which carries the revision, is a stored shape.
+
+### Removed nodes
+Hosts now answer no node without their lease, so a removed node gets no state. **The first try also put hosts' calls to relays and sequencers under the lease, and was wrong.** A new leader has its own lease up to 250 ms after it opens, and a refused host asks again up to 100 ms later.
+So the log could save a transaction before any host followed it. Two tests of `ops/roles` that restart the sequencer just then failed, with a log that did not open: by the code, it waits for a host that has no batch. In an outage, hosts would also have asked every source ten times a second, and could not have copied the last batches.
+
+So sequencers, relays and history nodes still answer every listed node that keeps data. A removed one can copy the log from before its removal from a node that is cut off, and a removed sequencer can still send it Raft's messages.
+No lease can end the second, since Raft is how a lease comes about. docs/promises.md states that limit.
+
+### Cost and tests
+A command that needs no leader now needs `ca.key` in an outage of over 10 s, and a running backup without it pauses. A healthy network sends nothing more.
+
+`TestAHostThatHearsNobodyRefusesAnOldCertificate` has lost its mark. Its thief used to call from the operator's own folder, and now has no `ca.key`.
+`TestWhoIsAnsweredWithoutALease` has each kind of caller at each role, and then brings the network back with no command. `TestARevocationRaisesTheRevision` has the revision.

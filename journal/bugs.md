@@ -177,7 +177,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
 | [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
-| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed, but for an old certificate at a node that hears nobody |
+| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed |
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | closed without a change of code: rolling restarts replace the authority |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
@@ -489,6 +489,10 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [529](bug-529-a-search-of-a-group-that-is-down.md) | While a group is down, a long search of its logs times out | [known issue](../docs/known-issues.md) |
 | [531](bug-531-a-lost-ledger-and-its-spare.md) | A recovery does not take a lost ledger from its spare | [known issue](../docs/known-issues.md) |
 | [532](bug-532-false-sums-of-gas.md) | A header's `gasUsed` is zero, and `cumulativeGasUsed` is no sum | open by decision: [known issue](../docs/known-issues.md) |
+| [537](bug-537-the-ops-port-named-teams.md) | The ops port gave anybody the teams' names and use | fixed |
+| [538](bug-538-keys-in-the-clear.md) | API keys were taken over plain HTTP from anywhere | fixed |
+| [539](bug-539-history-in-one-zone.md) | `weft init` put two or three history nodes in one zone, and status said nothing | fixed |
+| [540](bug-540-the-unit-forbade-writes.md) | Under systemd, an added sequencer could not write its note, nor history a shared folder | fixed |
 | [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
 
 ## Earlier bugs

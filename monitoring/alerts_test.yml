@@ -146,7 +146,7 @@ tests:
         alertname: WeftTimeIsBehind
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: block.timestamp is behind most sequencers' clocks. If they are right, run "weft time confirm".}
+            exp_annotations: {summary: 'block.timestamp is behind most sequencers'' clocks. If they are right, run "weft time confirm".'}
 
   - name: a question pages only if nothing else settles it
     interval: 30s
