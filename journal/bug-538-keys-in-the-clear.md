@@ -20,4 +20,4 @@ A gateway without TLS refuses a key with status 403, unless the connection comes
 `scripts/cluster.sh` and `weft bench` use no key unless they are given one. `scripts/promises.sh` does, so on separate machines it needs `--trusted-proxy` for the clients' machines, and stops at once without that.
 
 ## Tests
-`TestAKeyInTheClearIsRefused` has each way to pass a key, from each kind of address. Real processes, in a network namespace with an address that is not loopback, refused a key in plain HTTP, and took it with `--tls-cert` and with `--trusted-proxy`.
+`TestAKeyInTheClearIsRefused` has each way to pass a key, from each kind of address, and `TestAKeyFromAnotherMachineNeedsTLS` a whole gateway with and without TLS. Real processes, in a network namespace with an address that is not loopback, refused a key in plain HTTP, and took it with `--tls-cert` and with `--trusted-proxy`.
