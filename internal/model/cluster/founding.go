@@ -14,6 +14,9 @@ import (
 // Without one, a sequencer with an empty disk never begins a log: it can't know that the network has none.
 const FoundingFolder = "founding"
 
+// FoundingReadme is in that folder on every machine, and means nothing to a node.
+const FoundingReadme = FoundingFolder + "/README"
+
 // FoundingToken returns the path of a sequencer's file, given the folder of the cluster file.
 func FoundingToken(dir, sequencer string) string {
 	return filepath.Join(dir, FoundingFolder, sequencer)

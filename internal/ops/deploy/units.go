@@ -26,7 +26,7 @@ const foundingReadme = "A sequencer writes in this folder, so that it never begi
 // writeUnits gives a machine's files their systemd units, and each folder among those files that a unit lets a node write.
 func writeUnits(home string, nodes []cluster.Node, historyStore string) error {
 	target := "[Unit]\nDescription=This machine's Weft nodes\n"
-	files := map[string]string{"systemd/weft@.service": serviceUnit, cluster.FoundingFolder + "/README": foundingReadme}
+	files := map[string]string{"systemd/weft@.service": serviceUnit, cluster.FoundingReadme: foundingReadme}
 	for _, n := range nodes {
 		unit := "weft@" + n.Name + ".service"
 		target += "Wants=" + unit + "\n"

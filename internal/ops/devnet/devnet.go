@@ -20,6 +20,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -193,9 +194,9 @@ func isDeployed(dir string, file *cluster.File) bool {
 	if slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return n.Machine() != "127.0.0.1" && n.Machine() != "localhost" }) {
 		return true
 	}
-	// Only "weft init" gives a machine tokens. A recovered dev network has a folder for its machine too.
-	tokens, _ := fs.Glob(os.DirFS(dir), "machines/*/"+cluster.FoundingFolder) // the pattern is valid
-	return tokens != nil
+	// Only "weft init" gives a machine tokens, which leave notes when they are used. A recovered dev network has a folder for its machine too.
+	files, _ := fs.Glob(os.DirFS(dir), "machines/*/"+cluster.FoundingFolder+"/*") // the pattern is valid
+	return slices.ContainsFunc(files, func(path string) bool { return !strings.HasSuffix(path, cluster.FoundingReadme) })
 }
 
 // isUnused reports whether a network has never run, whoever wrote its cluster file. No node runs without a certificate.

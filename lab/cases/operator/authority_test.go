@@ -42,7 +42,7 @@ func TestAStolenAuthorityIsShutOutOfARunningNetwork(t *testing.T) {
 	newFile := filepath.Join(t.TempDir(), cluster.FileName)
 	write(filepath.Dir(newFile), cluster.FileName, read(filepath.Split(n.ClusterFile)))
 	n.Weft("certs", "--cluster", newFile)
-	if tokens, _ := filepath.Glob(filepath.Join(filepath.Dir(newFile), "machines", "*", "founding", "*")); tokens != nil {
+	if tokens, _ := filepath.Glob(filepath.Join(filepath.Dir(newFile), "machines", "*", "founding", "sequencer-*")); tokens != nil {
 		t.Errorf("the new files would let a second log be founded: %v", tokens)
 	}
 	fresh := certs.Beside(newFile)
