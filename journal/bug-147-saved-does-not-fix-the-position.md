@@ -1,6 +1,6 @@
 # Bug 147: "saved" does not fix a transaction's position
 
-**Harmless. A fix would break P2 or P5, or give up busy contracts.**
+**Fixed, by moving the acknowledgement: see [the end](#the-fix).** The sections before that are the earlier argument that no fix could work, and two of its claims were wrong.
 
 ## How it showed
 
@@ -35,4 +35,21 @@ Only `weft_attempts` shows the void position as this transaction's; a block list
 What it does cost is order: a transaction that was saved later may run before it. No promise says otherwise. The test now asserts that all attempts but the last are void, that the receipt names the last, and that a resend adds none.
 
 ## Listed as open
-The order is not that of saving, so this is among the known issues. `TestATransactionRunsAtThePositionThatWasSavedFirst` shows it, and is expected to fail.
+The order is not that of saving, so this was among the known issues, with a marked test that compared the receipt with the first attempt.
+
+## The fix
+Two claims above were wrong. More than `weft_attempts` showed the void position, and a later acknowledgement changes more than a word.
+After 8 s without an outcome, `eth_sendRawTransaction` gave the hash of a transaction that was in the log, void or not. With a group paused, A was void at position 38 and got its hash. Only then was B sent, to the same contract. B ran at 39, and A at 40.
+
+Now a hash comes only with a final outcome, and such a send gets error 4. The log is as it was: a void attempt keeps its nonce, and its transaction must run.
+
+| Option | Why, or why not |
+|---|---|
+| Give the hash once the attempt is known not to be void | That is known only with its outcome, so it is the same |
+| Have error 4 say nothing of the attempt | It would hide something true and useful: the transaction can no longer be replaced. The check of the promises also learns from it what must run. So it says "will execute, at a position that is not yet known", in place of "is saved" |
+| Let a void attempt bind nobody | It would remove reservations and the adoption of voids, but a transaction whose keys never stand still would be refused. Not tried |
+
+**Cost.** A transaction that has a position and no outcome after 8 s, such as a heavy one whose group is down, gets error 4 where it got the hash. Nothing is slower.
+
+**Tests.** `TestNothingThatIsSentAfterAnAcknowledgementRunsBeforeIt`, in `internal/gateway`, replaces the marked test. It holds a void attempt in the log while a later transaction runs, and demands that the first has no hash by then.
+The judge counts each hash as news of its transaction's final position, so its rule for P1 now covers this order, and a lie shows that it can fail.

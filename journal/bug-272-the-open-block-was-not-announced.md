@@ -10,7 +10,7 @@ The open block counts as the latest once it has an entry, so that no receipt is 
 ## Fix
 They begin after the last sealed block (`Head.LastSealed`).
 
-`eth_blockNumber` is as it was: it can't be lower without being below a receipt's block, and to wait for the seal would add up to 100 ms to each call. [The differences](../docs/differences.md) now say to search from that block.
+`eth_blockNumber` is as it was: it can't be lower without being below a receipt's block, and to wait for the seal would add up to 100 ms to each call. [The differences](../docs/differences.md) then said to search from that block. It has since been made to wait: see [bug 534](bug-534-the-newest-block-was-open.md).
 
 ## Tests
 `TestATransactionAfterAGrantIsInABlockThatIsAnnounced`, in `internal/gateway`, failed in ten rounds of ten for both feeds without the fix. In the tester's case, run once more, neither missed any of 40.

@@ -152,7 +152,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [144](bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
 | [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed |
 | [146](bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
-| [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | open; no fix is possible in this design: [known issue](../docs/known-issues.md) |
+| [147](bug-147-saved-does-not-fix-the-position.md) | A hash was given for a void attempt, so a later transaction could run first | fixed |
 | [148](bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../docs/known-issues.md) |
 | [149](bug-149-others-wait-until-a-stop-is-noticed.md) | Others wait until a group's stop has been noticed | [known issue](../docs/known-issues.md) |
 | [150](bug-150-a-missing-nonce.md) | A missing nonce holds up later ones, for up to a minute | [known issue](../docs/known-issues.md) |
@@ -494,6 +494,10 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [539](bug-539-history-in-one-zone.md) | `weft init` put two or three history nodes in one zone, and status said nothing | fixed |
 | [540](bug-540-the-unit-forbade-writes.md) | Under systemd, an added sequencer could not write its note, nor history a shared folder | fixed |
 | [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
+| [533](bug-533-a-second-equal-payment.md) | A second, equal payment reported success and was never made | fixed |
+| [534](bug-534-the-newest-block-was-open.md) | `eth_blockNumber` named a block that still took transactions | fixed |
+| [535](bug-535-a-gap-that-nobody-heard-of.md) | A client that resent to each gateway in turn never heard "nonce too high" | fixed |
+| [536](bug-536-a-resend-after-a-drop.md) | A resend of a transaction whose block was dropped got "unknown" for ever | fixed |
 
 ## Earlier bugs
 

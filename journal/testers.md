@@ -114,7 +114,7 @@ Seen, but not traced or not mended:
 - On half a core and under the race detector, a console never got an answer from any of 400 nodes.
 - State that is cleared at one gateway gives no room at once at another, so a team at its quota is refused there.
 - Under overload with resends, three in four refusals became "unknown", since another gateway had a copy.
-- After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever.
+- After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever. That was [bug 536](bug-536-a-resend-after-a-drop.md).
 - Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
 - After the fix of 456, a call of 4,000 moving keys took 14 s, against 9 s before (one run, on busy cores).
 - A backlog offers each transaction to the lane 5 to 23 times. Once, on crowded cores, about 5,000 were offered 270,000 times, and thousands were unanswered 45 s after the load had stopped.

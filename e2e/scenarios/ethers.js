@@ -45,4 +45,13 @@ export async function ethers({ url, key, note, after }) {
   await sent(token.permit(wallet, spender, 5, MaxUint256, v, r, s))
   note(await token.allowance(wallet, spender))
   note((await failure(token.transfer.staticCall(spender, MaxUint256))).revert.name)
+
+  // Without a NonceManager, a second equal payment may be the first one's bytes again. It must then fail, and not pass for made.
+  const payee = Wallet.createRandom().address
+  const payer = Wallet.createRandom(provider)
+  await (await signer.sendTransaction({ to: payer, value: 10n ** 18n })).wait()
+  const pay = async () => (await payer.sendTransaction({ to: payee, value: 100n })).wait()
+  await pay()
+  const reported = await pay().then(() => 200n, () => 100n)
+  note(await provider.getBalance(payee) === reported)
 }

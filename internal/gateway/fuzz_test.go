@@ -34,7 +34,7 @@ func samples(t testing.TB) []sample {
 		criteria  = `{"fromBlock":BLOCK,"toBlock":AT,"address":[ADDRESS],"topics":[[TX],null]}`
 	)
 	all := []sample{
-		{"eth_sendRawTransaction", `RAW`}, {"eth_sendRawTransactionSync", `RAW,1000`},
+		{"eth_sendRawTransaction", `"` + u.next(coin, transfer(1)).String() + `"`}, {"eth_sendRawTransactionSync", `RAW,1000`},
 		{"eth_call", call + `,AT,` + overrides + `,{"number":"0x1","time":"0x1"}`}, {"eth_call", `{"data":"0x5f"},{"blockHash":HASH}`},
 		{"eth_estimateGas", call + `,"pending",` + overrides}, {"eth_createAccessList", call + `,BLOCK`},
 		{"debug_traceCall", call + `,AT,{"limit":99,"enableMemory":true,"stateOverrides":` + overrides + `}`},

@@ -39,7 +39,7 @@ func TestBlocksReceiptsAndLogsAgree(t *testing.T) {
 		u.equal("nonce", number(u.call("eth_getTransactionCount", u.address, "latest")), u.nonce)
 		u.equal("receipt", u.call("eth_getTransactionReceipt", hash), receipt)
 		u.equal("duplicate", u.call("eth_sendRawTransactionSync", raw), receipt)
-		u.equal("plain duplicate", u.call("eth_sendRawTransaction", raw), hash)
+		u.equal("plain duplicate", u.fails(7, "already known", "eth_sendRawTransaction", raw), hash)
 		opened := u.call("eth_getBlockReceipts", block.Str).Get("0.logs.0")
 		u.equal("logs", u.call("eth_getLogs", object{"blockHash": receipt.Get("blockHash").Str}), list([]string{opened.Raw, receipt.Get("logs.0").Raw}))
 		u.equal("block's receipts", u.call("eth_getBlockReceipts", block.Str).Get("@reverse.0"), receipt)
@@ -70,7 +70,7 @@ func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 		if i%wrongEvery == 0 {
 			u.equal("a wrong prediction", mispredict.Submit(t.Context(), network().ClusterFile, raw), nil)
 		}
-		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{raw}, Result: new(string)}
+		batch[i] = rpc.BatchElem{Method: "eth_sendRawTransactionSync", Args: []any{raw}, Result: new(types.Receipt)} // it may have been adopted, and have run
 	}
 	other := make(chan error)
 	go func() { other <- u.reads.BatchCall(batch[buyers/2:]) }()
@@ -85,7 +85,7 @@ func TestVoidAttemptsShowAsSystemTransactions(t *testing.T) {
 	}
 	for i, call := range batch {
 		u.equal("the call's error", call.Error, nil)
-		hash := *call.Result.(*string)
+		hash := call.Result.(*types.Receipt).TxHash.Hex()
 		attempts := u.call("weft_attempts", hash)
 		ran := attempts.Get(`#(verdict=="committed")#.position`).Array()
 		u.equal("positions in blocks", listed[hash], ran)

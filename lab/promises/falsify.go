@@ -165,7 +165,7 @@ var lies = []lie{
 	{"P3", "a call at a block is wrong", once(answered("eth_call", "blockHash"), altered(""))},
 	{"P3", "a nonce at a position is wrong", once(answered("eth_getTransactionCount", "position"), altered(""))},
 	{"P4", "a refused submission runs", once(sentOnce, fails(codeRefused, "the gateway is overloaded: try again later"))},
-	{"S1", "one that is called saved never runs", once(func(c *Call) bool { return c.says("insufficient funds") }, fails(codeUnknown, "timed out: it is saved"))},
+	{"S1", "one that is called saved never runs", once(func(c *Call) bool { return c.says("insufficient funds") }, fails(codeUnknown, "timed out: it will execute"))},
 	{"S2", "an earlier attempt is not void", once(answered("weft_attempts"), withItems(func(items []string) []string { return append(items, items...) }))},
 	{"S3", "a duplicate is refused", once(func(c *Call) bool { return c.Client == "auditor" && isSend(c) }, fails(codeRefused, "nonce too low"))},
 	{"S4", "a send is never answered", func(r *Record) bool {
@@ -174,6 +174,30 @@ var lies = []lie{
 		return true
 	}},
 	{"S5", "a nonce is refused for a gap that there is not", once(sentOnce, fails(codeNonceGap, "nonce too high"))},
+	{"S8", "a second payment gets the hash", func(r *Record) bool {
+		received := map[common.Hash]time.Duration{}
+		for _, c := range r.Calls {
+			if hash, ok := receiptIn(c); ok && received[hash] == 0 {
+				received[hash] = c.Ended
+			}
+		}
+		return once(func(c *Call) bool {
+			return hasCode(c, codeAlreadyKnown) && received[sentHash(c)] != 0 && received[sentHash(c)] < c.Began
+		}, func(c *Call) { gives(string(c.Error.Data))(c) })(r)
+	}},
+	{"S8", "a first send is already known", func(r *Record) bool {
+		r.Faults = nil
+		return once(sentOnce, func(c *Call) {
+			c.Method, c.Result = "eth_sendRawTransaction", nil
+			c.Error = &Failure{Code: codeAlreadyKnown, Message: "already known", Data: must(json.Marshal(sentHash(c)))}
+		})(r)
+	}},
+	{"P1", "a hash comes long before its transaction's position", once(answered("eth_sendRawTransaction"), func(c *Call) {
+		c.Began, c.Ended = c.Began-time.Second, c.Ended-time.Second
+	})},
+	{"B7", "a block is named before it has ended", once(answered("eth_blockNumber"), func(c *Call) {
+		c.Began, c.Ended = c.Began-time.Second, c.Ended-time.Second
+	})},
 	{"R1", "latest is stale", once(func(c *Call) bool { return answered("eth_call", "latest")(c) && c.Needs.Any }, func(c *Call) { c.Began, c.Ended = c.Began+time.Hour, c.Ended+time.Hour })},
 	{"R1", "the end of the log goes back", once(answered("weft_position"), func(c *Call) { gives(`"` + hexutil.EncodeUint64(number(c.answer())/2) + `"`)(c) })},
 	{"R2", "a pending nonce is too low", once(func(c *Call) bool {

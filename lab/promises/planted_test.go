@@ -31,6 +31,10 @@ var planted = []plantedBug{
 		{"sequencer/order/order.go", "w.position > c.AsOf {", "w.position > c.AsOf+2 || w.position > c.AsOf && c.Kind != entry.Storage {"}}},
 	{"latest is a little old", "R1", "", []edit{
 		{"gateway/ethapi/ref.go", "at = head.Point()", "at = head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
+	{"a duplicate gets the hash", "S8", "", []edit{
+		{"gateway/ethapi/send.go", "if result.IsNew ||", "if true ||"}}},
+	{"the block number does not wait", "B7", "", []edit{
+		{"gateway/chain/block.go", "if number <= head.LastSealed() {", "if true {"}}},
 	{"a read at a position sees the next", "P3", "", []edit{
 		{"host/schedule/versions.go", "writers[i].Entry.Position > p })", "writers[i].Entry.Position > p+1 })"}}},
 	{"a range of logs lacks its first position", "E1", "", []edit{

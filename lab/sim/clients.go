@@ -58,6 +58,7 @@ func (c *clients) submit(s *sender, tx *evm.Tx) *submission {
 	w, g := c.w, pick(c.w, s.gateways)
 	answer, _ := call(c.node, g.node, s.patience, func(reply func(*submission, status)) {
 		sub := &submission{tx: tx, arrived: w.now, saved: w.log.attempts[tx.Hash] != nil}
+		logEnd := w.log.last()
 		w.history.submissions = append(w.history.submissions, sub)
 		w.note("transaction arrives", g, "sender", s.account, "nonce", tx.Nonce, tx.Hash)
 		unchecked, err := evm.Decode(tx.Raw, common.Address{})
@@ -67,6 +68,9 @@ func (c *clients) submit(s *sender, tx *evm.Tx) *submission {
 		r := &txpool.Request{Tx: unchecked, Client: s.client, Done: func(result txpool.Result, err error) {
 			if done || err == nil && result.Place.Position != result.Outcome.Position || result.Saved && w.log.attempts[tx.Hash] == nil {
 				failf("P1: %v answers twice, or wrongly: %+v, %v", g, result, err)
+			}
+			if result.IsNew && result.Place.Position <= logEnd {
+				failf("P4: %v calls %v new, which had its position, %d, when the request came", g, tx.Hash, result.Place.Position)
 			}
 			done, sub.outcome = true, result.Outcome
 			sub.refusal, _ = errors.AsType[*protocol.Refusal](err)

@@ -38,6 +38,7 @@ var planted = []struct {
 	{"a prediction passes for a witness", "P2: a witness", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
+	{"whatever joins a job is new", "new, which had its position", edits{{pool + "job.go", "r.novelty == proven", "true"}}},
 	{"an entry may emit more logs than it claimed", "log indices", edits{{"evm/execute/execute.go", "len(r.Logs) > int(s.entry.LogRoom())", "false"}}},
 	{"any attempt may claim very many logs", "log indices", edits{{"sequencer/order/order.go", "logs > limits.OrdinaryLogs", "false"}}},
 	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "a.Entry.NoDeploy = pending[i].Entry.NoDeploy", ""}}},

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -60,6 +62,33 @@ func (c *Chain) Span(ctx context.Context, head Head, number uint64) (*Span, erro
 	return new(spanOf(reply)), c.network.Cover(ctx, reply.Last)
 }
 
+// AwaitEnd returns once a block that has begun takes no more transactions. An answer that names the newest
+// block comes after it, so that a client which goes on from the next block misses nothing. It asks no host.
+func (c *Chain) AwaitEnd(ctx context.Context, head Head, number uint64) error {
+	if number <= head.LastSealed() {
+		return nil
+	}
+	_, err := shared(ctx, &c.ending, number, func(ctx context.Context) (*protocol.BlockReply, error) {
+		return c.describe(ctx, &protocol.BlockRequest{Seq: head.Seq, Number: number})
+	})
+	return err
+}
+
+// shared has all who ask about a block at the same time wait for one question, which outlasts any of them.
+func shared[T any](ctx context.Context, questions *singleflight.Group, number uint64, ask func(context.Context) (*T, error)) (*T, error) {
+	answered := questions.DoChan(strconv.FormatUint(number, 10), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
+		defer cancel()
+		return ask(ctx)
+	})
+	select {
+	case result := <-answered:
+		return result.Val.(*T), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 // Block returns a block, once it is sealed, without its transactions' signed bytes.
 func (c *Chain) Block(ctx context.Context, head Head, number uint64) (*Block, error) {
 	if number > head.Block {
@@ -76,21 +105,13 @@ func (c *Chain) Block(ctx context.Context, head Head, number uint64) (*Block, er
 		}
 		return block, err
 	}
-	loaded := c.loading.DoChan(strconv.FormatUint(number, 10), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), loadTimeout) // others may be waiting too
-		defer cancel()
+	return shared(ctx, &c.loading, number, func(ctx context.Context) (*Block, error) {
 		block, err := c.load(ctx, request)
 		if err == nil {
 			c.blocks.Add(number, block)
 		}
 		return block, err
 	})
-	select {
-	case result := <-loaded:
-		return result.Val.(*Block), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // FullBlock is Block with the signed bytes.

@@ -34,6 +34,7 @@ type Chain struct {
 	network    *peers.Network
 	blocks     *lru.Cache[uint64, *Block]
 	loading    singleflight.Group
+	ending     singleflight.Group // see AwaitEnd
 	rebuilding *share.Turns
 	stretches  *stretches
 	stalledAt  sync.Map // when each group was last found to have stalled

@@ -26,6 +26,7 @@ import (
 	"weft.dev/weft/internal/gateway/subscriptions"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -33,6 +34,7 @@ import (
 type Pipeline interface {
 	Receive(ctx context.Context, raw []byte, patience time.Duration, done func(txpool.Result, error))
 	Pending(common.Hash) *evm.Tx
+	GoLatest(done func(*protocol.Head, error))
 }
 
 // A backend is what the namespaces share. Their exported methods are the API.

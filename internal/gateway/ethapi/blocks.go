@@ -140,9 +140,13 @@ func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, do 
 	})
 }
 
+// BlockNumber is never below a receipt's block, so it waits if the open block has a transaction.
 func (e eth) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {
 	head, err := e.chain.Head(ctx)
-	return hexutil.Uint64(head.Number()), err
+	if err != nil {
+		return 0, err
+	}
+	return hexutil.Uint64(head.Number()), e.chain.AwaitEnd(ctx, head, head.Number())
 }
 
 func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*block, error) {

@@ -1,6 +1,7 @@
 package ethapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -66,6 +67,8 @@ type simulation struct {
 	env       evm.Env
 	message   evm.Message
 	overrides stateOverrides
+	// isMidBlock means that the block of at was still open at the head.
+	isMidBlock bool
 	// findBlock is set while env is a later block's than that of at. Only a run that has not looked at its block may then count.
 	findBlock func() (chain.Point, error)
 }
@@ -99,6 +102,7 @@ func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head
 		return nil, err
 	}
 	s := &simulation{backend: b, at: at.Position, view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, message: message}
+	s.isMidBlock = at.Block > head.LastSealed()
 	if overrides != nil { // true nonces are added to the copy
 		if s.overrides, err = maps.Clone(*overrides), overrides.check(); err != nil {
 			return nil, err
@@ -216,6 +220,9 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 	if err != nil {
 		return nil, err
 	}
+	if isLatest := orLatest(r) == (blockRef{}); isLatest && block == nil && s.namesOpenBlock(result) {
+		return e.call(ctx, args, &blockRef{wholeBlock: true}, overrides, nil)
+	}
 	if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
@@ -223,6 +230,13 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 		return nil, err
 	}
 	return result.Output, failure(result)
+}
+
+// namesOpenBlock reports whether a run returns the number of a block that may take more transactions, as a multicall's does.
+// A client would take the rest for the state at that block's end, and follow events from the next block.
+func (s *simulation) namesOpenBlock(result *evm.Result) bool {
+	word := uint256.NewInt(s.env.Block).Bytes32()
+	return s.isMidBlock && result.Err == nil && result.ReadNumber && bytes.Contains(result.Output, word[:])
 }
 
 // EstimateGas gives enough for this second and the next. Many contracts do more

@@ -44,6 +44,9 @@ func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest b
 	if last > head.Block {
 		return nil, errNoBlock
 	}
+	if err := e.chain.AwaitEnd(ctx, head, last); err != nil {
+		return nil, err
+	}
 	n := min(uint64(count), last+1, maxFeeBlocks)
 	history := &feeHistory{OldestBlock: hexutil.Uint64(last + 1 - n), BaseFee: make([]hexutil.Uint64, n+1), GasUsedRatio: make([]float64, n)}
 	if percentiles != nil && len(*percentiles) > 0 {

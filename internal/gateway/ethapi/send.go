@@ -3,6 +3,8 @@ package ethapi
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -32,20 +34,27 @@ const (
 	callBytes         = 32 << 10
 )
 
-// The error codes of EIP-7966.
+// The error codes of a send. The first three are those of EIP-7966.
 const (
 	codeUnknown  = jsonrpc.Unknown
 	codeRefused  = 5
 	codeNonceGap = 6
+	// These two are no refusals: a client that signed again might pay twice.
+	codeAlreadyKnown = 7 // it has run: fetch the receipt
+	codeForgotten    = 8 // see txpool.ErrForgotten
 )
 
 // sendRaw is eth_sendRawTransaction.
+//
+// It gives the hash only with a final outcome, so whatever is sent afterwards runs later. And it gives the hash only with proof that the
+// transaction had not run when the call began. A client that has had the receipt, and signs the same bytes again from a stale nonce, means a second payment.
 func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 1)
 	if err != nil {
 		done(nil, err)
 		return
 	}
+	start := b.askForLogEnd()
 	b.pipeline.Receive(countIfMissed(ctx), raw, sendWait, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
@@ -54,16 +63,43 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 			done(nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%s", refusal.Message))
 		case refused:
 			done(nil, refusal)
-		case err != nil && !result.Saved:
+		case errors.Is(err, txpool.ErrForgotten):
+			done(nil, forgotten(result))
+		case err != nil:
 			done(nil, unknownAfter(sendWait, result, err))
 		default:
-			if err == nil {
-				countIfLarge(ctx, result)
-				b.fresh.keep(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}, time.Now())
+			countIfLarge(ctx, result)
+			b.fresh.keep(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}, time.Now())
+			if result.IsNew || start.precedes(result.Place.Position) {
+				done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
+			} else { // in go-ethereum's very words, which clients match on
+				done(nil, &jsonrpc.Error{Code: codeAlreadyKnown, Message: "already known", Data: result.Tx.Hash})
 			}
-			done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
 		}
 	})
+}
+
+// A logEnd covers all that was saved when it was asked for. It is the proof for a send that another gateway, or an
+// earlier request, takes into the log. Nothing waits for it, and until the leader has answered it proves nothing.
+type logEnd struct{ head atomic.Pointer[protocol.Head] }
+
+func (b *backend) askForLogEnd() *logEnd {
+	end := new(logEnd)
+	b.pipeline.GoLatest(func(head *protocol.Head, err error) {
+		if err == nil {
+			end.head.Store(head)
+		}
+	})
+	return end
+}
+
+func (e *logEnd) precedes(p entry.Position) bool {
+	head := e.head.Load()
+	return head != nil && head.Position < p
+}
+
+func forgotten(result txpool.Result) error {
+	return &jsonrpc.Error{Code: codeForgotten, Message: fmt.Sprintf("transaction %v: %v", result.Tx.Hash, txpool.ErrForgotten), Data: result.Tx.Hash}
 }
 
 // sendRawSync is eth_sendRawTransactionSync.
@@ -85,6 +121,8 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 			done(nil, &jsonrpc.Error{Code: codeNonceGap, Message: refusal.Message, Data: hexutil.Uint64(refusal.Next)})
 		case refused:
 			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: result.Tx.Hash})
+		case errors.Is(err, txpool.ErrForgotten):
+			done(nil, forgotten(result))
 		case err != nil:
 			done(nil, unknownAfter(wait, result, err))
 		case countIfLarge(ctx, result):
@@ -165,8 +203,8 @@ func unknown(result txpool.Result, cause error) *jsonrpc.Error {
 		why = "outcome unknown (" + cause.Error() + ")"
 	}
 	state := "may or may not execute: send the same bytes again"
-	if result.Saved {
-		state = "is saved but has no receipt yet: ask for it, or send the same bytes again"
+	if result.Saved { // its attempt may be void, so this must promise no order
+		state = "will execute, at a position that is not yet known: ask for its receipt, or send the same bytes again"
 	}
 	hash := result.Tx.Hash.Hex()
 	return &jsonrpc.Error{Code: codeUnknown, Message: why + ": transaction " + hash + " " + state, Data: hash}

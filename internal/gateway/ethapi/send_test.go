@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // loudPipeline ends every transaction at once, with an event of some size.
@@ -26,10 +27,12 @@ type loudPipeline struct{ eventBytes int }
 
 func (p loudPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, done func(txpool.Result, error)) {
 	outcome := &entry.Outcome{Verdict: entry.Committed, Logs: []entry.Log{{Data: make([]byte, p.eventBytes)}}}
-	done(txpool.Result{Tx: &evm.Tx{Raw: []byte{2}}, Outcome: outcome, Saved: true}, nil)
+	done(txpool.Result{Tx: &evm.Tx{Raw: []byte{2}}, Outcome: outcome, Saved: true, IsNew: true}, nil)
 }
 
 func (loudPipeline) Pending(common.Hash) *evm.Tx { return nil }
+
+func (loudPipeline) GoLatest(func(*protocol.Head, error)) {}
 
 func newSendAPI(t *testing.T, eventBytes int) jsonrpc.API {
 	api, err := New(&cluster.File{}, nil, nil, loudPipeline{eventBytes}, nil, promauto.With(nil))

@@ -169,6 +169,9 @@ func (p *Pipeline) Pending(hash common.Hash) (tx *evm.Tx) {
 	return tx
 }
 
+// GoLatest asks for the end of the log that the pipeline sends to, as peers.Network.GoLatest does.
+func (p *Pipeline) GoLatest(done func(*protocol.Head, error)) { p.env.Network.GoLatest(done) }
+
 // Status describes the pool.
 func (p *Pipeline) Status() (status txpool.Status, counts txpool.Counts) {
 	p.world.Await(func() { status, counts = p.pool.Status(), p.pool.Counts() })

@@ -85,7 +85,7 @@ func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
 
 func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) *submission {
 	n := g.n
-	s := &submission{n: n, sentAt: n.now}
+	s, logEnd := &submission{n: n, sentAt: n.now}, entry.Position(len(n.log))
 	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Unread: g.unread, Done: func(result txpool.Result, err error) {
 		if s.answered {
 			n.Errorf("a second answer: %v", err)
@@ -98,6 +98,9 @@ func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) 
 		}
 		if err != nil {
 			return
+		}
+		if result.IsNew && result.Place.Position <= logEnd {
+			n.Errorf("it is called new, but had its position, %d, when it was sent", result.Place.Position)
 		}
 		if want := n.log[result.Place.Position-1]; want.Hash != tx.Hash || result.Outcome.Verdict != want.outcome.Verdict ||
 			result.Outcome.GasUsed != want.outcome.GasUsed || fmt.Sprint(dataOf(result.Outcome)) != fmt.Sprint(dataOf(want.outcome)) {

@@ -49,6 +49,7 @@ func (p *Pool) submit(j *job) {
 	a.Claims = append(a.Claims, run.Extra...)
 	p.setState(j, submitted)
 	j.timeline.Predicted, j.timeline.Submitted, j.timeline.InLane = p.age(j), p.age(j), false
+	j.noteSent()
 	p.finisher.Submit(a)
 }
 
@@ -108,6 +109,7 @@ func (p *Pool) handle(e *finish.Event) {
 	}
 	if e.Kind == finish.Placed {
 		j.notePlaced()
+		j.proveNovelty()
 		p.order(j)
 		return
 	}

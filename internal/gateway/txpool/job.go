@@ -93,6 +93,7 @@ type job struct {
 	footprint  footprint
 	isOverdue  bool          // it was under way at backlogAge, and has yet to be given room to stay
 	rivalUntil time.Duration // see awaitsRival
+	earlierGap gap           // see unheardGaps
 	timeline   Timeline
 	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
 }
@@ -322,7 +323,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		j.missed(outcome)
 	}
 	for _, r := range j.requests {
-		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
+		p.answer(r, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true, IsNew: r.novelty == proven}, nil)
 	}
 	j.requests = nil
 	if j.charge != nil && len(j.client.postponed) > 0 {
@@ -335,7 +336,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		p.noteLateEnd(j)
 	}
 	if j.mayMissClient {
-		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())
+		p.late.keep(Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, p.clock.Now())
 		if p.config.Late != nil {
 			p.config.Late(j.tx.Hash)
 		}

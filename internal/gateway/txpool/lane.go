@@ -82,15 +82,16 @@ func (p *Pool) offer(j *job) {
 		o.Keys[i] = p.claim(run, i)
 	}
 	j.prepared = nil
-	p.lane.addOffer(j, o)
+	j.noteSent()
+	p.lane.lastTicket = protocol.NextTicket(p.lane.lastTicket)
+	p.lane.addOffer(j, o, p.lane.lastTicket)
 	p.setState(j, atLane)
 }
 
 // addOffer gives an offer a new ticket, so that no report on an earlier one counts.
-func (l *laneLink) addOffer(j *job, o *protocol.Offered) {
+func (l *laneLink) addOffer(j *job, o *protocol.Offered, ticket uint64) {
 	l.dropOffer(j)
-	l.lastTicket++
-	o.Ticket, j.offer, l.offers[l.lastTicket] = l.lastTicket, o, j
+	o.Ticket, j.offer, l.offers[ticket] = ticket, o, j
 	l.outbox.Push(o.Ticket)
 }
 
@@ -270,7 +271,7 @@ func (p *Pool) recallAll() {
 func (p *Pool) recall(j *job) {
 	j.noteUnanswered()
 	j.offer.Verifies = false // or a lane with a long queue would run all of that again, every few seconds
-	p.lane.addOffer(j, j.offer)
+	p.lane.addOffer(j, j.offer, protocol.RepeatTicket(j.offer.Ticket))
 }
 
 // Report takes a lane's news.
@@ -308,6 +309,7 @@ func (p *Pool) finished(j *job, f *protocol.Finished) {
 	for _, address := range f.Outcome.Growth.Created { // as learn does for the pool's own attempts
 		p.cache.LearnWriter(p.cache.Tag(&entry.Key{Address: address, Kind: entry.Code}), f.Place.Position)
 	}
+	j.proveNovelty()
 	p.finish(j, &f.Place, f.Outcome)
 }
 

@@ -82,16 +82,3 @@ func TestALaterNonceGoesOnOnceTheMissingOneIsSentElsewhere(t *testing.T) {
 	n.gateways[0].paused = false
 	n.isLeftEmpty()
 }
-
-func TestATransactionRunsAtThePositionThatWasSavedFirst(t *testing.T) {
-	known.Bug(t, 147).FailsWith("it was saved at")
-	n, g, spring := startSnare(t, cluster.NoQuota)
-	n.perGas, g.holdQuestions[submissions] = time.Nanosecond, true
-	s := g.takeFrom(keyless, n.newAccount().withGas(3_000_000, &snare, nil))
-	n.pass(promptly)
-	spring()
-	g.holdQuestions[submissions] = false
-	if ranAt := s.runs(10 * time.Second); ranAt != s.attempts()[0].Position {
-		t.Errorf("it was saved at %d, and ran at %d", s.attempts()[0].Position, ranAt)
-	}
-}

@@ -56,20 +56,21 @@ type network struct {
 	code     map[common.Hash][]byte
 	executor *execute.Executor
 
-	down         [groups]bool // it gives no witnesses; its entries are recomputed
-	noPages      bool         // as if contracts were too large for any page to help
-	moved        map[common.Address]entry.Group
-	noHistory    bool           // a search that finds nothing at the relays fails
-	historyHangs bool           // or is never answered
-	pruned       entry.Position // nobody has an outcome up to here, and no relay an entry
-	relaySeq     uint64         // unless it is 0, relays have the log only this far
-	hostsTake    time.Duration  // for an outcome, give or take a half, however many they are asked for
-	logTakes     time.Duration
-	crowded      bool                  // see protocol.Proposal
-	stalled      bool                  // the leader does nothing, so no block begins
-	farBy        [groups]time.Duration // how much longer than usual each takes to give a witness
-	perGas       time.Duration         // what a run takes
-	slowFor      *common.Address       // hosts give no outcome of an entry that claims a key of it
+	down           [groups]bool // it gives no witnesses; its entries are recomputed
+	noPages        bool         // as if contracts were too large for any page to help
+	moved          map[common.Address]entry.Group
+	noHistory      bool           // a search that finds nothing at the relays fails
+	historyHangs   bool           // or is never answered
+	droppedHistory bool           // or fails for good
+	pruned         entry.Position // nobody has an outcome up to here, and no relay an entry
+	relaySeq       uint64         // unless it is 0, relays have the log only this far
+	hostsTake      time.Duration  // for an outcome, give or take a half, however many they are asked for
+	logTakes       time.Duration
+	crowded        bool                  // see protocol.Proposal
+	stalled        bool                  // the leader does nothing, so no block begins
+	farBy          [groups]time.Duration // how much longer than usual each takes to give a witness
+	perGas         time.Duration         // what a run takes
+	slowFor        *common.Address       // hosts give no outcome of an entry that claims a key of it
 
 	hostsNeed   time.Duration // for each entry, one after the other. Their witnesses lag accordingly
 	hostsFreeAt time.Duration

@@ -405,6 +405,9 @@ func (g *gateway) Find(hash common.Hash, seq uint64, done func(*entry.Place, err
 		if place == nil && g.n.noHistory {
 			err = errors.New("history is unavailable for now")
 		}
+		if place == nil && g.n.droppedHistory {
+			err = protocol.GoneForGood("new blocks")
+		}
 		done(place, err)
 	})
 }

@@ -140,7 +140,8 @@ type Pool struct {
 	// unanswered has the transactions whose jobs have ended while a lane or a leader may still have them.
 	unanswered lru.BasicLRU[common.Hash, struct{}]
 	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
-	signers lru.BasicLRU[common.Hash, common.Address]
+	signers     lru.BasicLRU[common.Hash, common.Address]
+	unheardGaps unheardGaps
 	// catchesUpUntil goes by a client's name, since its debt of gas outlasts its last job. See catchUpTimes.
 	catchesUpUntil lru.BasicLRU[string, time.Duration]
 	gasBacklogs    lru.BasicLRU[string, gasBacklog] // by payer
@@ -175,6 +176,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.fetcher.OnReturn = p.unpark
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
+	p.unheardGaps = lru.NewBasicLRU[common.Hash, gap](mostUnheardGaps)
 	p.catchesUpUntil = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
 	p.gasBacklogs = lru.NewBasicLRU[string, gasBacklog](mostCatchingUp)
 	p.deadlines.due = map[time.Duration][]*Request{}

@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,6 +16,10 @@ const mostUnanswered = 1 << 16
 
 // A quota's words name its team or IP address, and give its use. Other clients that have sent the same bytes get these.
 var overAnothersQuota = &protocol.Refusal{Message: "another client sent this transaction first, and it was not admitted for that one: try again", Retry: true}
+
+// ErrForgotten ends a transaction whose nonce has run, in a block that the operator has dropped. Nobody can tell any more
+// whether that was this transaction. It is no refusal, after which a client might sign again, and no resend can learn more.
+var ErrForgotten = errors.New("its nonce has been used, so it has run or never will, but this network no longer keeps the block that would tell")
 
 // refuse gives any refusal but those of confirmRefusal, and that of a nonce which another transaction has taken. The job must be neither with the lane nor submitted.
 //
@@ -45,6 +50,9 @@ func (p *Pool) refuseAsked(j *job, refusal *protocol.Refusal, forLater func(*job
 		case ref.job() == nil:
 			return
 		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):
+			p.wake(j)
+			return
+		case err == nil && refusal.Gap && j.sender.next > refusal.Next: // the missing nonce has come meanwhile
 			p.wake(j)
 			return
 		case refusal == j.overQuota:
@@ -93,6 +101,8 @@ func (p *Pool) findOriginal(j *job) {
 		search(j.tx.Hash, max(p.probes.seq, p.log.Head.Seq), func(place *entry.Place, err error) {
 			switch {
 			case ref.job() == nil:
+			case protocol.IsGoneForGood(err) && s.ended > j.tx.Nonce:
+				p.end(j, ErrForgotten)
 			case err != nil:
 				p.end(j, err)
 			case place == nil:

@@ -26,7 +26,7 @@ type Request struct {
 	// Unread is how long it may have lain in its socket while the gateway was paused.
 	Unread time.Duration
 	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
-	// does an Invalid. After any other error the transaction may yet run.
+	// does an Invalid. After ErrForgotten it has run, or never will. After any other error the transaction may yet run.
 	Done func(Result, error)
 	// Missed, if set, is told of an outcome that no request gets, if this was the last to be abandoned. It must not block.
 	Missed func(*entry.Outcome)
@@ -35,6 +35,7 @@ type Request struct {
 	place   int  // in its job's requests
 	asked   bool // it was here when the log was asked whether its transaction may be refused
 	revoked bool // the log has turned down an attempt under its Key
+	novelty novelty
 	// Its place among the deadlines:
 	tick  time.Duration
 	index int
@@ -45,7 +46,9 @@ type Result struct {
 	Tx      *evm.Tx
 	Place   entry.Place
 	Outcome *entry.Outcome
-	Saved   bool // it is in the log, so it will run
+	Saved   bool // it is in the log, so it will run. Only an Outcome fixes where
+	// IsNew means that it had certainly not run when the request came. See novelty.
+	IsNew bool
 }
 
 // An Invalid is the error for bytes that can never execute.
@@ -171,6 +174,7 @@ func (p *Pool) answer(r *Request, result Result, err error) {
 	switch _, refused := errors.AsType[*protocol.Refusal](err); {
 	case refused:
 		p.counts.Refused++
+		p.unheardGaps.Remove(result.Tx.Hash)
 	case err != nil:
 		p.counts.Unknown++
 	case result.Outcome.Verdict == entry.Committed:

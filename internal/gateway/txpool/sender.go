@@ -55,10 +55,11 @@ type sender struct {
 	earliest uint64  // no job that waits for its nonce has one between next and this
 	furthest uint64  // the search for a job to displace begins here, so that it does not pass the same ones again and again
 
-	movedAt   time.Duration // when its first job came, or next last grew once it was known
-	isWaiting bool          // it is in senders.waiting
-	isProbed  bool          // a question about it is open
-	probers   []jobRef      // wait for the answer
+	movedAt    time.Duration // when its first job came, or next last grew once it was known
+	earlierGap gap           // that of the last of its jobs to have one. See unheardGaps
+	isWaiting  bool          // it is in senders.waiting
+	isProbed   bool          // a question about it is open
+	probers    []jobRef      // wait for the answer
 }
 
 var errRivals = fmt.Errorf("%d other transactions with the same sender and nonce are waiting", maxRivals)
@@ -119,6 +120,7 @@ func (p *Pool) joinSender(j *job) {
 	}
 	j.sender = s
 	s.jobs.Add(j.tx.Nonce, j)
+	p.recallGap(j)
 	if s.fast && !wasFast {
 		p.wakeFirstEarly(s)
 	}
@@ -317,7 +319,8 @@ func (p *Pool) refuseAfterGap(s *sender) {
 	if s.jobs.Len() == 0 || len(s.jobs.At(s.next)) > 0 || s.free > s.next { // or it is saved, and has yet to be tried again
 		return
 	}
-	if now-s.movedAt < backlogAge { // most gaps close by then, and cost no roll call
+	stalledFor := max(now-s.movedAt, s.earlierGap.waited(s, now))
+	if stalledFor < backlogAge { // most gaps close by then, and cost no roll call
 		return
 	}
 	if p.fetcher.Suspects() { // when the group returns, other gateways need time to release what has waited for it
@@ -326,11 +329,13 @@ func (p *Pool) refuseAfterGap(s *sender) {
 	if !p.allGroupsAnswer() || now-p.room.troubledAt < gapPatience || now < s.first().client.lateUntil {
 		patience = longGapPatience
 	}
-	if now-s.movedAt < patience {
+	if stalledFor < patience {
 		return
 	}
 	for _, j := range s.jobs.From(s.next) {
-		if j.state == awaitingNonce && j.exposure != saved && p.age(j) >= patience {
+		waited := max(min(p.age(j), now-s.movedAt), j.earlierGap.waited(s, now))
+		if j.state == awaitingNonce && j.exposure != saved && waited >= patience {
+			p.unheardGaps.Add(j.tx.Hash, gap{isSet: true, nonce: s.next, since: now - waited})
 			message := fmt.Sprintf("nonce too high: address %s, tx: %d state: %d", j.tx.From, j.tx.Nonce, s.next)
 			p.refuse(j, &protocol.Refusal{Message: message, Gap: true, Next: s.next})
 		}

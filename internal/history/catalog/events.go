@@ -115,7 +115,7 @@ func (c *Catalog) Share(ctx context.Context, g entry.Group, after entry.Position
 func (c *Catalog) reach(s *contents, first, last entry.Position) (entry.Position, error) {
 	start, err := s.withPosition(first)
 	if err != nil {
-		return 0, cmp.Or(c.goneForGood(s, "position", uint64(first), func(oldest *segment.Ref) bool { return first < oldest.First }), err)
+		return 0, cmp.Or(c.positionGoneForGood(s, first), err)
 	}
 	for _, bad := range c.Damaged() {
 		if bad.Level == 0 && bad.First > first {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -191,7 +192,7 @@ func (c *Catalog) lookUp(ctx context.Context, t segment.Term, through uint64, ta
 			return false, unread
 		}
 		if gaps := s.unindexed(); !found && len(gaps) > 0 && gaps[0].First <= through {
-			return false, rpc.Errorf(rpc.Pruned, "pruned history unavailable: history has no index of blocks %d to %d, which may hold this hash", gaps[0].First, gaps[0].Last)
+			return false, c.noIndex(gaps)
 		}
 		if !found && s.end().LastBlock < through {
 			return false, unsealed("block", through)
@@ -211,7 +212,7 @@ func (c *Catalog) Attempts(ctx context.Context, hash common.Hash, through uint64
 	err := c.lookUp(ctx, segment.Transaction(hash), through, func(position uint64) (bool, error) {
 		r, err := c.Record(ctx, entry.Position(position))
 		if err != nil {
-			return false, err
+			return false, cmp.Or(c.positionGoneForGood(c.current.Load(), entry.Position(position)), err)
 		}
 		if r.Entry.Hash == hash && r.Entry.Block <= through && (attempts == nil || r.Entry.Position > attempts[len(attempts)-1].Position) {
 			attempts, size, ran = append(attempts, r.Entry), size+r.Entry.Msgsize(), r.Verdict != entry.Void

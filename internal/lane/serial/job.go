@@ -121,7 +121,8 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 
 // takeTwin takes an offer whose nonce a job has already.
 func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
-	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer { // its gateway has lost patience, and forgotten the old ticket
+	isOlder := twin.attempt != nil && !protocol.IsSameOffer(twin.Ticket, offer.Ticket)         // see protocol.Finished
+	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer && !isOlder { // its gateway has lost patience, and forgotten the old ticket
 		l.Counts.Repeated++
 		twin.Ticket, twin.Term, twin.credited = offer.Ticket, offer.Term, true
 		l.returnCredit(twin)

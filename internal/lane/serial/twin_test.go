@@ -28,3 +28,25 @@ func TestAnOfferWithAnotherPayerDoesNotTakeItsTwinOver(t *testing.T) {
 		t.Errorf("the %s payer's offer would be submitted for the %s payer", teams[j.Ticket], j.Payer.Team)
 	}
 }
+
+// Otherwise a gateway that has restarted would take the old attempt for proof that its client's transaction had yet to run.
+func TestOnlyARepeatOfItsOfferTakesAnAttemptOver(t *testing.T) {
+	const first = 7
+	for ticket, isTakenOver := range map[uint64]bool{protocol.RepeatTicket(first): true, protocol.NextTicket(first): false} {
+		l := New(Config{ChainID: 1, Cache: cache.New(1, lru.NewSizeConstrainedCache[common.Hash, []byte](1<<20))}, new(step.Clock), nil)
+		raw, _ := types.NewTx(&types.LegacyTx{To: &common.Address{1}, Gas: 21_000}).MarshalBinary()
+		take := func(ticket uint64) {
+			offer, err := l.Decode(&protocol.Offered{Ticket: ticket, Raw: raw})
+			if err != nil {
+				t.Fatal(err)
+			}
+			l.Take("gateway", []*Offer{offer})
+		}
+		take(first)
+		j := l.queue.Peek()
+		j.attempt = &attempt{job: j}
+		if take(ticket); (j.Ticket == ticket) != isTakenOver {
+			t.Errorf("after an offer with ticket %d, the attempt would be reported under %d", ticket, j.Ticket)
+		}
+	}
+}

@@ -50,6 +50,21 @@ type Offered struct {
 	Payer    Payer // for its submissions
 }
 
+// A ticket's low repeatBits count how often its offer has been repeated. The rest names the offer.
+const repeatBits = 16
+
+// NextTicket returns the ticket for the offer after another.
+func NextTicket(ticket uint64) uint64 { return ticket + 1<<repeatBits }
+
+// RepeatTicket returns the ticket with which an offer is made again.
+func RepeatTicket(ticket uint64) uint64 {
+	const repeats = 1<<repeatBits - 1
+	return ticket&^repeats | (ticket+1)&repeats
+}
+
+// IsSameOffer reports whether one ticket's offer repeats the other's.
+func IsSameOffer(a, b uint64) bool { return a>>repeatBits == b>>repeatBits }
+
 // An Addition is as much of a run as decides whether a quota admits it. Gas does not: it is owed afterwards.
 type Addition struct {
 	StateBytes int64
@@ -81,7 +96,7 @@ type Taken struct {
 	WaitMicros uint32
 }
 
-// Finished has the final outcome of an offer, as far as its receipt needs it.
+// Finished has the final outcome of an offer, as far as its receipt needs it. Its attempt was submitted after the offer was first made.
 type Finished struct {
 	Ticket  uint64
 	Place   entry.Place

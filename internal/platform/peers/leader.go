@@ -177,10 +177,11 @@ func (n *Network) HeadAround(p entry.Position) (protocol.Head, bool) {
 // Latest returns the end of the log: it covers everything saved before the call.
 // The placement, and a node's list of nodes, are then at least as new as that.
 func (n *Network) Latest(ctx context.Context) (*protocol.Head, error) {
-	return rpc.Wait(ctx, n.latest)
+	return rpc.Wait(ctx, n.GoLatest)
 }
 
-func (n *Network) latest(done func(*protocol.Head, error)) {
+// GoLatest is Latest for a caller that does not wait. done must not block.
+func (n *Network) GoLatest(done func(*protocol.Head, error)) {
 	n.heads.mu.Lock()
 	defer n.heads.mu.Unlock()
 	n.heads.waiting = append(n.heads.waiting, done)

@@ -64,7 +64,7 @@ func (n *Network) Moves(ctx context.Context) ([]protocol.MoveState, error) {
 func (n *Network) NoteHead(head *protocol.Head) {
 	n.heads.remember(*head)
 	if n.lacksPlacements(head) {
-		n.latest(func(*protocol.Head, error) {})
+		n.GoLatest(func(*protocol.Head, error) {})
 	}
 }
 

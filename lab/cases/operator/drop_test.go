@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
 )
 
 // The operator gives up segments that no index covers, as the name of a lost log's index may suggest.
@@ -46,7 +47,8 @@ func TestANetworkIsRecoveredAfterTheCommandHasDroppedHistory(t *testing.T) {
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 2}, Retention: 4 * time.Second})
 	n.Weft("node", "add", "archive-0", "--role", "host", "--group", "0", "--archive", "--dir", n.Dir)
 	backup, counter := filepath.Join(t.TempDir(), "backup"), n.deployCounter()
-	old := n.count(counter)
+	oldBytes := testnet.NewAccount().Sign(counter, nil)
+	old := n.send(oldBytes)
 	n.awaitSealed(old)
 	n.Do(launch.Kill, "archive-0")
 	if said, err := n.TryWeft("history", "drop", "--dir", n.Dir, "--no-backup", "--before", "2"); err == nil || !strings.Contains(said, "archive-0") {
@@ -65,6 +67,11 @@ func TestANetworkIsRecoveredAfterTheCommandHasDroppedHistory(t *testing.T) {
 		value, err := n.client.Try("eth_getStorageAt", counter, "0x0", old.Get("blockNumber").Str)
 		return err == nil && common.HexToHash(value.Str) == common.Hash{31: 1}
 	})
+	for _, method := range []string{"eth_sendRawTransaction", "eth_sendRawTransactionSync"} {
+		if _, err := n.client.Try(method, oldBytes); testnet.CodeOf(err) != 8 {
+			t.Errorf("%s of a dropped transaction gives %v", method, err)
+		}
+	}
 	kept := n.count(counter)
 	stop()
 	n.Stop()

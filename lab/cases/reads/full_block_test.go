@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -67,8 +69,8 @@ func (c *client) sendTogether(codes ...[]byte) map[string]int {
 	for _, send := range sends {
 		var block string
 		if !testnet.Within(3*time.Minute, func() bool { // a busy machine may have refused it
-			hash, _ := c.Try(send.Method, send.Args...)
-			tx, _ := c.Try("eth_getTransactionByHash", hash.Str)
+			_, _ = c.Try(send.Method, send.Args...) // mostly it is already known
+			tx, _ := c.Try("eth_getTransactionByHash", crypto.Keccak256Hash(send.Args[0].(hexutil.Bytes)))
 			block = tx.Get("blockNumber").Str
 			return block != ""
 		}) {

@@ -1,0 +1,118 @@
+//go:build slow
+
+package gateway_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/mispredict"
+)
+
+func TestWhatHasRunIsAlreadyKnownAtEveryGateway(t *testing.T) {
+	u := newUser(t)
+	reverter := u.deploy(program.New().Push(0).Push(0).Op(vm.REVERT))
+	for _, to := range []*common.Address{&u.address, reverter} {
+		raw := u.next(to, nil)
+		hash := crypto.Keccak256Hash(raw)
+		u.equal("the first answer", u.call("eth_sendRawTransaction", raw), hash)
+		receipt := u.call("eth_getTransactionReceipt", hash)
+		for range 2 {
+			u.equal("the error's data", u.fails(7, "already known", "eth_sendRawTransaction", raw), hash)
+			u.equal("a synchronous resend", u.call("eth_sendRawTransactionSync", raw), receipt)
+			u.sends, u.reads = u.reads, u.sends
+		}
+	}
+}
+
+// stuckCall pauses a group until the test ends, and signs a call that needs it.
+func stuckCall(t *testing.T, u *user, contract *common.Address) hexutil.Bytes {
+	breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(int(u.call("weft_groupOf", contract).Int())))
+	return u.next(contract, crypto.Keccak256(u.address[:]))
+}
+
+// unreadContract writes the slot that its input names, so no gateway has a witness of that.
+func (u *user) unreadContract() *common.Address {
+	for {
+		contract := u.deploy(program.New().Push(1).Push(0).Op(vm.CALLDATALOAD, vm.SSTORE))
+		if u.call("weft_groupOf", contract).Int() != u.call("weft_groupOf", u.address).Int() {
+			return contract
+		}
+	}
+}
+
+func TestEveryCopyOfWhatIsUnderWayGetsTheHash(t *testing.T) {
+	u := newUser(t)
+	contract, batches := u.unreadContract(), [2][2]rpc.BatchElem{}
+	var sending sync.WaitGroup
+	var raw hexutil.Bytes
+	t.Run("while its group is paused", func(t *testing.T) {
+		raw = stuckCall(t, u, contract)
+		for i, client := range []*rpc.Client{u.sends, u.reads} {
+			for k := range batches[i] {
+				batches[i][k] = rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{raw}, Result: new(common.Hash)}
+			}
+			sending.Go(func() { _ = client.BatchCall(batches[i][:]) }) // a failure leaves the results empty
+		}
+		u.fails(4, "timed out", "eth_sendRawTransactionSync", raw, 1000)
+	})
+	sending.Wait()
+	for _, call := range append(batches[0][:], batches[1][:]...) {
+		u.equal("the error", call.Error, nil)
+		u.equal("the hash", call.Result, crypto.Keccak256Hash(raw))
+	}
+}
+
+func TestNothingThatIsSentAfterAnAcknowledgementRunsBeforeIt(t *testing.T) {
+	u, other := newUser(t), newUser(t)
+	contract := u.unreadContract()
+	for u.call("weft_groupOf", contract).Int() == u.call("weft_groupOf", other.address).Int() {
+		other = newUser(t)
+	}
+	var raw hexutil.Bytes
+	t.Run("while its only attempt is void", func(t *testing.T) {
+		raw = stuckCall(t, u, contract)
+		u.equal("a wrong prediction", mispredict.Submit(t.Context(), network().ClusterFile, raw), nil)
+		u.fails(4, "will execute", "eth_sendRawTransaction", raw) // a hash would come before the next receipt
+		other.send(&other.address, nil)
+	})
+	u.equal("its status", u.call("eth_sendRawTransactionSync", raw).Get("status"), "0x1")
+	u.equal("its first verdict", u.call("weft_attempts", crypto.Keccak256Hash(raw)).Get("0.verdict"), "void")
+}
+
+func TestNoAnswerNamesABlockThatStillTakesTransactions(t *testing.T) {
+	u := newUser(t)
+	teller := u.deploy(program.New().Op(vm.NUMBER).Push(0).Op(vm.MSTORE).Return(0, 32))
+	for name, newest := range map[string]func() uint64{
+		"eth_blockNumber":      func() uint64 { return number(u.call("eth_blockNumber")) },
+		"eth_getBlockByNumber": func() uint64 { return number(u.call("eth_getBlockByNumber", "latest", false).Get("number")) },
+		"eth_feeHistory":       func() uint64 { return number(u.call("eth_feeHistory", 1, "latest", nil).Get("oldestBlock")) },
+		"eth_call":             func() uint64 { return number(u.call("eth_call", object{"to": teller}, "latest")) },
+	} {
+		for range 10 {
+			before := number(u.send(&u.address, nil).Get("blockNumber"))
+			named := newest()
+			if after := number(u.send(&u.address, nil).Get("blockNumber")); named < before || after <= named {
+				t.Errorf("%s named block %d, between receipts in blocks %d and %d", name, named, before, after)
+			}
+		}
+	}
+}
+
+func TestTheBlockNumberNeedsNoGroup(t *testing.T) {
+	u := newUser(t)
+	for group := range 3 {
+		breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(group))
+	}
+	u.equal("an attempt that no host can end", mispredict.Submit(t.Context(), network().ClusterFile, u.next(&u.address, nil)), nil)
+	u.call("eth_blockNumber")
+	u.call("eth_feeHistory", 1, "latest", nil)
+}

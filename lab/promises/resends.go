@@ -1,0 +1,44 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+// learnsLogEndIn is how long a gateway that nothing hinders may take to read a send, and to learn where the log then ended.
+const learnsLogEndIn = 2 * time.Second
+
+func hasCode(c *Call, code int) bool { return c.Error != nil && c.Error.Code == code }
+
+// isAcknowledged reports whether a plain send's answer says that the transaction has its final position.
+func isAcknowledged(c *Call) bool {
+	return c.Method == "eth_sendRawTransaction" && (c.found() || hasCode(c, codeAlreadyKnown))
+}
+
+// saysWillRun reports whether a send's answer promises that the transaction runs, wherever that may be.
+func saysWillRun(c *Call) bool {
+	return c.found() || isAcknowledged(c) || c.says("will execute") || c.says("is saved")
+}
+
+// judgeHash is for a plain send that got the hash. Any gateway may give a receipt once the log has its position.
+func (j *judge) judgeHash(c *Call, s *story) {
+	j.right("S1", c.Ended, hashIn(c.answer()) == s.Hash(), "another hash: %v", c)
+	if s.place != nil {
+		j.right("S8", c.Ended, s.place.position > j.floor(c.Began), "it had run at position %d, and should be already known: %v", s.place.position, c)
+	}
+}
+
+// judgeAlreadyKnown allows that answer only where the gateway could not tell that the transaction had yet to run.
+func (j *judge) judgeAlreadyKnown(c *Call, s *story) {
+	isWellFormed := isAcknowledged(c) && c.Error.Message == "already known" && hashIn(gjson.ParseBytes(c.Error.Data)) == s.Hash()
+	if !j.right("S8", c.Ended, isWellFormed && s.place != nil, "it never ran, or that is not the documented answer: %v", c) {
+		return
+	}
+	j.totals["sends that were already known"]++
+	hasCopy := slices.ContainsFunc(s.sends, func(other *Call) bool { return other != c && mayRun(other) && other.Began < c.Ended })
+	ranMuchLater := j.unbornAt(s.place.position) > c.Began+learnsLogEndIn && !j.Untimed
+	mayBeHindered := slices.ContainsFunc(j.inForce(c.Began-aftermath, c.Ended), func(f *Fault) bool { return f.Class != outage })
+	j.right("S8", c.Ended, hasCopy && !ranMuchLater || mayBeHindered, "it had yet to run, and should get the hash: %v", c)
+}
