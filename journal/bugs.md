@@ -153,7 +153,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [144](bug-144-a-missed-receipt-is-free.md) | A huge receipt was free for a client that had stopped waiting | fixed |
 | [145](bug-145-accounts-are-not-exact.md) | Charges could be lost or made twice, and can be credited to the wrong team | fixed |
 | [146](bug-146-the-first-deployer-sponsors.md) | The first to deploy a shared contract could stop its wallets | fixed |
-| [147](bug-147-saved-does-not-fix-the-position.md) | "saved" does not fix a transaction's position | open; no fix is possible in this design: [known issue](../docs/known-issues.md) |
+| [147](bug-147-saved-does-not-fix-the-position.md) | A hash was given for a void attempt, so a later transaction could run first | fixed |
 | [148](bug-148-delayed-can-mean-refused.md) | "delayed" can mean refused | [known issue](../docs/known-issues.md) |
 | [149](bug-149-others-wait-until-a-stop-is-noticed.md) | Others wait until a group's stop has been noticed | [known issue](../docs/known-issues.md) |
 | [150](bug-150-a-missing-nonce.md) | A missing nonce holds up later ones, for up to a minute | [known issue](../docs/known-issues.md) |
@@ -178,7 +178,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [170](bug-170-an-unfinished-snapshot-of-a-lost-log.md) | After a recovery, a backup finished a snapshot of the lost log | fixed |
 | [171](bug-171-unfinished-transactions-had-no-bound.md) | Only the gateways bounded what the sequencers hold of unfinished transactions | fixed |
 | [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
-| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed, but for an old certificate at a node that hears nobody |
+| [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed |
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | closed without a change of code: rolling restarts replace the authority |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
@@ -490,6 +490,10 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [529](bug-529-a-search-of-a-group-that-is-down.md) | While a group is down, a long search of its logs times out | [known issue](../docs/known-issues.md) |
 | [531](bug-531-a-lost-ledger-and-its-spare.md) | A recovery does not take a lost ledger from its spare | [known issue](../docs/known-issues.md) |
 | [532](bug-532-false-sums-of-gas.md) | A header's `gasUsed` is zero, and `cumulativeGasUsed` is no sum | open by decision: [known issue](../docs/known-issues.md) |
+| [537](bug-537-the-ops-port-named-teams.md) | The ops port gave anybody the teams' names and use | fixed |
+| [538](bug-538-keys-in-the-clear.md) | API keys were taken over plain HTTP from anywhere | fixed |
+| [539](bug-539-history-in-one-zone.md) | `weft init` put two or three history nodes in one zone, and status said nothing | fixed |
+| [540](bug-540-the-unit-forbade-writes.md) | Under systemd, an added sequencer could not write its note, nor history a shared folder | fixed |
 | [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
 | [355](bug-355-a-token-was-blamed-as-a-structure.md) | One void sent all transfers of the stablecoin through the lane, for two minutes | bounded: a mistaken blame now diverts 10,000 transactions at each gateway |
 | [354](bug-354-an-adopters-copy-forgot-reservations.md) | A long search began its reservations anew if an adopter offered it first | fixed |
@@ -516,6 +520,10 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [369](hosts-cpu.md#bug-369-a-relay-that-changed-its-source-was-not-ready) | A relay said that it was not ready before it could leave a slow source | fixed |
 | [364](bug-364-a-finisher-gave-up-for-good.md) | A finisher that had turned to hosts could not take a late settlement, and its chain waited for overloaded hosts | `go test ./internal/attempt/finish -run TestALateSettlement` |
 | [370](hosts-without-settlements.md#bug-370-one-line-for-all-of-a-dead-lanes-attempts) | A dead lane's attempts in a group that was down held up its attempts in other groups | `go test ./internal/gateway/txpool -run TestADeadLanesAttemptsInAGroup` |
+| [533](bug-533-a-second-equal-payment.md) | A second, equal payment reported success and was never made | fixed |
+| [534](bug-534-the-newest-block-was-open.md) | `eth_blockNumber` named a block that still took transactions | fixed |
+| [535](bug-535-a-gap-that-nobody-heard-of.md) | A client that resent to each gateway in turn never heard "nonce too high" | fixed |
+| [536](bug-536-a-resend-after-a-drop.md) | A resend of a transaction whose block was dropped got "unknown" for ever | fixed |
 
 ## Earlier bugs
 

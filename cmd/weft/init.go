@@ -29,8 +29,8 @@ MACHINES is a file, or - for standard input, with a line for each machine:
   ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [lane] [host] [history]
 
 A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smaller
-share. Replicas never share a machine, and are spread over the zones. If no machine
-takes history nodes, they go to those with the least on a transaction's way.`
+share. Replicas never share a machine, and every role is spread over the zones. If no
+machine takes history nodes, they go to each zone's with the least on a transaction's way.`
 
 // anonymousQuota lets strangers try a network out, but not fill it.
 var anonymousQuota = cluster.Quota{GasPerSecond: 10_000_000, StateBytes: 64 << 20}
@@ -68,7 +68,7 @@ func initCommand() *cobra.Command {
 	flags.BoolVar(&devAccounts, "dev-accounts", false, "fund the ten accounts whose keys everybody knows, and set no quota, and no rate limit unless told to")
 	flags.Float64Var(&file.Limits.CallsPerSecond, "rate-limit", 1000, "calls a second from each client address (0: no limit)")
 	flags.BoolVar(&file.Limits.RequireKey, "require-key", false, "turn away every client that shows no team's API key")
-	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "an address or a network, such as 10.0.0.0/8, whose X-Forwarded-For names the client; may be repeated")
+	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "an address or a network, such as 10.0.0.0/8, whose X-Forwarded-For names the client, and which may pass on API keys without TLS; may be repeated")
 	flags.StringVar(&pem.CertFile, "tls-cert", "", "have gateways serve HTTPS with this certificate: its path on their machines")
 	flags.StringVar(&pem.KeyFile, "tls-key", "", "the path of that certificate's key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -213,6 +213,12 @@ func printLayout(machines []cluster.Machine, file *cluster.File, out string) {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
+	for _, zone := range cluster.WeakZones(file.Nodes, file.HistoryStore() != "") {
+		fmt.Printf("\n! %v.", zone)
+	}
+	if len(file.WithRole(cluster.Sequencer)) == 1 {
+		fmt.Print("\n! A lone sequencer waits for \"weft confirm\" after each restart of its machine.")
+	}
 	fmt.Printf("\nThe chain ID is %d (--chain-id).", file.ChainID)
 	if file.ChainID == cluster.DevChainID {
 		fmt.Print(" That is the ID of every dev network: whatever is signed for one of those is valid here.")
@@ -222,6 +228,9 @@ func printLayout(machines []cluster.Machine, file *cluster.File, out string) {
 	}
 	if file.Anonymous != nil {
 		fmt.Print("\nClients without an API key share a small quota, unless a team sponsors the contract that they call, and may not deploy.\n\"weft team add NAME\" makes a key.")
+	}
+	if file.GatewayTLS == nil && len(file.Limits.TrustedProxies) == 0 {
+		fmt.Print("\nGateways will refuse API keys from other machines, since those would travel in the clear (--tls-cert, or --trusted-proxy).")
 	}
 	fmt.Printf(`
 JSON-RPC: %s

@@ -285,6 +285,7 @@ func planRevocation(old protocol.Roster, serial uint64) (*change, error) {
 	}
 	c := changeTo(old)
 	c.roster.OldestOperator = serial
+	c.roster.Quarantines.Version++ // and so the revision, without which no node gets another lease
 	return c, nil
 }
 

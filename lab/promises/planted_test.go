@@ -31,6 +31,10 @@ var planted = []plantedBug{
 		{"sequencer/order/order.go", "w.position > c.asOf {", "w.position > c.asOf+2 || w.position > c.asOf && c.key.Kind != entry.Storage {"}}},
 	{"latest is a little old", "R1", "", []edit{
 		{"gateway/ethapi/ref.go", "at = head.Point()", "at = head.Point(); at.Position = min(at.Position, head.Sealed)"}}},
+	{"a duplicate gets the hash", "S8", "", []edit{
+		{"gateway/ethapi/send.go", "if result.IsNew ||", "if true ||"}}},
+	{"the block number does not wait", "B7", "", []edit{
+		{"gateway/chain/block.go", "if number <= head.LastSealed() {", "if true {"}}},
 	{"a read at a position sees the next", "P3", "", []edit{
 		{"host/schedule/versions.go", "g.writersOf(&k, p)", "g.writersOf(&k, p+1)"}}},
 	{"a range of logs lacks its first position", "E1", "", []edit{
@@ -55,7 +59,7 @@ var planted = []plantedBug{
 	{"a host answers from an old disk", "P7", "stale-host", []edit{
 		{"host/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.current() {"},
 		{"host/serve.go", "if !e.follower.placed {", "if false {"},
-		{"platform/node/lease.go", "if e.lease.left() <= 0 {", "if false {"}, // which would stop a host that is cut off, too
+		{"platform/node/lease.go", "e.lease.left() > 0:", "true:"}, // which would stop a host that is cut off, too
 		{"host/schedule/versions.go", "if p > g.watermark {", "if p > g.watermark && newest {"}}},
 	{"relays prune while history is dead", "H3", "kill-writer", []edit{hastyPruning}},
 	{"relays prune while history's store is away", "H3", "store-away", []edit{hastyPruning}},

@@ -25,6 +25,7 @@ import (
 	"weft.dev/weft/internal/gateway/subscriptions"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -34,6 +35,7 @@ type Pipeline interface {
 	Pending(common.Hash) *evm.Tx
 	Unfinished(client string) []txpool.Unfinished
 	Grown() <-chan struct{}
+	GoLatest(done func(*protocol.Head, error))
 }
 
 // A backend is what the namespaces share. Their exported methods are the API.

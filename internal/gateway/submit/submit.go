@@ -239,11 +239,17 @@ func (p *Pipeline) Pending(hash common.Hash) (tx *evm.Tx) {
 	return tx
 }
 
+<<<<<<< HEAD
+// GoLatest asks for the end of the log that the pipeline sends to, as peers.Network.GoLatest does.
+func (p *Pipeline) GoLatest(done func(*protocol.Head, error)) { p.env.Network.GoLatest(done) }
+||||||| d9dab741
+=======
 // Unfinished lists a client's transactions that are in progress here.
 func (p *Pipeline) Unfinished(client string) (list []txpool.Unfinished) {
 	p.askAll(func(s *shard) { list = s.pool.AppendUnfinished(list, client) })
 	return list
 }
+>>>>>>> faster
 
 // Status describes the pool.
 func (p *Pipeline) Status() (status txpool.Status, counts txpool.Counts) {

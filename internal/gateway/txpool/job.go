@@ -103,6 +103,36 @@ type job struct {
 	resubmittedBytes int
 	bill
 
+<<<<<<< HEAD
+	nature     nature
+	search     search
+	credit     *flow // whose credit it holds, or nil
+	creditedAt time.Duration
+	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
+	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
+	leftLaneAt time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
+	lateUpTo   entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
+	footprint  footprint
+	isOverdue  bool          // it was under way at backlogAge, and has yet to be given room to stay
+	rivalUntil time.Duration // see awaitsRival
+	earlierGap gap           // see unheardGaps
+	timeline   Timeline
+	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
+||||||| d9dab741
+	nature     nature
+	search     search
+	credit     *flow // whose credit it holds, or nil
+	creditedAt time.Duration
+	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
+	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
+	leftLaneAt time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
+	lateUpTo   entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
+	footprint  footprint
+	isOverdue  bool          // it was under way at backlogAge, and has yet to be given room to stay
+	rivalUntil time.Duration // see awaitsRival
+	timeline   Timeline
+	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
+=======
 	nature        nature
 	search        search
 	credit        *window // whose credit it holds, or nil
@@ -122,6 +152,7 @@ type job struct {
 	rivalUntil    time.Duration // see awaitsRival
 	timeline      Timeline
 	freedAt       time.Duration // when it last stopped waiting for its sender's earlier transactions
+>>>>>>> faster
 }
 
 // A nature is what has been learned of a transaction. It outlasts any wait.
@@ -425,7 +456,13 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		j.missed(outcome)
 	}
 	for _, r := range j.requests {
+<<<<<<< HEAD
+		p.answer(r, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true, IsNew: r.novelty == proven}, nil)
+||||||| d9dab741
+		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
+=======
 		p.answer(r, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, nil)
+>>>>>>> faster
 	}
 	j.requests = nil
 	if j.charge != nil && len(j.client.postponed) > 0 {
@@ -439,6 +476,19 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	p.originals.hasMoved = p.originals.hasMoved || p.clock.Now()-j.rank > backlogAge
 	if j.mayMissClient {
 		p.late.keep(Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, p.clock.Now())
+<<<<<<< HEAD
+		if p.config.Late != nil {
+			p.config.Late(j.tx.Hash)
+		}
+		j.mayMissClient = false // so that it does not count as dropped
+||||||| d9dab741
+		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())
+		if p.config.Late != nil {
+			p.config.Late(j.tx.Hash)
+		}
+		j.mayMissClient = false // so that it does not count as dropped
+=======
+>>>>>>> faster
 	}
 	p.sendToGroups(j, place)
 	p.noteAttempt(j)

@@ -93,15 +93,16 @@ func (p *Pool) offer(j *job) {
 	// Others may be about to use a contract's variables, and two lanes would spoil each other's chains.
 	writesVariable := func(c entry.Claim) bool { return c.Write && cache.IsVariable(&c.Key) }
 	j.staysHere = j.mayStayHere() && !slices.ContainsFunc(o.Keys, writesVariable)
-	p.lane.addOffer(j, o)
+	j.noteSent()
+	p.lane.lastTicket = protocol.NextTicket(p.lane.lastTicket)
+	p.lane.addOffer(j, o, p.lane.lastTicket)
 	p.setState(j, atLane)
 }
 
 // addOffer gives an offer a new ticket, so that no report on an earlier one counts.
-func (l *laneLink) addOffer(j *job, o *protocol.Offered) {
+func (l *laneLink) addOffer(j *job, o *protocol.Offered, ticket uint64) {
 	l.dropOffer(j)
-	l.lastTicket++
-	o.Ticket, j.offer, l.offers[l.lastTicket] = l.lastTicket, o, j
+	o.Ticket, j.offer, l.offers[ticket] = ticket, o, j
 	l.outbox.Push(o.Ticket)
 }
 
@@ -300,7 +301,7 @@ func (p *Pool) recallAll() {
 // recall gives up on an offer, which may yet run. It is made again: a lane that has it goes on with it, and any other returns it if the log has its nonce.
 func (p *Pool) recall(j *job) {
 	j.noteUnanswered()
-	p.lane.addOffer(j, j.offer)
+	p.lane.addOffer(j, j.offer, protocol.RepeatTicket(j.offer.Ticket))
 }
 
 // Report takes a lane's news.
@@ -349,6 +350,7 @@ func (p *Pool) finished(j *job, f *protocol.Finished) {
 	for _, address := range j.changedCode(f.Outcome) { // as learn does for the pool's own attempts
 		p.cache.LearnWriter(p.cache.Tag(&entry.Key{Address: address, Kind: entry.Code}), f.Place.Position)
 	}
+	j.proveNovelty()
 	p.finish(j, &f.Place, f.Outcome)
 }
 

@@ -159,8 +159,10 @@ type Pool struct {
 	fetches  []*fetch.Fetch // spare memory for findings
 	// unanswered has the transactions whose jobs have ended while a lane or a leader may still have them.
 	unanswered lru.BasicLRU[common.Hash, struct{}]
-	// signers has the senders of transactions that were refused for now. See rememberSigner.
-	signers lru.BasicLRU[common.Hash, common.Address]
+<<<<<<< HEAD
+	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
+	signers     lru.BasicLRU[common.Hash, common.Address]
+	unheardGaps unheardGaps
 	// catchesUpUntil goes by a client's name, since its debt of gas outlasts its last job. See catchUpTimes.
 	catchesUpUntil lru.BasicLRU[string, time.Duration]
 	gasBacklogs    lru.BasicLRU[string, gasBacklog] // by payer
@@ -169,6 +171,13 @@ type Pool struct {
 	resubmittedBytes int
 	// orphans have been listed by the sequencers. See KnownOrphans.
 	orphans map[entry.Position]common.Hash
+||||||| d9dab741
+	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
+	signers lru.BasicLRU[common.Hash, common.Address]
+=======
+	// signers has the senders of transactions that were refused for now. See rememberSigner.
+	signers lru.BasicLRU[common.Hash, common.Address]
+>>>>>>> faster
 
 	unchecked interests    // of the jobs that have no sender yet
 	interests interests    // of senders and writes
@@ -217,6 +226,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
 <<<<<<< HEAD
+	p.unheardGaps = lru.NewBasicLRU[common.Hash, gap](mostUnheardGaps)
 	p.catchesUpUntil = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
 	p.gasBacklogs = lru.NewBasicLRU[string, gasBacklog](mostCatchingUp)
 	p.deadlines.due = map[time.Duration][]*Request{}

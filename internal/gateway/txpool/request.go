@@ -27,11 +27,27 @@ type Request struct {
 	// Unread is how long it may have lain in its socket while the gateway was paused.
 	Unread time.Duration
 	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
-	// does an Invalid. After any other error the transaction may yet run.
+	// does an Invalid. After ErrForgotten it has run, or never will. After any other error the transaction may yet run.
 	Done func(Result, error)
 	// Missed, if set, is told of an outcome that no request gets, if this was the last to be abandoned. It must not block.
 	Missed func(*entry.Outcome)
 
+<<<<<<< HEAD
+	job     *job
+	place   int  // in its job's requests
+	asked   bool // it was here when the log was asked whether its transaction may be refused
+	revoked bool // the log has turned down an attempt under its Key
+	novelty novelty
+	// Its place among the deadlines:
+	tick  time.Duration
+||||||| d9dab741
+	job     *job
+	place   int  // in its job's requests
+	asked   bool // it was here when the log was asked whether its transaction may be refused
+	revoked bool // the log has turned down an attempt under its Key
+	// Its place among the deadlines:
+	tick  time.Duration
+=======
 	// passedTo is the shard that has the request, unless that is its home. Only the shard that has it uses the other fields.
 	passedTo atomic.Pointer[Pool]
 
@@ -43,6 +59,7 @@ type Request struct {
 	deadline time.Duration // or 0
 	// Its place among the deadlines, or nil:
 	tick  *tick
+>>>>>>> faster
 	index int
 
 	// A request without a job may wait for the holder of its original. There, a request of the asker stands for it, without a Done.
@@ -56,9 +73,17 @@ type Result struct {
 	Tx      *evm.Tx
 	Place   entry.Place
 	Outcome *entry.Outcome
+<<<<<<< HEAD
+	Saved   bool // it is in the log, so it will run. Only an Outcome fixes where
+	// IsNew means that it had certainly not run when the request came. See novelty.
+	IsNew bool
+||||||| d9dab741
+	Saved   bool // it is in the log, so it will run
+=======
 	Saved   bool // it is in the log, so it will run
 	// RetryAfter goes with ErrFull. The transaction's turn will come no sooner.
 	RetryAfter time.Duration
+>>>>>>> faster
 }
 
 // An Invalid is the error for bytes that can never execute.
@@ -200,13 +225,13 @@ func (p *Pool) addWaiter(w *waiters, r *Request) {
 	r.place, w.requests = len(w.requests), append(w.requests, r)
 	if r.deadline > 0 {
 		p.deadlines.add(r)
->>>>>>> faster
 	}
 }
 
 func (w *waiters) abandon(r *Request) {
 	if r.asker == "" {
 		w.mayMissClient, w.missed = true, r.Missed
+>>>>>>> faster
 	}
 	last := len(w.requests) - 1
 	w.requests[r.place], w.requests[last].place = w.requests[last], r.place
@@ -321,6 +346,7 @@ func (p *Pool) answer(r *Request, result Result, err error) {
 	switch _, refused := errors.AsType[*protocol.Refusal](err); {
 	case refused:
 		p.counts.Refused++
+		p.unheardGaps.Remove(result.Tx.Hash)
 	case err != nil:
 		p.counts.Unknown++
 	case result.Outcome.Verdict == entry.Committed:

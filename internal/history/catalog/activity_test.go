@@ -17,6 +17,9 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/upgrade/release1"
+	"weft.dev/weft/lab/upgrade/release2"
+	"weft.dev/weft/lab/upgrade/release3"
+	"weft.dev/weft/lab/upgrade/sample"
 )
 
 // activity follows a search to its end, or to its first error.
@@ -102,8 +105,13 @@ func TestASearchByAddressGoesUpToAGapAndThenFails(t *testing.T) {
 	}
 }
 
-func TestTheFirstReleasesTransactionsAreFoundByAddress(t *testing.T) {
-	stored := release1.Unpack(t)
+func TestEachReleasesTransactionsAreFoundByAddress(t *testing.T) {
+	t.Run("1", func(t *testing.T) { findByAddress(t, release1.Unpack(t)) })
+	t.Run("2", func(t *testing.T) { findByAddress(t, release2.Unpack(t)) })
+	t.Run("3", func(t *testing.T) { findByAddress(t, release3.Unpack(t)) })
+}
+
+func findByAddress(t *testing.T, stored *sample.Network) {
 	folder := filepath.Join(stored.Dir, "history")
 	store := objects.Folder(vfs.Default, folder)
 	c, reader := open(t, store), open(t, store)

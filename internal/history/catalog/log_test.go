@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -38,7 +39,7 @@ func (l log) block(number uint64) *segment.Block {
 	last := entry.Position(number * l.perBlock)
 	// It is no true ancestry, but has a hash of its own.
 	ancestry := entry.Ancestry(append(word(5, number).Bytes(), 0))
-	return &segment.Block{Number: number, Time: number / 10, Ancestry: ancestry, First: last + 1 - entry.Position(l.perBlock), Last: last, Hash: number + 1, Parent: number}
+	return &segment.Block{Number: number, Time: number / 10, Ancestry: ancestry, First: last + 1 - entry.Position(l.perBlock), Last: last, Rules: compat.Written, Hash: number + 1, Parent: number}
 }
 
 // record gives a tenth of the traffic to contract 0, and makes every hundredth entry void.
@@ -53,7 +54,7 @@ func (l log) record(p entry.Position) *segment.Record {
 	raw := append(append(append(token.Bytes(), 0xa9, 0x05, 0x9c, 0xbb), topicOf(to).Bytes()...), amount[:]...)
 	raw = append(append(raw, word(7, uint64(p)).Bytes()...), word(8, uint64(p)).Bytes()...) // the signature
 	e := &entry.Entry{
-		Place:   entry.Place{Position: p, Block: b.Number, Time: b.Time, Ancestry: b.Ancestry, Index: uint32(p-b.First) + 1, Groups: []entry.Group{entry.Group(n % 400)}},
+		Place:   entry.Place{Position: p, Block: b.Number, Time: b.Time, Ancestry: b.Ancestry, Rules: b.Rules, Index: uint32(p-b.First) + 1, Groups: []entry.Group{entry.Group(n % 400)}},
 		Attempt: entry.Attempt{Hash: hashAt(p), Sender: from, Nonce: r.Uint64N(100), Raw: raw},
 	}
 	for _, holder := range []common.Address{from, to} {

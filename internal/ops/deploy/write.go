@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +19,12 @@ import (
 	"weft.dev/weft/internal/platform/durable"
 )
 
+<<<<<<< HEAD
+||||||| d9dab741
+//go:embed weft@.service
+var serviceUnit []byte
+
+=======
 // machineUnit runs "weft up".
 //
 //go:embed weft.service
@@ -30,6 +35,7 @@ var machineUnit string
 //go:embed weft@.service
 var nodeUnit string
 
+>>>>>>> faster
 // Write fills a folder with a new network's files:
 //
 //	cluster.json, certs/   the operator's copy, with every key
@@ -121,7 +127,7 @@ func Refresh(path string) error {
 		}
 	}
 	for machine, nodes := range machines {
-		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
+		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes, file.History.Store); err != nil {
 ||||||| d9dab741
 	for machine, nodes := range ByMachine(file.Nodes) {
 		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
@@ -141,7 +147,7 @@ func Refresh(path string) error {
 			return err
 		}
 	}
-	return writeTargets(filepath.Join(dir, "prometheus.json"), file.Nodes)
+	return writeTargets(filepath.Join(dir, "prometheus.json"), certs.Beside(path), file.Nodes)
 }
 
 // written returns the machines that a folder has files for.
@@ -188,6 +194,21 @@ func ByMachine(nodes []cluster.Node) map[string][]cluster.Node {
 	return machines
 }
 
+<<<<<<< HEAD
+func writeMachine(from, to string, nodes []cluster.Node, historyStore string) error {
+	copies := []string{cluster.FileName}
+	for _, n := range nodes {
+		for _, name := range certs.Files(n.Name) {
+			copies = append(copies, filepath.Join("certs", name))
+||||||| d9dab741
+func writeMachine(from, to string, nodes []cluster.Node) error {
+	target := "[Unit]\nDescription=This machine's Weft nodes\n"
+	copies := []string{cluster.FileName}
+	for _, n := range nodes {
+		target += "Wants=weft@" + n.Name + ".service\n"
+		for _, name := range certs.Files(n.Name) {
+			copies = append(copies, filepath.Join("certs", name))
+=======
 // WriteUnits writes a machine's systemd units into its /etc/weft.
 func WriteUnits(dir string, file *cluster.File, machine string) error {
 	name, unit, wants := "weft.service", strings.Replace(machineUnit, "MACHINE", machine, 1), "Wants=weft.service\n"
@@ -195,8 +216,20 @@ func WriteUnits(dir string, file *cluster.File, machine string) error {
 		name, unit, wants = "weft@.service", nodeUnit, ""
 		for _, n := range ByMachine(file.Nodes)[machine] {
 			wants += "Wants=weft@" + n.Name + ".service\n"
+>>>>>>> faster
 		}
 	}
+<<<<<<< HEAD
+	err := errors.Join(durable.MkdirAll(filepath.Join(to, "certs"), 0o700), writeUnits(to, nodes, historyStore))
+||||||| d9dab741
+	target += "\n[Install]\nWantedBy=multi-user.target\n"
+	err := errors.Join(
+		durable.MkdirAll(filepath.Join(to, "certs"), 0o700),
+		durable.MkdirAll(filepath.Join(to, "systemd"), 0o755),
+		durable.WriteFile(filepath.Join(to, "systemd", "weft.target"), []byte(target), 0o644),
+		durable.WriteFile(filepath.Join(to, "systemd", "weft@.service"), serviceUnit, 0o644),
+	)
+=======
 	target := "[Unit]\nDescription=This machine's Weft nodes\n" + wants + "\n[Install]\nWantedBy=multi-user.target\n"
 	return errors.Join(
 		durable.MkdirAll(filepath.Join(dir, "systemd"), 0o755),
@@ -242,6 +275,7 @@ func writeMachine(from string, file *cluster.File, machine string, nodes []clust
 		copies = append(copies, filepath.Join("certs", name))
 	}
 	err := errors.Join(durable.MkdirAll(filepath.Join(to, "certs"), 0o700), WriteUnits(to, file, machine), linkImport(from, to, file, nodes))
+>>>>>>> faster
 	for _, name := range copies {
 		if err != nil {
 			break
@@ -254,14 +288,19 @@ func writeMachine(from string, file *cluster.File, machine string, nodes []clust
 	return err
 }
 
-func writeTargets(path string, nodes []cluster.Node) error {
+// writeTargets gives each node's token as a label, which Prometheus turns into ?token=… and does not store.
+func writeTargets(path, keys string, nodes []cluster.Node) error {
 	type target struct {
 		Targets []string          `json:"targets"`
 		Labels  map[string]string `json:"labels"`
 	}
 	targets := make([]target, len(nodes))
 	for i, n := range nodes {
-		targets[i] = target{[]string{n.Ops}, map[string]string{"node": n.Name, "role": string(n.Role), "zone": n.Zone}}
+		token, err := certs.MetricsToken(keys, n.Name)
+		if err != nil {
+			return err
+		}
+		targets[i] = target{[]string{n.Ops}, map[string]string{"node": n.Name, "role": string(n.Role), "zone": n.Zone, "__param_token": token}}
 		if n.Role == cluster.Host {
 			targets[i].Labels["group"] = strconv.Itoa(int(n.Group))
 		}

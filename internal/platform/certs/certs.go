@@ -4,7 +4,7 @@
 // A certificate's DNS name is its node's name, and
 // its organizational unit is the role. A host's also has its group. They live in the folder "certs" beside the
 // cluster file, as NAME.crt and NAME.key. A node needs its own two and ca.crt;
-// ca.key is needed only to make more.
+// ca.key is needed only to make more, and for a pass: see IsPass.
 //
 // An operator's certificates have serial numbers that grow, so that one number in the log revokes all the earlier ones.
 // A replacement counts on from that number, and reads no clock. See Revoked.
@@ -184,17 +184,13 @@ func AsAuthority(dir string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	public, private, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
-	signed, err := x509.CreateCertificate(rand.Reader, operatorLeaf(authoritySerial), ca.Leaf, public, ca.PrivateKey)
+	pass, err := newPass(ca, authoritySerial)
 	if err != nil {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
 	pool.AddCert(ca.Leaf)
-	return configOf(tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: private}, pool), nil
+	return configOf(pass, pool), nil
 }
 
 // HasAuthority reports whether a folder has the key that signs certificates.
@@ -243,6 +239,7 @@ func loadPool(dir string) (*x509.CertPool, error) {
 }
 
 // Load returns the named node's configuration, for serving and for calling alike.
+// The operator's shows a pass, if the folder has the authority's key.
 func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
 	own, err := loadPair(dir, name)
 	if err != nil {
@@ -259,6 +256,11 @@ func Load(dir, name string, role cluster.Role) (*tls.Config, error) {
 	}
 	if units := own.Leaf.Subject.OrganizationalUnit; len(units) != 1 || units[0] != string(role) {
 		return nil, fmt.Errorf("certificate of %s in %s is for the role %v, not %s", name, dir, units, role)
+	}
+	if role == cluster.Operator {
+		if own, err = withPass(dir, own); err != nil {
+			return nil, err
+		}
 	}
 	return configOf(own, pool), nil
 }

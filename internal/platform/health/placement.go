@@ -2,7 +2,8 @@ package health
 
 import "weft.dev/weft/internal/model/cluster"
 
-// judgePlacement names the nodes that are not where they are listed, and the replicas that one machine's failure would take together.
+// judgePlacement names the nodes that are not where they are listed, the replicas that one machine's failure would take together,
+// and the zones that the network can't do without.
 func (s *survey) judgePlacement(r *Report) {
 	nodes := make([]cluster.Node, len(s.members))
 	for i, m := range s.members {
@@ -16,6 +17,9 @@ func (s *survey) judgePlacement(r *Report) {
 	}
 	if groups := cluster.CrowdedZones(nodes); len(groups) > 0 {
 		r.add(false, "Groups with two hosts in one zone and none in another: %d, such as group %d. Run \"weft balance\"", len(groups), groups[0])
+	}
+	for _, zone := range cluster.WeakZones(nodes, s.historyStoreIsShared) {
+		r.add(false, "%v: spread those over more zones, with \"weft node replace\" or \"weft node add\"", zone)
 	}
 }
 

@@ -67,7 +67,9 @@ func TestAnOldFolderIsLeftAloneWhileAnOlderNodeAnswers(t *testing.T) {
 		Log: slog.New(slog.DiscardHandler), Inspect: func(*node.Env) error { return nil },
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- node.Serve(t.Context(), config, func(context.Context, *node.Env) error { return nil }) }()
+	go func() {
+		ended <- node.Serve(t.Context(), config, func(context.Context, *node.Env) error { return nil })
+	}()
 	time.Sleep(time.Minute)
 	if len(ended) > 0 || !bytes.Equal(label(), old) {
 		t.Fatalf("it has not waited, and its label is %s", label())

@@ -47,6 +47,9 @@ func (m *Member) endsTool(err error) bool { return m.forTool && rpc.CodeOf(err) 
 // A Network is one node's view of the others. Lists of members come in this
 // node's order of preference and must not be changed.
 type Network struct {
+	// HistoryStoreIsShared says whether the cluster file gives all history nodes one store.
+	HistoryStoreIsShared bool
+
 	self    string
 	tls     *tls.Config
 	delay   time.Duration
@@ -100,6 +103,7 @@ func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
 
 func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool) *Network {
 	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), sockets: sockets.TCP, retains: file.Retains}
+	n.HistoryStoreIsShared = file.HistoryStore() != ""
 	if strict {
 		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
 	}

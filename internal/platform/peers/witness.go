@@ -82,7 +82,7 @@ func (n *Network) askWitnesses(ctx context.Context, group entry.Group, calls []w
 			err = errors.New("a host gave the wrong number of witnesses")
 		}
 		if err != nil {
-			n.latest(func(*protocol.Head, error) {
+			n.GoLatest(func(*protocol.Head, error) {
 				for _, call := range calls {
 					call.done(nil, err)
 				}
