@@ -15,9 +15,13 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/roles/rolestest"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestEveryMetricExists(t *testing.T) {
+	if clocktest.Run(t, TestEveryMetricExists) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{Gateways: 1, Lanes: 1, History: 1})
 	// One limit has to be met for its counter to appear.
 	if response, err := http.Post(c.File.URLs()[0], "application/json", strings.NewReader(strings.Repeat(" ", 6<<20))); err == nil {
@@ -27,12 +31,12 @@ func TestEveryMetricExists(t *testing.T) {
 		response.Body.Close()
 	}
 	// So does a subscription.
-	socket, err := ethclient.Dial(strings.Replace(c.File.URLs()[0], "http", "ws", 1))
+	socket, err := clocktest.DialRPC(strings.Replace(c.File.URLs()[0], "http", "ws", 1))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	if _, err := socket.SubscribeNewHead(t.Context(), make(chan *types.Header, 100)); err != nil {
+	if _, err := ethclient.NewClient(socket).SubscribeNewHead(t.Context(), make(chan *types.Header, 100)); err != nil {
 		t.Fatal(err)
 	}
 	var served strings.Builder

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 func nodeCommand() *cobra.Command {
@@ -143,7 +144,7 @@ func nodeGiveUpCommand() *cobra.Command {
 	var target checkedNetwork
 	target.addFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		return membership.GiveUp(cmd.Context(), cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir)), names, cmd.OutOrStdout())
+		return membership.GiveUp(cmd.Context(), sockets.TCP, cmp.Or(target.path(), devnet.ClusterFile(defaultDevDir)), names, cmd.OutOrStdout())
 	}
 	return cmd
 }

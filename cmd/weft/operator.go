@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 func operatorCommand() *cobra.Command {
@@ -15,7 +16,7 @@ func operatorCommand() *cobra.Command {
 			"It needs certs/ca.key and a quorum of sequencers, but not the old certificate.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return membership.ReplaceOperator(cmd.Context(), clusterFile, cmd.OutOrStdout())
+			return membership.ReplaceOperator(cmd.Context(), sockets.TCP, clusterFile, cmd.OutOrStdout())
 		},
 	}
 	clusterFlag(replace, &clusterFile)

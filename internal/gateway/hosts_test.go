@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -36,7 +37,9 @@ func staysReady(t *testing.T, env *node.Env) {
 }
 
 func TestAGatewayIsReadyWhileAnyHostAnswers(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestAGatewayIsReadyWhileAnyHostAnswers) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
 	c.StartAll(cluster.Sequencer, roles.Run)
 	c.StartAll(cluster.Host, roles.Run)
@@ -51,7 +54,9 @@ func TestAGatewayIsReadyWhileAnyHostAnswers(t *testing.T) {
 }
 
 func TestAGatewayTellsBeingCutOffFromTheOnlyGroupBeingDown(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestAGatewayTellsBeingCutOffFromTheOnlyGroupBeingDown) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 1, Gateways: 2})
 	c.StartAll(cluster.Sequencer, roles.Run)
 	c.StartAll(cluster.Host, roles.Run)
@@ -78,7 +83,9 @@ func runWithoutHosts(ctx context.Context, env *node.Env) error {
 }
 
 func TestTheOnlyGatewayTellsThatItIsCutOffFromTheOnlyGroup(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestTheOnlyGatewayTellsThatItIsCutOffFromTheOnlyGroup) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 1, Gateways: 1})
 	c.StartAll(cluster.Sequencer, roles.Run)
 	c.StartAll(cluster.Host, roles.Run)
@@ -89,6 +96,9 @@ func TestTheOnlyGatewayTellsThatItIsCutOffFromTheOnlyGroup(t *testing.T) {
 }
 
 func TestAGatewayThatHasNeverReachedAHostIsNotReady(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayThatHasNeverReachedAHostIsNotReady) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
 	c.StartAll(cluster.Sequencer, roles.Run)
 	for gateway := c.Start("gateway-0", roles.Run); !strings.Contains(gateway.NotReady(), "no host"); time.Sleep(20 * time.Millisecond) {

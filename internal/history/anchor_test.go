@@ -9,11 +9,15 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // Nothing can be read of the last segment, so only the relays can link the earlier blocks to the running log.
 func TestTheRelaysLinkTheBlocksBeforeADamagedLastSegment(t *testing.T) {
+	if clocktest.Run(t, TestTheRelaysLinkTheBlocksBeforeADamagedLastSegment) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.until("a segment is sealed", func() bool { return n.sealed().Block > 0 })
 	first := n.sealed().Block

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -18,6 +19,9 @@ import (
 // History returns, after more than the retention, with other blocks than the log has under the same numbers.
 // That is so after a fork, or after the log has gone back. The relay's blocks are then their only copy.
 func TestNoBlockIsPrunedForAnotherOfTheSameNumber(t *testing.T) {
+	if clocktest.Run(t, TestNoBlockIsPrunedForAnotherOfTheSameNumber) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.until("a block is sealed", func() bool { return n.sealed().Block > 0 })
 	n.Stop("history-0")

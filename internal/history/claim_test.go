@@ -6,11 +6,15 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestDroppedBlocksAreGoneForGoodAlsoWhileACopyIsAwaited(t *testing.T) {
+	if clocktest.Run(t, TestDroppedBlocksAreGoneForGoodAlsoWhileACopyIsAwaited) {
+		return
+	}
 	b := newBench(t, 5)
 	builder := segment.NewBuilder()
 	builder.Add(&segment.Block{Number: 5, First: 1}, nil, nil)

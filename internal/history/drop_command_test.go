@@ -18,11 +18,16 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/historyadmin"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 func TestTheCommandDropsOnlyWhatNothingNeeds(t *testing.T) {
+	if clocktest.Run(t, TestTheCommandDropsOnlyWhatNothingNeeds) {
+		return
+	}
 	n := startWithArchives(t, 2)
 	b := &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: n.File, Log: slog.New(slog.DiscardHandler)}
 	n.send(newSender()(&common.Address{1}, nil))
@@ -96,6 +101,9 @@ func (n *network) claimStock(name string, stock protocol.StockReply) *node.Env {
 }
 
 func TestTheCommandKeepsWhatAnArchiveHostMayBeBuiltFrom(t *testing.T) {
+	if clocktest.Run(t, TestTheCommandKeepsWhatAnArchiveHostMayBeBuiltFrom) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{}, "host-0-0")
 	last := n.trade()
 	edge := n.edgeAfter(last)
@@ -125,6 +133,9 @@ func TestTheCommandKeepsWhatAnArchiveHostMayBeBuiltFrom(t *testing.T) {
 }
 
 func TestTheCommandNamesTheGroupThatABackupLacks(t *testing.T) {
+	if clocktest.Run(t, TestTheCommandNamesTheGroupThatABackupLacks) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	b := &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: n.File, Log: slog.New(slog.DiscardHandler)}
 	last := n.trade()
@@ -143,13 +154,22 @@ func TestTheCommandNamesTheGroupThatABackupLacks(t *testing.T) {
 
 // The host is added while the command waits for another archive host to read its store through.
 func TestADropStopsForAnArchiveHostThatIsAddedMeanwhile(t *testing.T) {
+	if clocktest.Run(t, TestADropStopsForAnArchiveHostThatIsAddedMeanwhile) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{}, "host-0-0")
 	edge := n.edgeAfter(n.trade())
 	late := cluster.Node{Name: "archive-1", Role: cluster.Host, Group: 1, Archive: true, Addr: "127.0.0.1:1", Ops: "127.0.0.1:2"}
-	add := sync.OnceValue(func() error {
+	addOnce := sync.OnceValue(func() error {
 		_, _, err := peers.AskLeader(t.Context(), n.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: []cluster.Node{late}})
 		return err
 	})
+	var adding wait.Mutex // a wait for the lock of addOnce would stop the fake clock
+	add := func() error {
+		adding.Lock()
+		defer adding.Unlock()
+		return addOnce()
+	}
 	var asked atomic.Bool
 	protocol.Scrub.Handle(n.envs["host-0-0"].Server, func(context.Context, *protocol.ScrubState) (*protocol.ScrubState, error) {
 		asked.Store(true)
@@ -166,6 +186,9 @@ func TestADropStopsForAnArchiveHostThatIsAddedMeanwhile(t *testing.T) {
 
 // While a replica is ahead of it, such a host has not tried the log, and so is not stranded.
 func TestADropWaitsForAnArchiveHostThatIsBeingBuilt(t *testing.T) {
+	if clocktest.Run(t, TestADropWaitsForAnArchiveHostThatIsBeingBuilt) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{}, "host-0-0")
 	edge := n.edgeAfter(n.trade())
 	n.claimStock("host-0-0", protocol.StockReply{Stored: 1}).SetNotReady("building its archive from history")

@@ -11,10 +11,14 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestADamagedIndexOfDroppedBlocksLeavesTheOnlyStoreReady(t *testing.T) {
+	if clocktest.Run(t, TestADamagedIndexOfDroppedBlocksLeavesTheOnlyStoreReady) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	old := n.trade()
 	n.awaitPruning(old)

@@ -27,6 +27,9 @@ import (
 )
 
 func TestHistoryNeverJoinsTwoLogs(t *testing.T) {
+	if clocktest.Run(t, TestHistoryNeverJoinsTwoLogs) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{})
 	one, other := logtest.New(c.File, 1), logtest.New(c.File, 2)
 	for range 10 {
@@ -50,6 +53,9 @@ func TestHistoryNeverJoinsTwoLogs(t *testing.T) {
 
 // The leader's records were long on their way, so a sequencer whose binary derives other batches has handed out many blocks before it notices.
 func TestNoBlockIsSealedBeforeALaterRecordHasPinnedIt(t *testing.T) {
+	if clocktest.Run(t, TestNoBlockIsSealedBeforeALaterRecordHasPinnedIt) {
+		return
+	}
 	const pinned, end = 5, 30
 	c := nodetest.New(t, cluster.Shape{})
 	machine := order.New(c.File)
@@ -81,6 +87,9 @@ func TestNoBlockIsSealedBeforeALaterRecordHasPinnedIt(t *testing.T) {
 
 // The settlement comes after more blocks than may wait in memory.
 func TestABlockIsGivenOnlyWithItsSettlementsHoweverLate(t *testing.T) {
+	if clocktest.Run(t, TestABlockIsGivenOnlyWithItsSettlementsHoweverLate) {
+		return
+	}
 	const end = uint64(3 * mostWaitingBlocks)
 	c := nodetest.New(t, cluster.Shape{})
 	log := logOf([]*entry.Entry{{}}, []entry.Settlement{{Position: 1, Verdict: entry.Void}}, end-10, end)
@@ -107,6 +116,9 @@ func TestABlockIsGivenOnlyWithItsSettlementsHoweverLate(t *testing.T) {
 
 // Each block has an entry that is settled only after more blocks than may wait in memory, as while a busy group is down.
 func TestALogWhoseSettlementsAllComeLateIsFetchedOnlyAFewTimes(t *testing.T) {
+	if clocktest.Run(t, TestALogWhoseSettlementsAllComeLateIsFetchedOnlyAFewTimes) {
+		return
+	}
 	const late, end = uint64(2 * mostWaitingBlocks), uint64(6 * mostWaitingBlocks)
 	c := nodetest.New(t, cluster.Shape{})
 	log := logOf(nil, nil, 0, end)

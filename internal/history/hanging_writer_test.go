@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -20,6 +21,9 @@ import (
 // docs/history.md: the writer is "the first in the list of nodes that can reach its store. If it fails, the next takes over within seconds".
 // A folder that is out of reach need not give errors: on a stalled disk, or a network mount whose server is cut off, calls just don't return.
 func TestAnotherNodeWritesWhileTheFirstOnesStoreHangs(t *testing.T) {
+	if clocktest.Run(t, TestAnotherNodeWritesWhileTheFirstOnesStoreHangs) {
+		return
+	}
 	for name, hangs := range map[string]bool{"control, it gives errors": false, "it hangs": true} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t, 3, cluster.HistorySettings{})

@@ -167,7 +167,7 @@ func OpenStore(env *node.Env) (objects.Store, error) {
 	if env.Cluster.History.Store == "" {
 		return objects.Folder(env.FS, env.FS.PathJoin(env.Dir, OwnStore)), nil
 	}
-	store, err := objects.Open(env.Cluster.HistoryStore())
+	store, err := objects.OpenOver(env.Sockets, env.Cluster.HistoryStore())
 	if err != nil {
 		return nil, fmt.Errorf("history's store: %w", err)
 	}

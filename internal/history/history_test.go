@@ -31,6 +31,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -224,6 +225,9 @@ func (n *network) trade() gjson.Result {
 }
 
 func TestEveryAnswerOutlastsTheRetention(t *testing.T) {
+	if clocktest.Run(t, TestEveryAnswerOutlastsTheRetention) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{Store: objectstest.Bucket(t)})
 	n.awaitPruning(n.trade())
 	n.askAgain()
@@ -241,6 +245,9 @@ func TestEveryAnswerOutlastsTheRetention(t *testing.T) {
 }
 
 func TestNodesWithStoresOfTheirOwnReplaceEachOther(t *testing.T) {
+	if clocktest.Run(t, TestNodesWithStoresOfTheirOwnReplaceEachOther) {
+		return
+	}
 	n := start(t, 3, cluster.HistorySettings{})
 	n.trade()
 	n.Stop("history-0") // the writer
@@ -263,6 +270,9 @@ func TestNodesWithStoresOfTheirOwnReplaceEachOther(t *testing.T) {
 }
 
 func TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast(t *testing.T) {
+	if clocktest.Run(t, TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast) {
+		return
+	}
 	n := start(t, 2, cluster.HistorySettings{})
 	n.awaitPruning(n.trade())
 	n.Stop("history-0")
@@ -307,6 +317,9 @@ func TestAHistoryNodeIsNotRemovedForOneThatLacksItsPast(t *testing.T) {
 }
 
 func TestNothingIsPrunedWhileTheStoreIsAway(t *testing.T) {
+	if clocktest.Run(t, TestNothingIsPrunedWhileTheStoreIsAway) {
+		return
+	}
 	store := filepath.Join(t.TempDir(), "store")
 	n := start(t, 2, cluster.HistorySettings{Store: store, BacklogMiB: 1})
 	old := n.trade()
@@ -375,6 +388,9 @@ func (d *gauged) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestTransactionsAreRefusedBeforeTheLeadersDiskIsFull(t *testing.T) {
+	if clocktest.Run(t, TestTransactionsAreRefusedBeforeTheLeadersDiskIsFull) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	disk := &gauged{FS: n.FS("sequencer-0")}
 	n.Stop("sequencer-0")
@@ -400,6 +416,9 @@ func TestTransactionsAreRefusedBeforeTheLeadersDiskIsFull(t *testing.T) {
 }
 
 func TestALostStoreGivesErrorsAndNeverNull(t *testing.T) {
+	if clocktest.Run(t, TestALostStoreGivesErrorsAndNeverNull) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	lost := n.trade()
 	n.awaitPruning(lost)
@@ -468,6 +487,9 @@ func (n *network) awaitSealing(receipt gjson.Result) {
 }
 
 func TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull(t *testing.T) {
+	if clocktest.Run(t, TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull) {
+		return
+	}
 	n := start(t, 0, cluster.HistorySettings{})
 	old := n.remember("eth_sendRawTransactionSync", newSender()(&common.Address{1}, nil)) // any further read could come after the retention
 	n.until("the relay prunes a receipt", func() bool { return !n.relayHas(old) })
@@ -479,6 +501,9 @@ func TestWithoutHistoryAnOldReceiptIsAnErrorAndNeverNull(t *testing.T) {
 }
 
 func TestALostSegmentIsSealedAgainFromTheRelays(t *testing.T) {
+	if clocktest.Run(t, TestALostSegmentIsSealedAgainFromTheRelays) {
+		return
+	}
 	store := filepath.Join(t.TempDir(), "store")
 	n := start(t, 1, cluster.HistorySettings{Store: store})
 	n.Stop("host-0-0") // a relay prunes only what a host of each group has, so it keeps the log for this test
@@ -498,6 +523,9 @@ func TestALostSegmentIsSealedAgainFromTheRelays(t *testing.T) {
 
 // The test plays a gateway that gives out a receipt with a log that the transaction never made.
 func TestHistoryStopsAtAReceiptThatDiffersFromTheOneGiven(t *testing.T) {
+	if clocktest.Run(t, TestHistoryStopsAtAReceiptThatDiffersFromTheOneGiven) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.Stop("gateway-0") // or it would adopt the attempt
 	gateway := n.Dial("gateway-0")
@@ -541,6 +569,9 @@ func (n *network) becomeArchive(name string) {
 }
 
 func TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap(t *testing.T) {
+	if clocktest.Run(t, TestAnArchiveHostIsBuiltFromHistoryButNeverAcrossAGap) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	last := n.trade()
 	at := object{"position": positionOf(last)}

@@ -6,11 +6,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 // A third node that is ready is no stand-in for the one that has read its copy through.
 func TestAHistoryNodeIsRemovedOnlyWhileItsKeeperIsThere(t *testing.T) {
+	if clocktest.Run(t, TestAHistoryNodeIsRemovedOnlyWhileItsKeeperIsThere) {
+		return
+	}
 	n := start(t, 3, cluster.HistorySettings{})
 	remove := func(name, keeper string) error {
 		_, _, err := peers.AskLeader(n.Context(), n.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Remove: name, Keeper: keeper})

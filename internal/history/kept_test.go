@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -83,6 +84,9 @@ func (n *network) rememberState(receipt gjson.Result) {
 }
 
 func TestArchiveHostsAnswerForDroppedBlocks(t *testing.T) {
+	if clocktest.Run(t, TestArchiveHostsAnswerForDroppedBlocks) {
+		return
+	}
 	n := startWithArchives(t, 1)
 	last := n.trade()
 	n.answers = nil
@@ -95,6 +99,9 @@ func TestArchiveHostsAnswerForDroppedBlocks(t *testing.T) {
 }
 
 func TestNoncesAtKeptBlocksOutlastADrop(t *testing.T) {
+	if clocktest.Run(t, TestNoncesAtKeptBlocksOutlastADrop) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	again, to := newSender(), &common.Address{1}
 	sendsAgain, neverAgain := n.send(again(to, nil)), n.send(newSender()(to, nil))
@@ -111,6 +118,9 @@ func TestNoncesAtKeptBlocksOutlastADrop(t *testing.T) {
 }
 
 func TestAStrandedArchiveHostAnswersForWhatItHolds(t *testing.T) {
+	if clocktest.Run(t, TestAStrandedArchiveHostAnswersForWhatItHolds) {
+		return
+	}
 	n := startWithArchives(t, 1)
 	last := n.trade()
 	group := n.remember("weft_groupOf", last.Get("to").Str)
@@ -153,6 +163,9 @@ func TestAStrandedArchiveHostAnswersForWhatItHolds(t *testing.T) {
 
 // Code that no entry has witnessed is at no relay.
 func TestCodeOfADroppedDeploymentComesFromItsHosts(t *testing.T) {
+	if clocktest.Run(t, TestCodeOfADroppedDeploymentComesFromItsHosts) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	address := common.HexToAddress(n.send(newSender()(nil, token.Deploy(common.Address{}, [3]common.Address{}))).Get("contractAddress").Str)
 	hash := crypto.Keccak256Hash(common.FromHex(n.remember("eth_getCode", address, "latest").Str))
@@ -170,6 +183,9 @@ func TestCodeOfADroppedDeploymentComesFromItsHosts(t *testing.T) {
 }
 
 func TestNoSettingGivesUpBlocksThatTheLogDoesNotHaveYet(t *testing.T) {
+	if clocktest.Run(t, TestNoSettingGivesUpBlocksThatTheLogDoesNotHaveYet) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{DroppedBeforeBlock: 1_000_000})
 	n.awaitPruning(n.send(newSender()(&common.Address{1}, nil)))
 	n.restart("sequencer-0") // its memory has more of the log than its disk

@@ -6,10 +6,14 @@ import (
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestAStoreThatHasLostOnlyItsLabelIsUsedAgain(t *testing.T) {
+	if clocktest.Run(t, TestAStoreThatHasLostOnlyItsLabelIsUsedAgain) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.awaitPruning(n.trade())
 	store := objects.Folder(n.FS("history-0"), nodetest.Dir+"/"+history.OwnStore)

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
@@ -32,6 +33,9 @@ func (n *network) must(err error) {
 
 // The test plays a gateway that settles late, with a log that the transaction never made.
 func TestHistoryGivesNoOtherReceiptThanALateSettlements(t *testing.T) {
+	if clocktest.Run(t, TestHistoryGivesNoOtherReceiptThanALateSettlements) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.Stop("gateway-0") // or it would adopt the attempt
 	gateway := n.Dial("gateway-0")
@@ -109,6 +113,9 @@ func (n *network) sealWrongSide() (objects.Store, segment.Ref) {
 }
 
 func TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer(t *testing.T) {
+	if clocktest.Run(t, TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	_, wrong := n.sealWrongSide()
 	n.until("it says that the log has forked", func() bool {
@@ -122,6 +129,9 @@ func TestANodeWhoseLastSegmentIsOfAnotherSideGivesNoAnswer(t *testing.T) {
 }
 
 func TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted(t *testing.T) {
+	if clocktest.Run(t, TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	store, wrong := n.sealWrongSide()
 	n.awaitState("history-0", "the log has forked")
@@ -134,6 +144,9 @@ func TestHistoryGoesOnOnceASegmentOfAForksWrongSideIsDeleted(t *testing.T) {
 
 func TestOldStateIsReadWithoutAnArchiveHost(t *testing.T) {
 	known.Bug(t, 109).FailsWith("pruned")
+	if clocktest.Run(t, TestOldStateIsReadWithoutAnArchiveHost) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	last := n.trade()
 	n.awaitPruning(n.trade())
@@ -144,6 +157,9 @@ func TestOldStateIsReadWithoutAnArchiveHost(t *testing.T) {
 
 func TestAnUnknownHashIsNullThoughAnIndexIsLost(t *testing.T) {
 	known.Bug(t, 109).FailsWith("which may hold this hash")
+	if clocktest.Run(t, TestAnUnknownHashIsNullThoughAnIndexIsLost) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.awaitPruning(n.trade())
 	n.Stop("history-0")
@@ -159,6 +175,9 @@ func TestAnUnknownHashIsNullThoughAnIndexIsLost(t *testing.T) {
 
 func TestTransactionsAreTakenHoweverLongHistoryIsDown(t *testing.T) {
 	known.Bug(t, 110).FailsWith("takes no new transactions")
+	if clocktest.Run(t, TestTransactionsAreTakenHoweverLongHistoryIsDown) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{BacklogMiB: 1})
 	n.Stop("history-0")
 	data := make([]byte, 20<<10)
@@ -170,6 +189,9 @@ func TestTransactionsAreTakenHoweverLongHistoryIsDown(t *testing.T) {
 }
 
 func TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays(t *testing.T) {
+	if clocktest.Run(t, TestTheOnlyCopyOfADamagedSegmentIsSealedAgainFromTheRelays) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	r.Run(50)
 	r.Until("a block is sealed", func() bool {

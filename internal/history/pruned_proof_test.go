@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -23,6 +24,9 @@ import (
 
 // The sides of a release's fork have the same tenures, and differ only in their batches' hashes.
 func TestHistoryTellsAHostWithAPrunedProofThatItIsOfAForksOtherSide(t *testing.T) {
+	if clocktest.Run(t, TestHistoryTellsAHostWithAPrunedProofThatItIsOfAForksOtherSide) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.trade()
 	head, err := n.operator.Latest(t.Context())

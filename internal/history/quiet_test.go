@@ -7,11 +7,15 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // A segment is full after a minute here, so only the stop makes the writer seal.
 func TestTheDraftIsSealedWhenTheLogOrTheNodeStops(t *testing.T) {
+	if clocktest.Run(t, TestTheDraftIsSealedWhenTheLogOrTheNodeStops) {
+		return
+	}
 	for _, stopped := range []string{"sequencer-0", "history-0"} {
 		t.Run(stopped, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, 600)

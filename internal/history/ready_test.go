@@ -11,10 +11,14 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // An operator who sees the node ready goes on to the next one's disk, which has the last copy.
 func TestANodeOnAnEmptyDiskIsReadyOnlyWithACopy(t *testing.T) {
+	if clocktest.Run(t, TestANodeOnAnEmptyDiskIsReadyOnlyWithACopy) {
+		return
+	}
 	n := start(t, 2, cluster.HistorySettings{})
 	n.awaitPruning(n.trade())
 	n.Stop("history-0")
@@ -37,6 +41,9 @@ func TestANodeOnAnEmptyDiskIsReadyOnlyWithACopy(t *testing.T) {
 
 // The index is all that is left of dropped blocks, and the node that has it is down.
 func TestANodeThatLacksAnIndexIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
+	if clocktest.Run(t, TestANodeThatLacksAnIndexIsNotReadyWhileAnotherMayHaveIt) {
+		return
+	}
 	n := start(t, 2, cluster.HistorySettings{})
 	n.awaitPruning(n.trade())
 	n.Stop("history-0")
@@ -70,6 +77,9 @@ func TestANodeThatLacksAnIndexIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
 
 // What the other node has is not lost, so neither clients nor the operator may be told that it is.
 func TestANodeThatAwaitsACopyDoesNotCallHistoryLost(t *testing.T) {
+	if clocktest.Run(t, TestANodeThatAwaitsACopyDoesNotCallHistoryLost) {
+		return
+	}
 	n := start(t, 2, cluster.HistorySettings{})
 	old := n.trade()
 	n.awaitPruning(old)

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -42,6 +43,9 @@ func hashingJobs() (jobs []*job) {
 }
 
 func TestAWriterThatIsBehindSharesItsWorkWithThoseWhoAnswer(t *testing.T) {
+	if clocktest.Run(t, TestAWriterThatIsBehindSharesItsWorkWithThoseWhoAnswer) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{History: 3})
 	library := NewLibrary(catalog.New(objects.Folder(vfs.NewMem(), "/"), c.File), nil)
 	var helped atomic.Int64

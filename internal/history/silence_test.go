@@ -8,13 +8,16 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The relay has batches that are not sealed all along, and a segment is full after a minute.
 func TestHistoryIsReadyOnceTheLogIsBackAndBeforeItsNextSeal(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestHistoryIsReadyOnceTheLogIsBackAndBeforeItsNextSeal) {
+		return
+	}
 	n := &network{T: t, Cluster: nodetest.New(t, cluster.Shape{Relays: 1, History: 1}), envs: map[string]*node.Env{}}
 	for _, member := range n.File.Nodes {
 		n.envs[member.Name] = n.Start(member.Name, roles.Run)

@@ -11,12 +11,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/known"
 )
 
 // The test plays a history node of the first release that has computed wrongly. A gap keeps the audit from that record.
 func TestASearchDoesNotMissAnEventThatTheFirstReleaseLeftOut(t *testing.T) {
 	known.Bug(t, 108).FailsWith("the search succeeds with 0 events")
+	if clocktest.Run(t, TestASearchDoesNotMissAnEventThatTheFirstReleaseLeftOut) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.awaitPruning(n.remember("eth_sendRawTransactionSync", newSender()(&common.Address{1}, nil)))
 	receipt := n.remember("eth_sendRawTransactionSync", newSender()(nil, common.FromHex("60006000a0"))) // LOG0

@@ -11,9 +11,13 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/historyadmin"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestTheCommandHasArchiveHostsReadTheirStores(t *testing.T) {
+	if clocktest.Run(t, TestTheCommandHasArchiveHostsReadTheirStores) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{}, "host-0-0")
 	n.edgeAfter(n.trade())
 	for _, host := range n.File.WithRole(cluster.Host) { // which makes them sync

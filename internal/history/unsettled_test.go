@@ -9,11 +9,15 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 // P5. The test plays a gateway that dies before it settles an entry. The only group that takes part in the entry is down.
 func TestAGroupThatIsDownDoesNotStopSealing(t *testing.T) {
+	if clocktest.Run(t, TestAGroupThatIsDownDoesNotStopSealing) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	key, err := crypto.GenerateKey()
 	n.must(err)

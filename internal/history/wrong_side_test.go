@@ -12,11 +12,15 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // History has sealed a block of a fork's wrong side, with a transaction that the log does not have.
 func TestAForksWrongSideGivesNoReceipt(t *testing.T) {
+	if clocktest.Run(t, TestAForksWrongSideGivesNoReceipt) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{})
 	n.awaitPruning(n.trade())
 	n.Stop("history-0")

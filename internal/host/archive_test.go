@@ -8,12 +8,16 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 func TestOtherAnswersDoNotKeepAHungReplayAlive(t *testing.T) {
+	if clocktest.Run(t, TestOtherAnswersDoNotKeepAHungReplayAlive) {
+		return
+	}
 	if testing.Short() {
 		t.Skip("it waits for a time-out")
 	}

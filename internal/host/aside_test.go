@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
@@ -38,6 +39,9 @@ func moveTables(t *testing.T, disk vfs.FS, from, to string) {
 // A store whose tables are mislaid does not open, but the operator can mend it.
 // The host sets it aside since its replicas are there, but they may be lost before it has a copy.
 func TestALastStoreThatWasSetAsideOutlivesItsSuccessor(t *testing.T) {
+	if clocktest.Run(t, TestALastStoreThatWasSetAsideOutlivesItsSuccessor) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -78,6 +82,9 @@ func TestALastStoreThatWasSetAsideOutlivesItsSuccessor(t *testing.T) {
 }
 
 func TestStoresThatWereReplacedDoNotPileUp(t *testing.T) {
+	if clocktest.Run(t, TestStoresThatWereReplacedDoNotPileUp) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	for range 2 {

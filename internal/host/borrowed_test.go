@@ -11,11 +11,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The key's writer has left the host's memory, so the host runs on the settlement's input and gets the settlement's result.
 func TestAHostNoticesAWrongInputThatItTookForItsOwnKey(t *testing.T) {
+	if clocktest.Run(t, TestAHostNoticesAWrongInputThatItTookForItsOwnKey) {
+		return
+	}
 	key, stored := entry.Key{Address: common.Address{0xcc}}, common.Hash{31: 5}
 	for _, told := range []common.Hash{stored, {31: 6}} {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // No input is known that makes the EVM panic, so this test plants one in a precompile.
@@ -29,6 +30,9 @@ func (fragile) Run([]byte) ([]byte, error) { panic("planted") }
 func init() { precompiles[ripemd] = fragile{precompiles[ripemd]} }
 
 func TestAHostOutlivesAnEntryThatCrashesTheEVM(t *testing.T) {
+	if clocktest.Run(t, TestAHostOutlivesAnEntryThatCrashesTheEVM) {
+		return
+	}
 	key, _ := crypto.GenerateKey()
 	raw, _ := types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), &types.LegacyTx{Nonce: 1, To: &ripemd, Gas: 100_000}).MarshalBinary()
 	fatal := &entry.Entry{Place: entry.Place{Position: 2, Groups: []entry.Group{0}}, Attempt: entry.Attempt{Raw: raw, Sender: crypto.PubkeyToAddress(key.PublicKey)}}

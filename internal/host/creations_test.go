@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -27,11 +28,17 @@ import (
 // No settlement can state such an input. The last is in group 1, whose host starts when all that has been pruned.
 // There is no history, and no other host.
 func TestAGroupReturnsAtTheEndOfALongChainOfCreations(t *testing.T) {
+	if clocktest.Run(t, TestAGroupReturnsAtTheEndOfALongChainOfCreations) {
+		return
+	}
 	returnAfterCreations(t, newSparingLog(t))
 }
 
 // The same with a history node, which has sealed all that the relay prunes. Then the operator has dropped it.
 func TestAGroupReturnsAtTheEndOfAChainThatHistoryHasDropped(t *testing.T) {
+	if clocktest.Run(t, TestAGroupReturnsAtTheEndOfAChainThatHistoryHasDropped) {
+		return
+	}
 	l := newSparingLogWith(t, 1)
 	l.Start("history-0", func(ctx context.Context, env *node.Env) error {
 		protocol.Sealed.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.SealedReply, error) {

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -57,6 +58,9 @@ func expectUndamaged(t *testing.T, r *hosttest.Rig, names ...string) {
 }
 
 func TestADamagedStoreServesUntilAWholeOneArrives(t *testing.T) {
+	if clocktest.Run(t, TestADamagedStoreServesUntilAWholeOneArrives) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -83,6 +87,9 @@ func TestADamagedStoreServesUntilAWholeOneArrives(t *testing.T) {
 }
 
 func TestADamagedStoreIsBuiltAgainIfNoReplicaGivesOne(t *testing.T) {
+	if clocktest.Run(t, TestADamagedStoreIsBuiltAgainIfNoReplicaGivesOne) {
+		return
+	}
 	t.Run("from the log", func(t *testing.T) {
 		r := hosttest.New(t, 2, longRetention)
 		r.Run(100)
@@ -113,6 +120,9 @@ func damageEveryReplica(t *testing.T, r *hosttest.Rig) {
 }
 
 func TestAHostIsReadyOnlyOnceItsPeersResultsAreDurable(t *testing.T) {
+	if clocktest.Run(t, TestAHostIsReadyOnlyOnceItsPeersResultsAreDurable) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	r.Stop(first)
@@ -143,6 +153,9 @@ func TestAHostIsReadyOnlyOnceItsPeersResultsAreDurable(t *testing.T) {
 }
 
 func TestAHostReadsItsStoreThroughWhenItIsAsked(t *testing.T) {
+	if clocktest.Run(t, TestAHostReadsItsStoreThroughWhenItIsAsked) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0) // so that it can't start over

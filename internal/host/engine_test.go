@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -32,6 +33,9 @@ func idleEngine(ctx context.Context, t *testing.T, c *nodetest.Cluster) *engine 
 }
 
 func TestCodeThatManyRunsWantIsFetchedOnce(t *testing.T) {
+	if clocktest.Run(t, TestCodeThatManyRunsWantIsFetchedOnce) {
+		return
+	}
 	c, code := nodetest.New(t, cluster.Shape{Sequencers: 1}), []byte("code")
 	var asked atomic.Int64
 	c.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
@@ -59,6 +63,9 @@ func TestCodeThatManyRunsWantIsFetchedOnce(t *testing.T) {
 
 // The engine neither follows a log nor ages what it holds, so only the wait itself can end the hold.
 func TestWhoeverWaitsForTheStoreUrgesWhatIsHeld(t *testing.T) {
+	if clocktest.Run(t, TestWhoeverWaitsForTheStoreUrgesWhatIsHeld) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	e := idleEngine(ctx, t, nodetest.New(t, cluster.Shape{}))
 	e.loops.Go(e.storeResults)

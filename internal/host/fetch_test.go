@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -174,6 +175,9 @@ func (s *stage) expectRight(p entry.Position, recompute bool) {
 }
 
 func TestARecomputationThatCannotFinishFails(t *testing.T) {
+	if clocktest.Run(t, TestARecomputationThatCannotFinishFails) {
+		return
+	}
 	s := new(stage).start(t, link(4, 3, 1), link(5, 4, 1))
 	s.eventually("the caller is told that the position is pruned", func() bool {
 		_, err := s.outcome(3, true)
@@ -196,6 +200,9 @@ func TestARecomputationThatCannotFinishFails(t *testing.T) {
 }
 
 func TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt) {
+		return
+	}
 	own := link(5, 4, 0)
 	for name, give := range map[string]func(*stage){
 		"from history": func(s *stage) { s.sealed.Store(true) },
@@ -222,6 +229,9 @@ func TestAHostThatLacksAnInputIsNotReadyUntilItGetsIt(t *testing.T) {
 
 // Each try asks for all that is lacking, and each part of that may fail by itself. So tries would multiply.
 func TestManyFailuresForOneInputBringOneMoreTry(t *testing.T) {
+	if clocktest.Run(t, TestManyFailuresForOneInputBringOneMoreTry) {
+		return
+	}
 	const failures = 50
 	s := new(stage).start(t, link(5, 4, 0))
 	s.eventually("the host says what it lacks", func() bool { return strings.HasPrefix(s.env.NotReady(), "down") })
@@ -236,6 +246,9 @@ func TestManyFailuresForOneInputBringOneMoreTry(t *testing.T) {
 }
 
 func TestAHostThatStandsStillSaysSo(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatStandsStillSaysSo) {
+		return
+	}
 	s := new(stage).start(t)
 	s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
 	en := link(101, 0, 0)
@@ -255,6 +268,9 @@ func TestAHostThatStandsStillSaysSo(t *testing.T) {
 
 // The last link of a long chain waits like that, for as long as the links are being fetched.
 func TestAHostThatWaitsForAnInputDoesNotBlameItsDisk(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatWaitsForAnInputDoesNotBlameItsDisk) {
+		return
+	}
 	s := new(stage).start(t)
 	s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
 	en := link(102, 101, 0)
@@ -270,6 +286,9 @@ func TestAHostThatWaitsForAnInputDoesNotBlameItsDisk(t *testing.T) {
 
 // The store has had nothing to take, so it gets its whole time from when the input comes.
 func TestAHostBlamesItsDiskOnlyLongAfterAnInputHasCome(t *testing.T) {
+	if clocktest.Run(t, TestAHostBlamesItsDiskOnlyLongAfterAnInputHasCome) {
+		return
+	}
 	s := new(stage).start(t)
 	s.eventually("the host is ready", func() bool { return s.env.NotReady() == "" })
 	en := link(102, 101, 0)
@@ -291,6 +310,9 @@ func TestAHostBlamesItsDiskOnlyLongAfterAnInputHasCome(t *testing.T) {
 }
 
 func TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings(t *testing.T) {
+	if clocktest.Run(t, TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings) {
+		return
+	}
 	const links = 50
 	log := []*entry.Entry{link(1, 0, 1)}
 	for p := entry.Position(2); p < links; p++ {

@@ -5,6 +5,7 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // expectMore waits until one of a host's counters has grown by n from now.
@@ -45,10 +46,16 @@ func runParted(t *testing.T) *hosttest.Rig {
 
 // No host restarts here, since that could mend its state, and would end its cut.
 func TestGroupsThatCannotHearEachOtherStillCountEveryEntry(t *testing.T) {
+	if clocktest.Run(t, TestGroupsThatCannotHearEachOtherStillCountEveryEntry) {
+		return
+	}
 	runParted(t).Check() // each group has counted every entry once, those that the other led too
 }
 
 func TestGroupsThatCannotHearEachOtherRecomputeWhatIsNotSettled(t *testing.T) {
+	if clocktest.Run(t, TestGroupsThatCannotHearEachOtherRecomputeWhatIsNotSettled) {
+		return
+	}
 	r := runParted(t)
 	leads, replicas := leadsOfBothGroups, []string{second, third, "host-1-1", "host-1-2"}
 
@@ -71,6 +78,9 @@ func TestGroupsThatCannotHearEachOtherRecomputeWhatIsNotSettled(t *testing.T) {
 }
 
 func TestAHostWithoutSettlementsAsksTheLead(t *testing.T) {
+	if clocktest.Run(t, TestAHostWithoutSettlementsAsksTheLead) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.KeepApart(0) // a slow host would take its replicas' results, and ask no lead
 	r.Censor(first).Settlements.Store(true)
@@ -84,6 +94,9 @@ func TestAHostWithoutSettlementsAsksTheLead(t *testing.T) {
 }
 
 func TestAnEntryWithNeitherSettlementNorLeadIsRunByTheOtherParticipant(t *testing.T) {
+	if clocktest.Run(t, TestAnEntryWithNeitherSettlementNorLeadIsRunByTheOtherParticipant) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Censor(first).Settlements.Store(true)
 	partGroups(r)

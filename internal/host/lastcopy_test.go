@@ -26,11 +26,15 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestRelaysKeepTheLogForAHostThatHasNothingDurable(t *testing.T) {
+	if clocktest.Run(t, TestRelaysKeepTheLogForAHostThatHasNothingDurable) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	awaitRestart := func(fromGenesis bool) {
 		r.Until("the relay knows where the group would restart", func() bool {
@@ -54,6 +58,9 @@ func TestRelaysKeepTheLogForAHostThatHasNothingDurable(t *testing.T) {
 
 // One client's question for a damaged block must not take the rest of its group's last store away.
 func TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage(t *testing.T) {
+	if clocktest.Run(t, TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -70,6 +77,9 @@ func TestTheLastStoreOfAGroupOutlivesAReadOfItsDamage(t *testing.T) {
 }
 
 func TestTheLastStoreOfAGroupOutlivesAMissingBlobFile(t *testing.T) {
+	if clocktest.Run(t, TestTheLastStoreOfAGroupOutlivesAMissingBlobFile) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -123,6 +133,9 @@ func readDamageOfTheLastStore(t *testing.T, r *hosttest.Rig) {
 
 // History's first segments are there, but it could not take a new store past a later one.
 func TestTheLastStoreIsNotGivenUpForAHistoryWithAGap(t *testing.T) {
+	if clocktest.Run(t, TestTheLastStoreIsNotGivenUpForAHistoryWithAGap) {
+		return
+	}
 	folder := t.TempDir()
 	r := hosttest.NewWithHistory(t, 2, 0, shortRetention, folder)
 	var segments []string
@@ -168,6 +181,9 @@ func failReads(r *hosttest.Rig, name string) (mend func()) {
 
 // Nothing is wrong with the store, but for a while its disk fails reads.
 func TestTheLastStoreOutlivesReadErrorsAtItsStart(t *testing.T) {
+	if clocktest.Run(t, TestTheLastStoreOutlivesReadErrorsAtItsStart) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -186,6 +202,9 @@ func TestTheLastStoreOutlivesReadErrorsAtItsStart(t *testing.T) {
 }
 
 func TestAStoreThatDoesNotOpenIsKeptUntilItCanBeReplaced(t *testing.T) {
+	if clocktest.Run(t, TestAStoreThatDoesNotOpenIsKeptUntilItCanBeReplaced) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -224,6 +243,9 @@ func TestAStoreThatDoesNotOpenIsKeptUntilItCanBeReplaced(t *testing.T) {
 }
 
 func TestAStoreThatCannotBeReadAtItsStartIsReplaced(t *testing.T) {
+	if clocktest.Run(t, TestAStoreThatCannotBeReadAtItsStartIsReplaced) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -235,6 +257,9 @@ func TestAStoreThatCannotBeReadAtItsStartIsReplaced(t *testing.T) {
 
 // A replica with known damage gives no copy, so it can't stand in.
 func TestAStoreIsNotGivenUpForADamagedOne(t *testing.T) {
+	if clocktest.Run(t, TestAStoreIsNotGivenUpForADamagedOne) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -265,6 +290,9 @@ func TestAStoreIsNotGivenUpForADamagedOne(t *testing.T) {
 
 // A store's keys are all read when it opens, but only to make later reads quicker.
 func TestTheLastStoreOutlivesDamageAmongItsKeys(t *testing.T) {
+	if clocktest.Run(t, TestTheLastStoreOutlivesDamageAmongItsKeys) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -304,6 +332,9 @@ func TestTheLastStoreOutlivesDamageAmongItsKeys(t *testing.T) {
 
 // Only a compaction reads the damaged block. It is due because of deleted keys, which Pebble counts just after each opening.
 func TestTheLastStoreOutlivesDamageThatACompactionMeets(t *testing.T) {
+	if clocktest.Run(t, TestTheLastStoreOutlivesDamageThatACompactionMeets) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)

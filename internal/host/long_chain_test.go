@@ -4,11 +4,15 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/known"
 )
 
 // The relay has spared a whole chain, of which group 0 needs only the end.
 func TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd(t *testing.T) {
+	if clocktest.Run(t, TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd) {
+		return
+	}
 	const links = 50
 	for name, sealed := range map[string]bool{"history has it": true, "history has lost it": false} {
 		t.Run(name, func(t *testing.T) {
@@ -30,6 +34,9 @@ func TestALongOldChainIsNotRecomputedIfHistoryHasItsEnd(t *testing.T) {
 
 // However old an entry is, only a block that the relay has pruned has been compared with history's.
 func TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned(t *testing.T) {
+	if clocktest.Run(t, TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned) {
+		return
+	}
 	for name, pruned := range map[string]uint64{"nothing is pruned": 0, "the block before is": 4} {
 		t.Run(name, func(t *testing.T) {
 			log := []*entry.Entry{link(1, 0, 1), link(2, 1, 1), link(3, 2, 0)}
@@ -49,6 +56,9 @@ func TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned(t *testing.T) {
 
 func TestALongChainIsFetchedInPagesWhileHistoryIsAway(t *testing.T) {
 	known.Bug(t, 228).MayFailWith("link by link")
+	if clocktest.Run(t, TestALongChainIsFetchedInPagesWhileHistoryIsAway) {
+		return
+	}
 	const links = 50
 	log := []*entry.Entry{link(1, 0, 1)}
 	for p := entry.Position(2); p < links; p++ {

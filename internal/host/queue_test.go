@@ -16,11 +16,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The first entry lacks an input for a while, so nothing can be stored. Those after it are small, and have large outcomes.
 func TestABacklogOfLargeOutcomesTakesBoundedMemory(t *testing.T) {
+	if clocktest.Run(t, TestABacklogOfLargeOutcomesTakesBoundedMemory) {
+		return
+	}
 	const entries, outcomeBytes = 1500, 400_000
 	for name, c := range map[string]struct {
 		code *program.Program

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -73,6 +74,9 @@ func inspect(t *testing.T, claimed, sized int, hold func(ctx context.Context, co
 
 // After the first few, the relay answers only once several requests are open together, or all have come.
 func TestARunDoesNotTakeARoundTripForEachPieceOfCode(t *testing.T) {
+	if clocktest.Run(t, TestARunDoesNotTakeARoundTripForEachPieceOfCode) {
+		return
+	}
 	const contracts, atFirst, together = limits.Codes - 1, 16, 16
 	var mu sync.Mutex
 	asked, round := map[int]bool{}, make(chan struct{})
@@ -93,6 +97,9 @@ func TestARunDoesNotTakeARoundTripForEachPieceOfCode(t *testing.T) {
 
 // The code that the run does not need never comes, and takes all the room for reading ahead.
 func TestARunWaitsOnlyForTheCodeThatItNeeds(t *testing.T) {
+	if clocktest.Run(t, TestARunWaitsOnlyForTheCodeThatItNeeds) {
+		return
+	}
 	const needless, needed = 100, 100
 	inspect(t, needless+needed, needed, func(ctx context.Context, contract int) {
 		if contract < needless {
@@ -146,6 +153,9 @@ func kept(r *codeReader) (pieces int) {
 
 // Two runs have their code loaded ahead, which is more than the cache holds. Then the first goes on.
 func TestCodeThatWasLoadedAheadIsStillThereForItsRun(t *testing.T) {
+	if clocktest.Run(t, TestCodeThatWasLoadedAheadIsStillThereForItsRun) {
+		return
+	}
 	e, entries, requests := largeCode(t, 2)
 	var readers []*codeReader
 	for _, en := range entries {
@@ -169,6 +179,9 @@ func TestCodeThatWasLoadedAheadIsStillThereForItsRun(t *testing.T) {
 }
 
 func TestRunsTakeTurnsToReadAheadAndWaitForNone(t *testing.T) {
+	if clocktest.Run(t, TestRunsTakeTurnsToReadAheadAndWaitForNone) {
+		return
+	}
 	e, entries, _ := largeCode(t, 3)
 	first, second, third := missOften(e, entries[0]), missOften(e, entries[1]), missOften(e, entries[2])
 	if first.stop == nil || second.stop != nil || third.stop != nil || kept(second) > 1 {
@@ -193,6 +206,9 @@ func TestRunsTakeTurnsToReadAheadAndWaitForNone(t *testing.T) {
 
 // The entry can emit no event of the contract that is asked about. Its code stands for 48 MiB, and never comes.
 func TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry(t *testing.T) {
+	if clocktest.Run(t, TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry) {
+		return
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	e, to := idleEngine(ctx, t, nodetest.New(t, cluster.Shape{Sequencers: 1})), common.Address{0xc0}
 	if err := e.store.Apply(nil, 1); err != nil {

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -53,6 +54,9 @@ func inStore(t *testing.T, r *hosttest.Rig, name string, use func(*store.Store))
 }
 
 func TestAnEmptyDiskIsRebuiltAfterTheLogIsGone(t *testing.T) {
+	if clocktest.Run(t, TestAnEmptyDiskIsRebuiltAfterTheLogIsGone) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -76,6 +80,9 @@ func (d slowDisk) Rename(from, to string) error {
 }
 
 func TestACopyMayOutlastTheRetention(t *testing.T) {
+	if clocktest.Run(t, TestACopyMayOutlastTheRetention) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -90,6 +97,9 @@ func TestACopyMayOutlastTheRetention(t *testing.T) {
 }
 
 func TestAnOldDiskCatchesUpByResults(t *testing.T) {
+	if clocktest.Run(t, TestAnOldDiskCatchesUpByResults) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	r.Stop(first)
@@ -107,6 +117,9 @@ func TestAnOldDiskCatchesUpByResults(t *testing.T) {
 }
 
 func TestARunningHostThatFallsBehindTakesResults(t *testing.T) {
+	if clocktest.Run(t, TestARunningHostThatFallsBehindTakesResults) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	censor := r.Censor(first)
 	r.Run(100)
@@ -121,6 +134,9 @@ func TestARunningHostThatFallsBehindTakesResults(t *testing.T) {
 
 // Each new engine takes seconds to get its first inputs, and meanwhile its replicas get seconds ahead.
 func TestAHostThatIsSlowToWarmUpStaysWithTheLog(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatIsSlowToWarmUpStaysWithTheLog) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	censor := r.Censor(third)
@@ -138,6 +154,9 @@ func TestAHostThatIsSlowToWarmUpStaysWithTheLog(t *testing.T) {
 }
 
 func TestADiskOlderThanTheRetentionIsReplaced(t *testing.T) {
+	if clocktest.Run(t, TestADiskOlderThanTheRetentionIsReplaced) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Stop(first)
@@ -153,6 +172,9 @@ func TestADiskOlderThanTheRetentionIsReplaced(t *testing.T) {
 }
 
 func TestAGroupWithNoDisksReplaysTheLog(t *testing.T) {
+	if clocktest.Run(t, TestAGroupWithNoDisksReplaysTheLog) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(300)
 	for _, name := range replicas {
@@ -167,6 +189,9 @@ func TestAGroupWithNoDisksReplaysTheLog(t *testing.T) {
 }
 
 func TestAGroupRestartsLongAfterAPowerLoss(t *testing.T) {
+	if clocktest.Run(t, TestAGroupRestartsLongAfterAPowerLoss) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(300)
 	r.Pruned(0, 0)
@@ -184,6 +209,9 @@ func TestAGroupRestartsLongAfterAPowerLoss(t *testing.T) {
 }
 
 func TestAGroupWithNeitherDisksNorLogStaysDown(t *testing.T) {
+	if clocktest.Run(t, TestAGroupWithNeitherDisksNorLogStaysDown) {
+		return
+	}
 	r := hosttest.New(t, 2, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -207,6 +235,9 @@ func TestAGroupWithNeitherDisksNorLogStaysDown(t *testing.T) {
 }
 
 func TestAFlippedBitLeadsToARebuild(t *testing.T) {
+	if clocktest.Run(t, TestAFlippedBitLeadsToARebuild) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(200)
 	r.Stop(first)
@@ -246,6 +277,9 @@ func plantAt(t *testing.T, r *hosttest.Rig, name string, key entry.Key) {
 }
 
 func TestAnOutvotedHostRebuilds(t *testing.T) {
+	if clocktest.Run(t, TestAnOutvotedHostRebuilds) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
@@ -263,6 +297,9 @@ func TestAnOutvotedHostRebuilds(t *testing.T) {
 
 // On a busy machine, a host's first question to its replicas may take longer than it waits.
 func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
+	if clocktest.Run(t, TestAHostAsksSlowReplicasAgainBeforeItAnswers) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
@@ -270,9 +307,11 @@ func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
 	for _, name := range replicas[1:] {
 		stock := stockAt(t, r, name, planted)
 		var slow sync.Once
+		awake := make(chan struct{})
 		protocol.Stock.Handle(r.Env(name).Server, func(_ context.Context, request *protocol.StockRequest) (*protocol.StockReply, error) {
 			if request.At == planted {
-				slow.Do(func() { time.Sleep(700 * time.Millisecond) })
+				slow.Do(func() { time.AfterFunc(700*time.Millisecond, func() { close(awake) }) })
+				<-awake
 			}
 			return stock, nil
 		})
@@ -281,6 +320,9 @@ func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
 }
 
 func TestTwoWhoDisagreeWaitForTheThird(t *testing.T) {
+	if clocktest.Run(t, TestTwoWhoDisagreeWaitForTheThird) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	r.Stop(third)
@@ -300,6 +342,9 @@ func TestTwoWhoDisagreeWaitForTheThird(t *testing.T) {
 
 // The other groups' hosts are made to tell another digest, which is how a wrong input looks from here.
 func TestAHostOutvotedByOtherParticipantsRebuilds(t *testing.T) {
+	if clocktest.Run(t, TestAHostOutvotedByOtherParticipantsRebuilds) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	for _, m := range r.Operator.Others(r.Operator.Participants([]entry.Group{0, 1})) {
@@ -322,6 +367,9 @@ func TestAHostOutvotedByOtherParticipantsRebuilds(t *testing.T) {
 }
 
 func TestADiskHoldsNoForeignState(t *testing.T) {
+	if clocktest.Run(t, TestADiskHoldsNoForeignState) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(200)
 	r.Check()

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/mover"
 	"weft.dev/weft/lab/known"
@@ -19,6 +20,9 @@ import (
 
 // A counter leaves its group and comes back, and the other arrives. All that the group then replays, with a loss of power on the way.
 func TestHistoryReplaysMovesForAStrandedGroup(t *testing.T) {
+	if clocktest.Run(t, TestHistoryReplaysMovesForAStrandedGroup) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 1, shortRetention)
 	r.Run(100)
 	r.Stop(first)
@@ -55,6 +59,9 @@ func TestHistoryReplaysMovesForAStrandedGroup(t *testing.T) {
 
 // The lost group's copy of the counter gets out of date, since that goes elsewhere. Only history tells its new hosts of all that.
 func TestNewHostsEndTheCancelledMoveOfALostGroup(t *testing.T) {
+	if clocktest.Run(t, TestNewHostsEndTheCancelledMoveOfALostGroup) {
+		return
+	}
 	const lost = entry.Group(2)
 	hosts := []string{"host-2-0", "host-2-1", "host-2-2"}
 	r := hosttest.NewWithHistory(t, 2, 1, shortRetention)
@@ -104,6 +111,9 @@ func TestNewHostsEndTheCancelledMoveOfALostGroup(t *testing.T) {
 
 // Relays prune what two of three history nodes have. The third is the first to be asked.
 func TestAStrandedHostPassesOverAHistoryNodeThatIsBehind(t *testing.T) {
+	if clocktest.Run(t, TestAStrandedHostPassesOverAHistoryNodeThatIsBehind) {
+		return
+	}
 	const behind = "history-0"
 	r := hosttest.NewWithHistories(t, 2, 3, shortRetention)
 	r.Run(100)
@@ -148,6 +158,9 @@ func expectReturn(t *testing.T, r *hosttest.Rig, name string) {
 
 // The state that a host takes from history must show how far the log has been, before any relay has told it.
 func TestHistoryProvesHowFarItsResultsReach(t *testing.T) {
+	if clocktest.Run(t, TestHistoryProvesHowFarItsResultsReach) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, shortRetention)
 	r.Run(100)
 	var page *protocol.OutcomesReply
@@ -176,6 +189,9 @@ func withOnlyAnOldDisk(t *testing.T) *hosttest.Rig {
 }
 
 func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
+	if clocktest.Run(t, TestWithoutHistoryAGroupOutlivesAllButAnOldDisk) {
+		return
+	}
 	r := hosttest.NewKeepingForAbsent(t, 2, shortRetention)
 	r.Run(100)
 	r.Stop(first)
@@ -198,6 +214,9 @@ func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
 
 func TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget(t *testing.T) {
 	known.Bug(t, 33).FailsWith("the group is lost")
+	if clocktest.Run(t, TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget) {
+		return
+	}
 	expectGroupBack(t, withOnlyAnOldDisk(t))
 }
 
@@ -212,6 +231,9 @@ func expectGroupBack(t *testing.T, r *hosttest.Rig) {
 }
 
 func TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState(t *testing.T) {
+	if clocktest.Run(t, TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState) {
+		return
+	}
 	r := withOnlyAnOldDisk(t)
 	r.Until("it says why it is down", func() bool { return strings.Contains(r.Env(first).NotReady(), "the log no longer reaches back there") })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

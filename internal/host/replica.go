@@ -51,7 +51,7 @@ type replica struct {
 	outrun   atomic.Bool                // the last engine did not gain on the log
 	refuted  atomic.Pointer[refutation] // why it is disputed, unless by a tie
 	alarm    signal                     // follows each setting of disputed
-	voting   sync.Mutex
+	voting   wait.Mutex
 
 	mayLagFor    int   // looks, before the engine is left for a peer's results
 	historyLacks error // why the last replay of history failed

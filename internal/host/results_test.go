@@ -22,6 +22,9 @@ import (
 )
 
 func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
+	if clocktest.Run(t, TestSpansOfResultsComeInOrderAndWithoutGaps) {
+		return
+	}
 	const atFirst, atLast, every = 30_000, 40_000, 3
 	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a span fails": 17_001} {
 		t.Run(name, func(t *testing.T) {

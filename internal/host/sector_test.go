@@ -4,11 +4,15 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/sector/sectortest"
 )
 
 func TestAHostWithABadSectorInItsCatalogRebuilds(t *testing.T) {
+	if clocktest.Run(t, TestAHostWithABadSectorInItsCatalogRebuilds) {
+		return
+	}
 	r := hosttest.New(t, 2, 600)
 	r.Run(100)
 	r.Ready(first)

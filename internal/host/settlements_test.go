@@ -4,9 +4,13 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestEverySettlementIsComparedAndNoneDiffers(t *testing.T) {
+	if clocktest.Run(t, TestEverySettlementIsComparedAndNoneDiffers) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.KeepApart(0)                           // a host that turns to a replica drops what it has yet to compare
 	r.Censor(second).Settlements.Store(true) // so it has to look them all up

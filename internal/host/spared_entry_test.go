@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -38,6 +39,9 @@ import (
 // comes. In its copy of the second, it replaces the claim's writer by the third's witness. Then a host
 // of group 0 that is behind its replicas, and gets no help from them, runs the three from the log.
 func TestASparedEntryRaisesNoAlarm(t *testing.T) {
+	if clocktest.Run(t, TestASparedEntryRaisesNoAlarm) {
+		return
+	}
 	t.Run("control: both groups had synced all", func(t *testing.T) { replaySpared(t, 3) })
 	t.Run("group 1 had not", func(t *testing.T) { replaySpared(t, 2) })
 }

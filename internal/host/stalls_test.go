@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -42,6 +43,9 @@ func TestAStallIsOneLongWaitWithNothingRunning(t *testing.T) {
 }
 
 func TestAHostWhoseRunLacksCodeSaysThatItIsStalled(t *testing.T) {
+	if clocktest.Run(t, TestAHostWhoseRunLacksCodeSaysThatItIsStalled) {
+		return
+	}
 	c, code, given := nodetest.New(t, cluster.Shape{Sequencers: 1}), []byte{0}, make(chan struct{})
 	c.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
 		protocol.Code.Handle(env.Server, func(context.Context, *protocol.CodeRequest) (*protocol.CodeReply, error) {
@@ -74,6 +78,9 @@ func TestAHostWhoseRunLacksCodeSaysThatItIsStalled(t *testing.T) {
 }
 
 func TestNoInputWaitsUntilAStalledGroupIsOverdue(t *testing.T) {
+	if clocktest.Run(t, TestNoInputWaitsUntilAStalledGroupIsOverdue) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Replicas: 1})
 	c.Start("host-1-0", func(ctx context.Context, env *node.Env) error {
 		protocol.Await.Handle(env.Server, func(context.Context, *protocol.AwaitRequest) (*entry.Outcome, error) {

@@ -9,9 +9,13 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestAGroupThatTheLogNoLongerReachesTurnsToHistory(t *testing.T) {
+	if clocktest.Run(t, TestAGroupThatTheLogNoLongerReachesTurnsToHistory) {
+		return
+	}
 	for name, lost := range map[string][]string{"one host has an old disk": {second, third}, "none has a disk": replicas} {
 		t.Run(name, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, shortRetention)
@@ -33,6 +37,9 @@ func TestAGroupThatTheLogNoLongerReachesTurnsToHistory(t *testing.T) {
 }
 
 func TestAStrandedHostSaysWhyHistoryIsOfNoHelp(t *testing.T) {
+	if clocktest.Run(t, TestAStrandedHostSaysWhyHistoryIsOfNoHelp) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, shortRetention)
 	r.Run(100)
 	r.Pruned(0, 0)
@@ -49,6 +56,9 @@ func TestAStrandedHostSaysWhyHistoryIsOfNoHelp(t *testing.T) {
 }
 
 func TestHistoryGivesAHostWhatAnEntryWrote(t *testing.T) {
+	if clocktest.Run(t, TestHistoryGivesAHostWhatAnEntryWrote) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, shortRetention)
 	r.Run(100)
 	request := &protocol.AwaitRequest{Position: r.Last(), Part: protocol.StatePart}

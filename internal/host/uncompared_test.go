@@ -12,11 +12,15 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 // The replicas answer at once, but their first answers say nothing about the end of the host's store.
 func TestAHostWaitsUntilAReplicaCanCompareItsWholeStore(t *testing.T) {
+	if clocktest.Run(t, TestAHostWaitsUntilAReplicaCanCompareItsWholeStore) {
+		return
+	}
 	for name, refusal := range map[string]error{
 		"they have stored less":         nil,
 		"they are opening their stores": rpc.Errorf(rpc.NotReady, "starting"),

@@ -17,11 +17,15 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/known"
 )
 
 // The host has stored a wrong result, under a right checksum. It starts while its replicas are away, and the load goes on.
 func TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
@@ -40,6 +44,9 @@ func TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack(t *testing.
 }
 
 func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
+	if clocktest.Run(t, TestVerifySaysWhichOfTwoReplicasIsWrong) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	r.Stop(third)
@@ -79,6 +86,9 @@ func aloneAndWrong(t *testing.T) *hosttest.Rig {
 }
 
 func TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed(t *testing.T) {
+	if clocktest.Run(t, TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed) {
+		return
+	}
 	r := aloneAndWrong(t)
 	r.StartHost(third)
 	r.Until("the third has a result of its own, or the wrong one", func() bool {
@@ -103,6 +113,9 @@ func TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed(t *testin
 }
 
 func TestASnapshotOfALoneWrongHostIsNoSecondVote(t *testing.T) {
+	if clocktest.Run(t, TestASnapshotOfALoneWrongHostIsNoSecondVote) {
+		return
+	}
 	r := aloneAndWrong(t)
 	wrong, voter := stockAt(t, r, first, r.Last()), r.Dial(second).Member(third).Peer
 	r.SetFS(third, vfs.NewMem())
@@ -125,6 +138,9 @@ func TestASnapshotOfALoneWrongHostIsNoSecondVote(t *testing.T) {
 }
 
 func TestReplicasWithEmptyDisksOutvoteTheWrongHostThatTheyCopied(t *testing.T) {
+	if clocktest.Run(t, TestReplicasWithEmptyDisksOutvoteTheWrongHostThatTheyCopied) {
+		return
+	}
 	r := aloneAndWrong(t)
 	for _, name := range replicas[1:] {
 		r.SetFS(name, vfs.NewMem())
@@ -135,6 +151,9 @@ func TestReplicasWithEmptyDisksOutvoteTheWrongHostThatTheyCopied(t *testing.T) {
 }
 
 func TestALoneHostRunsAnEntryAgainIfItsSettlementDiffers(t *testing.T) {
+	if clocktest.Run(t, TestALoneHostRunsAnEntryAgainIfItsSettlementDiffers) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	censor := r.Censor(third)
@@ -147,6 +166,9 @@ func TestALoneHostRunsAnEntryAgainIfItsSettlementDiffers(t *testing.T) {
 }
 
 func TestALoneHostGivesNoValueThatItHasComputedWrongly(t *testing.T) {
+	if clocktest.Run(t, TestALoneHostGivesNoValueThatItHasComputedWrongly) {
+		return
+	}
 	expectNoWrongValueAlone(t, func(r *hosttest.Rig, _ entry.Position) { r.StartHost(first) })
 }
 
@@ -171,6 +193,9 @@ func expectNoWrongValueAlone(t *testing.T, start func(r *hosttest.Rig, planted e
 }
 
 func TestAHostThatHasComputedWronglyGivesNoWitness(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatHasComputedWronglyGivesNoWitness) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	unused := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
@@ -193,12 +218,18 @@ func TestAHostThatHasComputedWronglyGivesNoWitness(t *testing.T) {
 
 func TestALoneHostThatRepeatsItsFaultGivesNoWrongValue(t *testing.T) {
 	known.Bug(t, 177).MayFailWith("it gives the wrong value")
+	if clocktest.Run(t, TestALoneHostThatRepeatsItsFaultGivesNoWrongValue) {
+		return
+	}
 	expectNoWrongValueAlone(t, func(r *hosttest.Rig, planted entry.Position) {
 		r.StartBehind(first, &hosttest.Censor{PrunedThrough: planted})
 	})
 }
 
 func TestATieEndsWithoutTheThirdIfTheWrongHostsSecondRunDiffers(t *testing.T) {
+	if clocktest.Run(t, TestATieEndsWithoutTheThirdIfTheWrongHostsSecondRunDiffers) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	r.Stop(third)
@@ -218,6 +249,9 @@ func TestATieEndsWithoutTheThirdIfTheWrongHostsSecondRunDiffers(t *testing.T) {
 
 // The second host's results are right, but it has only copied them, and their source is away.
 func TestOneVoteDoesNotCondemnTheStoreOfAHostThatAbstains(t *testing.T) {
+	if clocktest.Run(t, TestOneVoteDoesNotCondemnTheStoreOfAHostThatAbstains) {
+		return
+	}
 	r := aloneAndWrong(t)
 	copyOfResults, voter := vfs.NewMem(), r.Dial(third).Member(second).Peer
 	inStore(t, r, second, func(s *store.Store) {

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/order/logtest"
@@ -16,7 +17,9 @@ import (
 
 // History is away for as long as this relay runs, and the log that the retention keeps is larger than the backlog may be.
 func TestARelayThatHasNotHeardFromHistoryCountsOnlyWhatIsBeyondTheRetention(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestARelayThatHasNotHeardFromHistoryCountsOnlyWhatIsBeyondTheRetention) {
+		return
+	}
 	const name, retention = "sequencer-0", 2 * entry.BlocksPerSecond
 	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Groups: 4, History: 1})
 	c.File.RetentionSeconds, c.File.History.BacklogMiB = 2, 1
@@ -47,7 +50,9 @@ func TestARelayThatHasNotHeardFromHistoryCountsOnlyWhatIsBeyondTheRetention(t *t
 
 // History has never answered, and the retention is far from over.
 func TestARelayThatHasNotHeardFromHistorySaysThatSealingTrails(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestARelayThatHasNotHeardFromHistorySaysThatSealingTrails) {
+		return
+	}
 	const name = "sequencer-0"
 	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Groups: 4, History: 1})
 	c.File.RetentionSeconds = 3600

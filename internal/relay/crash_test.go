@@ -7,9 +7,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestPowerMayFailAtAnyStepOfReplacingAnArchive(t *testing.T) {
+	if clocktest.Run(t, TestPowerMayFailAtAnyStepOfReplacingAnArchive) {
+		return
+	}
 	r := newRig(t, 600)
 	name, other := r.sequencers[0], r.sequencers[1]
 	r.grow(100, 10)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/relay"
 )
@@ -18,6 +19,9 @@ import (
 const archiveFolder = nodetest.Dir + "/relay/"
 
 func TestARelayKeepsWhatItHadNotFlushed(t *testing.T) {
+	if clocktest.Run(t, TestARelayKeepsWhatItHadNotFlushed) {
+		return
+	}
 	r, disk := newRig(t, 600), vfs.NewCrashableMem()
 	var flushes atomic.Bool
 	defer flushes.Store(true) // or else the relay would never stop

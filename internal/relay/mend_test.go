@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -55,6 +56,9 @@ func (r *rig) expectWhole(name string) {
 }
 
 func TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives(t *testing.T) {
+	if clocktest.Run(t, TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives) {
+		return
+	}
 	for damage, inflict := range map[string]func(*rig, string){
 		"scribbled": func(r *rig, name string) { r.scribble(name, ".blob") },
 		"missing": func(r *rig, name string) {
@@ -96,6 +100,9 @@ func TestADamagedArchiveServesWhatItCanUntilAWholeOneArrives(t *testing.T) {
 }
 
 func TestADamagedArchiveIsNotGivenUpForOneThatHasLess(t *testing.T) {
+	if clocktest.Run(t, TestADamagedArchiveIsNotGivenUpForOneThatHasLess) {
+		return
+	}
 	r := newRig(t, 600)
 	name, empty, whole := r.sequencers[0], r.sequencers[1], r.sequencers[2]
 	r.grow(300, 10)
@@ -121,6 +128,9 @@ func TestADamagedArchiveIsNotGivenUpForOneThatHasLess(t *testing.T) {
 }
 
 func TestARelayChecksItsFilesWhenACopyIsDoubted(t *testing.T) {
+	if clocktest.Run(t, TestARelayChecksItsFilesWhenACopyIsDoubted) {
+		return
+	}
 	r := newRig(t, 600)
 	name := r.sequencers[0]
 	r.grow(300, 10)
@@ -134,6 +144,9 @@ func TestARelayChecksItsFilesWhenACopyIsDoubted(t *testing.T) {
 }
 
 func TestARelayIsReadyOnlyWithADurableLog(t *testing.T) {
+	if clocktest.Run(t, TestARelayIsReadyOnlyWithADurableLog) {
+		return
+	}
 	for _, standalone := range []bool{false, true} {
 		t.Run(map[bool]string{false: "embedded", true: "standalone"}[standalone], func(t *testing.T) {
 			r := newRig(t, 600)

@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay"
@@ -15,6 +16,9 @@ import (
 
 // A page that comes too late has still used the line. So a relay that gives up on each page at first never catches up on a narrow one.
 func TestARelayKeepsThePatienceThatItsLastPageNeeded(t *testing.T) {
+	if clocktest.Run(t, TestARelayKeepsThePatienceThatItsLastPageNeeded) {
+		return
+	}
 	const pages, pageTime = 16, 400 * time.Millisecond
 	r := newRig(t, 600)
 	var log []*entry.Batch

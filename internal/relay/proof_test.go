@@ -5,11 +5,15 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 // The sides of a release's fork have the same tenures, and differ only in their batches' hashes.
 func TestAPrunedBatchOfAForksOtherSideIsNotConfirmed(t *testing.T) {
+	if clocktest.Run(t, TestAPrunedBatchOfAForksOtherSideIsNotConfirmed) {
+		return
+	}
 	r := newRig(t, 10)
 	r.log.StepMs, r.log.Tenure = 100, 7
 	name := r.sequencers[0]

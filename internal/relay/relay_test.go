@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -116,6 +117,9 @@ func positions(entries []*entry.Entry) (ps []entry.Position) {
 }
 
 func TestFollowersGetEachEntryOnceWhileSourcesFail(t *testing.T) {
+	if clocktest.Run(t, TestFollowersGetEachEntryOnceWhileSourcesFail) {
+		return
+	}
 	r := newRig(t, 600)
 	r.Start(r.standalone, relay.Run)
 	for range 600 {
@@ -152,6 +156,9 @@ func TestFollowersGetEachEntryOnceWhileSourcesFail(t *testing.T) {
 }
 
 func TestLookupsSeeTheNewestBatch(t *testing.T) {
+	if clocktest.Run(t, TestLookupsSeeTheNewestBatch) {
+		return
+	}
 	r := newRig(t, 600)
 	name := r.sequencers[0]
 	for range 30 {
@@ -180,6 +187,9 @@ func TestLookupsSeeTheNewestBatch(t *testing.T) {
 }
 
 func TestOldRangesComeFromDiskInPages(t *testing.T) {
+	if clocktest.Run(t, TestOldRangesComeFromDiskInPages) {
+		return
+	}
 	r := newRig(t, 600)
 	r.log.Senders = 1e5
 	r.grow(500, 100) // more than memory holds
@@ -193,6 +203,9 @@ func TestOldRangesComeFromDiskInPages(t *testing.T) {
 }
 
 func TestARelayFillsItselfAfterLosingItsDisk(t *testing.T) {
+	if clocktest.Run(t, TestARelayFillsItselfAfterLosingItsDisk) {
+		return
+	}
 	for loss, lose := range map[string]func(*rig, string){
 		"emptied": func(r *rig, name string) { r.SetFS(name, vfs.NewMem()) },
 		"tables":  func(r *rig, name string) { r.scribble(name, ".sst") },
@@ -221,6 +234,9 @@ func TestARelayFillsItselfAfterLosingItsDisk(t *testing.T) {
 }
 
 func TestARelayFillsItselfWhileTheLogStandsStill(t *testing.T) {
+	if clocktest.Run(t, TestARelayFillsItselfWhileTheLogStandsStill) {
+		return
+	}
 	r := newRig(t, 600)
 	name := r.sequencers[0]
 	r.grow(300, 10)
@@ -271,6 +287,9 @@ func (r *rig) scribble(name, part string) {
 }
 
 func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
+	if clocktest.Run(t, TestPruningSparesAStoppedGroupAndALateRelayCopiesThat) {
+		return
+	}
 	const stopped = entry.Group(2)
 	r := newRig(t, 10)
 	r.log.StepMs = 100
@@ -315,6 +334,9 @@ func TestPruningSparesAStoppedGroupAndALateRelayCopiesThat(t *testing.T) {
 }
 
 func TestARelayNeverJoinsTwoLogs(t *testing.T) {
+	if clocktest.Run(t, TestARelayNeverJoinsTwoLogs) {
+		return
+	}
 	r := newRig(t, 600)
 	env := r.Start(r.standalone, relay.Run)
 	for _, name := range r.sequencers[1:] {

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -22,6 +23,9 @@ import (
 
 // Sequencers that have no snapshot yet derive every batch again at a start.
 func TestAnEditOfTheAnonymousQuotaChangesNoBatch(t *testing.T) {
+	if clocktest.Run(t, TestAnEditOfTheAnonymousQuotaChangesNoBatch) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	keyless := protocol.Submission{Attempt: *attempt(0), Payer: protocol.Payer{Team: cluster.Anonymous}}
 	if _, _, err := peers.AskLeader(t.Context(), g.gateway, protocol.Submit, &protocol.SubmitRequest{Gateway: "gateway-0", Submissions: []protocol.Submission{keyless}}); err != nil {
@@ -91,6 +95,9 @@ func TestAnEarlierReleasesQuotaIsToldByItsHashes(t *testing.T) {
 
 // The sequencer's own files fit both quotas.
 func TestAnEarlierReleasesQuotaIsToldByAHostsProof(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesQuotaIsToldByAHostsProof) {
+		return
+	}
 	nonces, err := table.Open(vfs.NewMem(), "/table")
 	if err != nil {
 		t.Fatal(err)

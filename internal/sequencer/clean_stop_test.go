@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -103,6 +104,9 @@ func (r *loneSequencer) restart() (*protocol.Head, error) {
 
 // A sequencer is asked to stop, as by SIGTERM or Ctrl-C, while its machine is slow. No disk fails.
 func TestACleanStopKeepsTheLog(t *testing.T) {
+	if clocktest.Run(t, TestACleanStopKeepsTheLog) {
+		return
+	}
 	tryOften(t, func(t *testing.T) {
 		r := newLoneSequencer(t)
 		for n := range 5 {
@@ -130,6 +134,9 @@ func tryOften(t *testing.T, try func(*testing.T)) {
 
 // The leader's disk fills up. Every position that it gives out before it ends must be the one that the log has.
 func TestAFailingLeaderGivesNoWrongPosition(t *testing.T) {
+	if clocktest.Run(t, TestAFailingLeaderGivesNoWrongPosition) {
+		return
+	}
 	tryOften(t, failingLeader)
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/sector/sectortest"
@@ -38,6 +39,9 @@ func (g *group) flipTransaction(disk vfs.FS, n int) vfs.FS {
 }
 
 func TestALoneSequencerDoesNotGoOnFromDamage(t *testing.T) {
+	if clocktest.Run(t, TestALoneSequencerDoesNotGoOnFromDamage) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	const name = "sequencer-0"
 	g.submit(8)
@@ -56,6 +60,9 @@ func TestALoneSequencerDoesNotGoOnFromDamage(t *testing.T) {
 }
 
 func TestADamagedDiskDoesNotCountInGivingUp(t *testing.T) {
+	if clocktest.Run(t, TestADamagedDiskDoesNotCountInGivingUp) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	gone, left := g.roles()
 	g.checkAll()
@@ -79,6 +86,9 @@ func TestADamagedDiskDoesNotCountInGivingUp(t *testing.T) {
 }
 
 func TestASequencerWithABadSectorCatchesUp(t *testing.T) {
+	if clocktest.Run(t, TestASequencerWithABadSectorCatchesUp) {
+		return
+	}
 	for _, file := range []string{"raft/log-", "raft/snapshot-", "relay/MANIFEST-", "label", "continuity"} {
 		t.Run(file, func(t *testing.T) {
 			g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
@@ -97,6 +107,9 @@ func TestASequencerWithABadSectorCatchesUp(t *testing.T) {
 }
 
 func TestALoneSequencerOutlastsABadSector(t *testing.T) {
+	if clocktest.Run(t, TestALoneSequencerOutlastsABadSector) {
+		return
+	}
 	for _, file := range []string{"raft/log-", "raft/snapshot-", "raft/end"} {
 		t.Run(file, func(t *testing.T) {
 			const name = "sequencer-0"

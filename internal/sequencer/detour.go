@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const detourDialTimeout = 2 * time.Second
@@ -29,7 +30,7 @@ type detour struct {
 	id    uint64
 	close context.CancelFunc
 
-	reading sync.Mutex
+	reading wait.Mutex
 	buffer  []byte
 }
 

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -21,6 +22,9 @@ import (
 
 // The log's version 1 has removed a gateway. A file from before that was given version 1 by hand.
 func TestTheLogsListWinsOverAnotherOfItsVersion(t *testing.T) {
+	if clocktest.Run(t, TestTheLogsListWinsOverAnotherOfItsVersion) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3, Gateways: 2, Replicas: 2}, Run)
 	if _, _, err := peers.AskLeader(t.Context(), g.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Remove: "gateway-1"}); err != nil {
 		t.Fatal(err)
@@ -59,7 +63,7 @@ func (g *group) serveOn(disk vfs.FS, file *cluster.File, name string, role node.
 	ctx, cancel := context.WithTimeout(g.t.Context(), patience)
 	defer cancel()
 	self, _ := file.Node(name)
-	config := node.Config{Self: self, Cluster: file, Certs: certs.Beside(g.Path), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
+	config := node.Config{Self: self, Cluster: file, Certs: certs.Beside(g.Path), Sockets: clocktest.Sockets(), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
 	return node.Serve(ctx, config, role)
 }
 
@@ -70,6 +74,9 @@ func (g *group) fileWithout(name string) *cluster.File {
 }
 
 func TestASequencerRefusesAFileThatLacksAVoter(t *testing.T) {
+	if clocktest.Run(t, TestASequencerRefusesAFileThatLacksAVoter) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	_, followers := g.roles()
 	g.checkAll()
@@ -83,6 +90,9 @@ func TestASequencerRefusesAFileThatLacksAVoter(t *testing.T) {
 }
 
 func TestANodeRefusesAFileThatLacksHistory(t *testing.T) {
+	if clocktest.Run(t, TestANodeRefusesAFileThatLacksHistory) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3, Relays: 1, History: 1}, Run)
 	_, followers := g.roles()
 	if err := g.Start("relay-0", idle).AwaitLog(t.Context()); err != nil {
@@ -100,6 +110,9 @@ func TestANodeRefusesAFileThatLacksHistory(t *testing.T) {
 }
 
 func TestStatusNamesAVoterThatANewVersionOfTheFileLacks(t *testing.T) {
+	if clocktest.Run(t, TestStatusNamesAVoterThatANewVersionOfTheFileLacks) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	leader, followers := g.roles()
 	g.checkAll()
@@ -117,6 +130,9 @@ func TestStatusNamesAVoterThatANewVersionOfTheFileLacks(t *testing.T) {
 }
 
 func TestAWipedRelayRefusesAFileThatLacksHistory(t *testing.T) {
+	if clocktest.Run(t, TestAWipedRelayRefusesAFileThatLacksHistory) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Relays: 1, History: 1}, Run)
 	g.submit(1)
 	if err := g.serveOn(vfs.NewMem(), g.fileWithout("history-0"), "relay-0", relay.Run); err == nil || !strings.Contains(err.Error(), "history-0") {

@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -53,6 +54,9 @@ func newAilingGroup(t *testing.T) (*group, map[string]*ailingDisk) {
 }
 
 func TestALeaderWhoseDiskHangsHandsOverAndSaysSo(t *testing.T) {
+	if clocktest.Run(t, TestALeaderWhoseDiskHangsHandsOverAndSaysSo) {
+		return
+	}
 	for what, file := range map[string]string{"the writer": "/raft/", "the applier": "/label"} {
 		t.Run(what, func(t *testing.T) {
 			g, disks := newAilingGroup(t)
@@ -73,6 +77,9 @@ func TestALeaderWhoseDiskHangsHandsOverAndSaysSo(t *testing.T) {
 }
 
 func TestTheLogIsFullOnlyIfNoQuorumHasRoom(t *testing.T) {
+	if clocktest.Run(t, TestTheLogIsFullOnlyIfNoQuorumHasRoom) {
+		return
+	}
 	g, disks := newAilingGroup(t)
 	leader, _ := g.roles()
 	sent := 1000
@@ -99,6 +106,9 @@ func TestTheLogIsFullOnlyIfNoQuorumHasRoom(t *testing.T) {
 
 // One gateway reaches all sequencers. The other's link to the leader is down, or works only one way.
 func TestTheLeadGoesWhereMostGatewaysReach(t *testing.T) {
+	if clocktest.Run(t, TestTheLeadGoesWhereMostGatewaysReach) {
+		return
+	}
 	for _, link := range []string{"down", "one way"} {
 		t.Run(link, func(t *testing.T) {
 			g := newGroup(t, cluster.Shape{Sequencers: 3, Gateways: 2}, Run)

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -18,6 +19,9 @@ import (
 )
 
 func TestASequencerThatDerivesAnotherLogStops(t *testing.T) {
+	if clocktest.Run(t, TestASequencerThatDerivesAnotherLogStops) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3, Groups: 7}, Run)
 	_, followers := g.roles()
 	odd := followers[0]
@@ -56,6 +60,9 @@ func TestWhatANewerReleaseWroteIsNotDecoded(t *testing.T) {
 }
 
 func TestNoUpgradeToRulesThatANodeLacks(t *testing.T) {
+	if clocktest.Run(t, TestNoUpgradeToRulesThatANodeLacks) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	upgrade := func(rules compat.Version) (*protocol.Head, error) {
 		head, _, err := peers.AskLeader(t.Context(), g.operator, protocol.Upgrade, &protocol.UpgradeRequest{Rules: rules})

@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -26,6 +27,9 @@ func (d *fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // One disk of three is nearly full, and the other two are half empty. If that sequencer were dead, the network would carry on.
 func TestOneNearlyFullDiskDoesNotStopTheLog(t *testing.T) {
+	if clocktest.Run(t, TestOneNearlyFullDiskDoesNotStopTheLog) {
+		return
+	}
 	for _, victim := range []string{"a follower", "the leader"} {
 		t.Run(victim, func(t *testing.T) {
 			c, disks := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1}), map[string]*fillingDisk{}

@@ -13,11 +13,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestASequencerEndsWhileItsDiskIsStillFull(t *testing.T) {
+	if clocktest.Run(t, TestASequencerEndsWhileItsDiskIsStillFull) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{})
 	var full atomic.Bool
 	defer full.Store(false)

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -24,6 +25,9 @@ import (
 // A rebuilt sequencer is ready while its relay still copies an archive. Meanwhile another is paused for a while, and
 // then the leader dies. The paused one wakes and the copy ends, so two of three run, and they hold the whole log.
 func TestALeaderWithAGapDoesNotStrandItsFollower(t *testing.T) {
+	if clocktest.Run(t, TestALeaderWithAGapDoesNotStrandItsFollower) {
+		return
+	}
 	if testing.Short() {
 		t.Skip("under the race detector, its snapshot of 55 MB alone takes most of its 30 s: the next test takes its place")
 	}
@@ -38,7 +42,9 @@ func TestALeaderWithAGapDoesNotStrandItsFollower(t *testing.T) {
 // The same steps and limits of time, with a fortieth of the bytes. What the paused follower misses is here
 // not what is beyond the bytes that a leader may have in flight, but beyond the 1,024 messages.
 func TestALeaderWithAGapDoesNotStrandItsFollowerOfASmallLog(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestALeaderWithAGapDoesNotStrandItsFollowerOfASmallLog) {
+		return
+	}
 	strandFollower(t, true, flood{smaller: 80, count: 1600, each: 1})
 }
 

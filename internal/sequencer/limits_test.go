@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -14,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -41,6 +43,9 @@ func (g *group) patiently() context.Context {
 }
 
 func TestFollowersTakeWhateverTheLeaderDoes(t *testing.T) {
+	if clocktest.Run(t, TestFollowersTakeWhateverTheLeaderDoes) {
+		return
+	}
 	g := newHeavyGroup(t, 3)
 	fits := limits.SubmitBytes/limits.TxBytes - 1
 	if _, _, err := peers.AskLeader(g.patiently(), g.gateway, protocol.Submit, largeSubmissions(0, fits)); err != nil {
@@ -61,6 +66,9 @@ func TestFollowersTakeWhateverTheLeaderDoes(t *testing.T) {
 }
 
 func TestOrphansComeInPages(t *testing.T) {
+	if clocktest.Run(t, TestOrphansComeInPages) {
+		return
+	}
 	g := newHeavyGroup(t, 1)
 	const count = limits.FrameBytes/limits.TxBytes + 10
 	for request := largeSubmissions(0, count); len(request.Submissions) > 0; {
@@ -75,6 +83,7 @@ func TestOrphansComeInPages(t *testing.T) {
 			}
 		}
 		request = again
+		time.Sleep(entry.BlockInterval)
 	}
 	for adopted := 0; adopted < count; {
 		page, _, err := peers.AskLeader(g.patiently(), g.gateway, protocol.Orphans, &protocol.OrphansRequest{})
@@ -93,6 +102,9 @@ func TestOrphansComeInPages(t *testing.T) {
 }
 
 func TestCodeReachesTheLogInPieces(t *testing.T) {
+	if clocktest.Run(t, TestCodeReachesTheLogInPieces) {
+		return
+	}
 	g := newHeavyGroup(t, 3)
 	codes, request := map[common.Hash][]byte{}, largeSubmissions(0, 1)
 	for i := range 2 * limits.SubmitBytes / params.MaxCodeSize {

@@ -5,6 +5,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
 )
@@ -28,6 +29,9 @@ func (g *group) laterBlock() (head protocol.Head) {
 }
 
 func TestARemovedGatewaysSeedGivesNoLaterMix(t *testing.T) {
+	if clocktest.Run(t, TestARemovedGatewaysSeedGivesNoLaterMix) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Gateways: 2}, Run)
 	seed := g.hear("gateway-1", g.Dial("gateway-1")).Seed
 	if _, _, err := peers.AskLeader(t.Context(), g.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Remove: "gateway-1"}); err != nil {
@@ -41,6 +45,9 @@ func TestARemovedGatewaysSeedGivesNoLaterMix(t *testing.T) {
 // Gateways run clients' code on the mixes of later blocks, and a client can learn of a run by its cost and its delay.
 func TestNoGatewayKnowsAMixBeforeItsBlock(t *testing.T) {
 	known.Bug(t, 343).MayFailWith("knew the mix")
+	if clocktest.Run(t, TestNoGatewayKnowsAMixBeforeItsBlock) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	early := g.hear("gateway-0", g.gateway)
 	if head := g.laterBlock(); head.Ancestry.Mix() == early.Seed.Mix(head.Block) {

@@ -8,11 +8,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/sequencer/mover"
 )
 
 // No host runs, so no cancelled move is ever undone.
 func TestMovesGoOnAfterManyToALostGroupWereCancelled(t *testing.T) {
+	if clocktest.Run(t, TestMovesGoOnAfterManyToALostGroupWereCancelled) {
+		return
+	}
 	const home, lost, other = 0, 1, 2
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Groups: 3}, Run)
 	var r entry.Range

@@ -8,11 +8,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/known"
 )
 
 func TestOnlyTheOperatorBeginsOrCancelsAMove(t *testing.T) {
+	if clocktest.Run(t, TestOnlyTheOperatorBeginsOrCancelsAMove) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Groups: 2, Replicas: 1}, eager)
 	g.submit(1)
 	all := entry.Range{Last: common.MaxAddress}
@@ -38,6 +42,9 @@ func TestOnlyTheOperatorBeginsOrCancelsAMove(t *testing.T) {
 }
 
 func TestASubmissionCarriesNoCommandOfTheOperator(t *testing.T) {
+	if clocktest.Run(t, TestASubmissionCarriesNoCommandOfTheOperator) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Lanes: 1, Groups: 2, Replicas: 1}, eager)
 	g.submit(1)
 	for _, caller := range []string{"gateway-0", "lane-0"} {
@@ -56,6 +63,9 @@ func TestASubmissionCarriesNoCommandOfTheOperator(t *testing.T) {
 }
 
 func TestASubmissionCarriesNoReportOrCursor(t *testing.T) {
+	if clocktest.Run(t, TestASubmissionCarriesNoReportOrCursor) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Lanes: 1, Groups: 1, Replicas: 1}, eager)
 	g.submit(1)
 	for what, request := range map[string]*protocol.SubmitRequest{
@@ -71,6 +81,9 @@ func TestASubmissionCarriesNoReportOrCursor(t *testing.T) {
 
 func TestAGatewayCannotSendAsAnybody(t *testing.T) {
 	known.Bug(t, 311).MayFailWith("nobody has signed")
+	if clocktest.Run(t, TestAGatewayCannotSendAsAnybody) {
+		return
+	}
 	if g := newGroup(t, cluster.Shape{Sequencers: 1}, Run); g.try(patience) == nil {
 		t.Error("the log has saved a transaction that nobody has signed")
 	}

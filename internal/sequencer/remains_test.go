@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -18,6 +19,9 @@ import (
 
 // Another leader may have given the same version to another change, which a recovery must not take for older.
 func TestTheRemainsTeamsLackAChangeThatWasNeverCommitted(t *testing.T) {
+	if clocktest.Run(t, TestTheRemainsTeamsLackAChangeThatWasNeverCommitted) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	if _, _, err := peers.AskLeader(g.patiently(), g.operator, protocol.ChangeTeam, &protocol.TeamChange{Name: "committed", Add: true}); err != nil {
 		t.Fatal(err)

@@ -7,11 +7,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestARemovedNodeIsOut(t *testing.T) {
+	if clocktest.Run(t, TestARemovedNodeIsOut) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3, Gateways: 2}, Run)
 	leader, _ := g.roles()
 	removed := g.Dial("gateway-1")
@@ -36,6 +40,9 @@ func TestARemovedNodeIsOut(t *testing.T) {
 
 // Whichever of the two files is damaged, the leader sees the same difference.
 func TestAListThatDiffersUnderOneVersionIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAListThatDiffersUnderOneVersionIsRefused) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Replicas: 2}, Run)
 	last := len(g.File.Nodes) - 1
 	for what, damage := range map[string]func([]cluster.Node) []cluster.Node{

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -154,6 +155,9 @@ func (g *group) roles() (leader string, followers []string) {
 }
 
 func TestBlocksAdvanceWhenIdle(t *testing.T) {
+	if clocktest.Run(t, TestBlocksAdvanceWhenIdle) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	g.submit(3)
 	g.eventually("ten blocks pass", func() bool {
@@ -163,6 +167,9 @@ func TestBlocksAdvanceWhenIdle(t *testing.T) {
 }
 
 func TestLeaderLoss(t *testing.T) {
+	if clocktest.Run(t, TestLeaderLoss) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	for range 4 {
 		leader, _ := g.roles()
@@ -177,6 +184,9 @@ func TestLeaderLoss(t *testing.T) {
 }
 
 func TestPowerLossEverywhere(t *testing.T) {
+	if clocktest.Run(t, TestPowerLossEverywhere) {
+		return
+	}
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			g := newGroup(t, cluster.Shape{Sequencers: size}, eager)
@@ -200,6 +210,9 @@ func TestPowerLossEverywhere(t *testing.T) {
 }
 
 func TestForgottenEntryIsWaitedFor(t *testing.T) {
+	if clocktest.Run(t, TestForgottenEntryIsWaitedFor) {
+		return
+	}
 	for _, wiped := range []bool{false, true} {
 		t.Run(fmt.Sprint("wiped=", wiped), func(t *testing.T) {
 			g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
@@ -244,6 +257,9 @@ func (g *group) snapshotFile(name string) (path string) {
 }
 
 func TestDamagedSnapshotIsReplaced(t *testing.T) {
+	if clocktest.Run(t, TestDamagedSnapshotIsReplaced) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, eager)
 	g.submit(20)
 	leader, followers := g.roles()
@@ -268,6 +284,9 @@ func TestDamagedSnapshotIsReplaced(t *testing.T) {
 }
 
 func TestShortenedLogIsNotContinued(t *testing.T) {
+	if clocktest.Run(t, TestShortenedLogIsNotContinued) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	const name, raft = "sequencer-0", nodetest.Dir + "/raft"
 	g.submit(1)
@@ -288,6 +307,9 @@ func TestShortenedLogIsNotContinued(t *testing.T) {
 }
 
 func TestOnlyTheOperatorChangesNodes(t *testing.T) {
+	if clocktest.Run(t, TestOnlyTheOperatorChangesNodes) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Replicas: 2}, eager)
 	g.submit(1)
 	request := &protocol.ChangeRequest{Remove: "host-0-1", Force: true}

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/raftlog"
@@ -27,6 +28,9 @@ func (g *group) apply(request *protocol.SubmitRequest) *protocol.SubmitReply {
 }
 
 func TestNoNonceOrCodeIsForgotten(t *testing.T) {
+	if clocktest.Run(t, TestNoNonceOrCodeIsForgotten) {
+		return
+	}
 	const folder = nodetest.Dir + "/table"
 	for name, mishap := range map[string]func(disk vfs.FS, files []string) vfs.FS{
 		"a loss of power": func(disk vfs.FS, _ []string) vfs.FS { return disk },

@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -49,6 +50,9 @@ func (g *group) restartWithClocks(wrong func(name string) time.Duration) {
 }
 
 func TestTheLogsTimeOutlastsAJumpOfEveryClock(t *testing.T) {
+	if clocktest.Run(t, TestTheLogsTimeOutlastsAJumpOfEveryClock) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	var ahead atomic.Int64
 	g.restartWithClocks(func(string) time.Duration { return time.Duration(ahead.Load()) })
@@ -75,6 +79,9 @@ func (g *group) confirmTime() error {
 }
 
 func TestTheLogsTimeReturnsOnceEveryClockIsRightAgain(t *testing.T) {
+	if clocktest.Run(t, TestTheLogsTimeReturnsOnceEveryClockIsRightAgain) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	g.submit(1)
 	g.restartWithClocks(func(string) time.Duration { return year })
@@ -87,7 +94,9 @@ func TestTheLogsTimeReturnsOnceEveryClockIsRightAgain(t *testing.T) {
 }
 
 func TestTheLogGoesOnAtTheOperatorsWordAfterALongOutage(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestTheLogGoesOnAtTheOperatorsWordAfterALongOutage) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
 	c.ClockError = func(string) time.Duration { return -year }
 	g := startGroup(t, c, Run)
@@ -102,6 +111,9 @@ func TestTheLogGoesOnAtTheOperatorsWordAfterALongOutage(t *testing.T) {
 }
 
 func TestALeaderWithAWrongClockIsOutvoted(t *testing.T) {
+	if clocktest.Run(t, TestALeaderWithAWrongClockIsOutvoted) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	// A leader that is stopped hands over to the follower with the lowest id, if that is up to date.
 	wrong := slices.MinFunc(slices.Collect(maps.Keys(g.envs)), func(a, b string) int { return cmp.Compare(idOf(a), idOf(b)) })
@@ -122,7 +134,9 @@ func TestALeaderWithAWrongClockIsOutvoted(t *testing.T) {
 }
 
 func TestATimeThatStandsStillIsReportedAndRemembered(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestATimeThatStandsStillIsReportedAndRemembered) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Gateways: 1})
 	c.ClockError = func(string) time.Duration { return time.Hour }
 	g := startGroup(t, c, Run)

@@ -5,11 +5,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestTheLeaderTakesNothingThatRestsOnAnOldList(t *testing.T) {
+	if clocktest.Run(t, TestTheLeaderTakesNothingThatRestsOnAnOldList) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Gateways: 2, Lanes: 1}, Run)
 	// withoutWatch is a node that hears of changes from nobody but the leader.
 	withoutWatch := func(name string) *peers.Network {

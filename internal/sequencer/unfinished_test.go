@@ -11,12 +11,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 func TestTheLogHoldsOnlySoManyUnfinishedTransactions(t *testing.T) {
+	if clocktest.Run(t, TestTheLogHoldsOnlySoManyUnfinishedTransactions) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, func(ctx context.Context, env *node.Env) error {
 		return run(ctx, env, compaction{unfinishedBytes: 35_000})
 	})
@@ -64,6 +68,9 @@ func TestTheLogHoldsOnlySoManyUnfinishedTransactions(t *testing.T) {
 
 // One gateway's large transactions are void, and are not tried again, as when they need a group that is down.
 func TestVoidsThatWaitKeepOutNobodyElse(t *testing.T) {
+	if clocktest.Run(t, TestVoidsThatWaitKeepOutNobodyElse) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, func(ctx context.Context, env *node.Env) error {
 		return run(ctx, env, compaction{unfinishedBytes: 35_000})
 	})
@@ -97,6 +104,9 @@ func TestVoidsThatWaitKeepOutNobodyElse(t *testing.T) {
 }
 
 func TestBeyondItsBoundTheLogTakesOnlyWhatCannotBeVoid(t *testing.T) {
+	if clocktest.Run(t, TestBeyondItsBoundTheLogTakesOnlyWhatCannotBeVoid) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, func(ctx context.Context, env *node.Env) error {
 		return run(ctx, env, compaction{unfinishedBytes: 35_000})
 	})

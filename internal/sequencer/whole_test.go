@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -47,6 +48,9 @@ func (g *group) awaitSnapshots(names ...string) {
 }
 
 func TestEachDiskMayBeReplacedOnceTheLastIsReady(t *testing.T) {
+	if clocktest.Run(t, TestEachDiskMayBeReplacedOnceTheLastIsReady) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, eager)
 	g.submit(20)
 	leader, followers := g.roles()
@@ -78,6 +82,9 @@ func TestEachDiskMayBeReplacedOnceTheLastIsReady(t *testing.T) {
 }
 
 func TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords(t *testing.T) {
+	if clocktest.Run(t, TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, func(ctx context.Context, env *node.Env) error {
 		return run(ctx, env, compaction{keepBytes: 64 << 20, catchUpBytes: 64 << 20, unsavedBytes: 1 << 20})
 	})
@@ -111,6 +118,9 @@ func TestASequencerThatCanSaveNoSnapshotTakesOnlySoManyRecords(t *testing.T) {
 }
 
 func TestALeaderThatCanSaveNoSnapshotHandsOver(t *testing.T) {
+	if clocktest.Run(t, TestALeaderThatCanSaveNoSnapshotHandsOver) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, func(ctx context.Context, env *node.Env) error {
 		return run(ctx, env, compaction{keepBytes: 64 << 20, catchUpBytes: 64 << 20, unsavedBytes: 1 << 20})
 	})

@@ -23,6 +23,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/lab/workload"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	Load    workload.Config
 	RPC     []string
 	Sockets int // to each endpoint
+	// Network, if set, carries those sockets in place of TCP. Other generators can't share it.
+	Network sockets.Network
 	// Sync uses eth_sendRawTransactionSync even on a node that is not Weft, and so times the receipt itself. The difference was not measured.
 	// It is off because not every node has the method. Turn it on to compare waits with one that has. The journal has no entry on it.
 	Sync      bool
@@ -72,6 +75,8 @@ type Config struct {
 	Progress io.Writer
 	Loaded   func(*Report) // if set, it gets what is known before the check: all but Split, Checked and Mismatches
 }
+
+func (c *Config) network() sockets.Network { return cmp.Or(c.Network, sockets.TCP) }
 
 // Defaults returns a short and light run.
 func Defaults() Config {

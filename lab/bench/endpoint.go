@@ -30,7 +30,7 @@ type endpoint struct {
 
 // dial connects for as long as the context lasts.
 func dial(ctx context.Context, config *Config) (*endpoint, error) {
-	client, err := pipe.Dial(ctx, config.RPC, config.Sockets)
+	client, err := pipe.Dial(ctx, config.network(), config.RPC, config.Sockets)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func dial(ctx context.Context, config *Config) (*endpoint, error) {
 	if config.Load.Attack.Kind == "" {
 		return e, nil
 	}
-	if e.attacker, err = pipe.Dial(ctx, config.RPC, config.Sockets); err != nil {
+	if e.attacker, err = pipe.Dial(ctx, config.network(), config.RPC, config.Sockets); err != nil {
 		return nil, err
 	}
 	return e, nil

@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/roles/rolestest"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/workload/protocols"
 )
 
@@ -15,7 +16,11 @@ func TestANetworkRunsEveryProtocolAsTheOracleDoes(t *testing.T) {
 	if _, err := protocols.Fetch(""); errors.Is(err, protocols.ErrNoNPM) {
 		t.Skip(err)
 	}
+	if clocktest.Run(t, TestANetworkRunsEveryProtocolAsTheOracleDoes) { // only now, since it can't wait for npm
+		return
+	}
 	config, setUp := Defaults(), false
+	config.Network = clocktest.Sockets()
 	config.RPC = rolestest.Start(t, cluster.Shape{Gateways: 2, Groups: 3}).File.URLs()
 	load := &config.Load
 	load.Workload, load.Senders, load.Contracts, load.OldSlots = "market", 1000, 100, 0

@@ -57,6 +57,10 @@ func Open(ctx context.Context, url string) (*Exchange, error) {
 	if err != nil {
 		return nil, err
 	}
+	return open(ctx, client)
+}
+
+func open(ctx context.Context, client *rpc.Client) (*Exchange, error) {
 	x := &Exchange{client: client, token: contracts.Get("Token"), router: contracts.Get("Router")}
 	founder := &trader{key: crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("weft demo")))}
 	address := crypto.PubkeyToAddress(founder.key.PublicKey)

@@ -12,16 +12,24 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/roles/rolestest"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestTheSwapInTheReadme(t *testing.T) {
+	if clocktest.Run(t, TestTheSwapInTheReadme) {
+		return
+	}
 	readme, err := os.ReadFile("../../README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	url := rolestest.Start(t, cluster.Shape{Gateways: 1, Groups: Groups}).File.URLs()[0]
 	for nonce := range uint64(2) { // the second Open finds everything deployed
-		x, err := Open(t.Context(), url)
+		client, err := clocktest.DialRPC(strings.Replace(url, "http", "ws", 1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		x, err := open(t.Context(), client)
 		if err != nil {
 			t.Fatal(err)
 		}

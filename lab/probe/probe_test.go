@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/probe"
 )
@@ -29,6 +30,9 @@ func start(t *testing.T) (*hosttest.Rig, *probe.Probe) {
 }
 
 func TestAWipedHostIsTimedAndNeverWrong(t *testing.T) {
+	if clocktest.Run(t, TestAWipedHostIsTimedAndNeverWrong) {
+		return
+	}
 	r, p := start(t)
 	r.Run(100)
 	r.Stop(watched)
@@ -52,6 +56,9 @@ func TestAWipedHostIsTimedAndNeverWrong(t *testing.T) {
 }
 
 func TestAHostThatStaysAwayIsAnError(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatStaysAwayIsAnError) {
+		return
+	}
 	r, p := start(t)
 	r.Stop(watched)
 	if err := p.Stop(t.Context(), time.Second).Err(); err == nil {
@@ -68,6 +75,9 @@ func lie[Request, Reply any](r *hosttest.Rig, told *atomic.Int64, method *rpc.Me
 }
 
 func TestStaleAnswersAreFound(t *testing.T) {
+	if clocktest.Run(t, TestStaleAnswersAreFound) {
+		return
+	}
 	r, p := start(t)
 	var reads, logs atomic.Int64
 	lie(r, &reads, protocol.Read, func(request *protocol.ReadRequest) (*protocol.ReadReply, error) {

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -15,6 +16,9 @@ import (
 
 // Three relays have pruned the block. Two are behind: they answer pings, and hold the question until they have caught up.
 func TestAnOldBlockDoesNotWaitForRelaysThatAreBehind(t *testing.T) {
+	if clocktest.Run(t, TestAnOldBlockDoesNotWaitForRelaysThatAreBehind) {
+		return
+	}
 	nodes := nodetest.New(t, cluster.Shape{Gateways: 1, Sequencers: 5, History: 1})
 	serve := func(ctx context.Context, env *node.Env) error {
 		protocol.Block.Handle(env.Server, func(context.Context, *protocol.BlockRequest) (*protocol.BlockReply, error) {
@@ -47,6 +51,9 @@ func TestAnOldBlockDoesNotWaitForRelaysThatAreBehind(t *testing.T) {
 
 // Relays prune at slightly different times. While history is down, the one that still has a block must be found.
 func TestABlockThatOneRelayHasPrunedComesFromAnotherWhileHistoryIsDown(t *testing.T) {
+	if clocktest.Run(t, TestABlockThatOneRelayHasPrunedComesFromAnotherWhileHistoryIsDown) {
+		return
+	}
 	for _, keeper := range []string{"sequencer-0", "sequencer-1", "sequencer-2"} {
 		nodes := nodetest.New(t, cluster.Shape{Gateways: 1, Sequencers: 3, History: 1})
 		nodes.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {

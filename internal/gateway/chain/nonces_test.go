@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -19,6 +20,9 @@ import (
 
 // The relay here answers at once, but says that each count has taken an hour.
 func TestNoncesAndPointsAreChargedToTheirClient(t *testing.T) {
+	if clocktest.Run(t, TestNoncesAndPointsAreChargedToTheirClient) {
+		return
+	}
 	nodes := nodetest.New(t, cluster.Shape{Gateways: 1})
 	nodes.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {
 		protocol.Block.Handle(env.Server, func(context.Context, *protocol.BlockRequest) (*protocol.BlockReply, error) {
@@ -56,6 +60,9 @@ func TestNoncesAndPointsAreChargedToTheirClient(t *testing.T) {
 
 // History here is slow to answer, as after a pause, and says what little work it has done, or how much.
 func TestAClientPaysForHistorysWorkAndNotForItsSilence(t *testing.T) {
+	if clocktest.Run(t, TestAClientPaysForHistorysWorkAndNotForItsSilence) {
+		return
+	}
 	const silence = 2 * time.Second
 	nodes := nodetest.New(t, cluster.Shape{Gateways: 1, History: 1})
 	nodes.StartAll(cluster.Sequencer, func(ctx context.Context, env *node.Env) error {

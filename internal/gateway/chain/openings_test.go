@@ -15,12 +15,16 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/version1"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The relay has 3,000 blocks of rules 1 and then 1,000 of rules 2, and its replies also end early, as history's do at its last block.
 func TestOpeningLogsBeginWithRules2(t *testing.T) {
+	if clocktest.Run(t, TestOpeningLogsBeginWithRules2) {
+		return
+	}
 	const firstOfRules2, last, seam = 3001, 4000, 3500
 	ancestries := []entry.Ancestry{""}
 	for n := uint64(1); n <= last; n++ {

@@ -13,12 +13,16 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The range of the open block ends after the head that the read began with.
 func TestEventsFollowAMoveThatCameAfterTheHead(t *testing.T) {
+	if clocktest.Run(t, TestEventsFollowAMoveThatCameAfterTheHead) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
 	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
 	contract := common.Address{1}

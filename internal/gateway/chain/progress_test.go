@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -26,6 +27,9 @@ func doNothing(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return ni
 
 // Each page covers one position, and each poll's client leaves after a few pages. History has the first 30 positions.
 func TestAPollThatIsTooLateKeepsWhatItHasSearched(t *testing.T) {
+	if clocktest.Run(t, TestAPollThatIsTooLateKeepsWhatItHasSearched) {
+		return
+	}
 	const sealed, last = 30, 90
 	c, contracts := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1, History: 1}), placement.New(2).Samples()
 	var onPage atomic.Pointer[func()]
@@ -73,6 +77,9 @@ func TestAPollThatIsTooLateKeepsWhatItHasSearched(t *testing.T) {
 }
 
 func TestBlocksThatWaitForHistoryHoldUpNoneThatRelaysHave(t *testing.T) {
+	if clocktest.Run(t, TestBlocksThatWaitForHistoryHoldUpNoneThatRelaysHave) {
+		return
+	}
 	const workers, firstKept = 64, 500
 	c, asked := nodetest.New(t, cluster.Shape{Gateways: 1, History: 1}), make(chan struct{}, workers)
 	protocol.Block.Handle(c.Start("sequencer-0", doNothing).Server, func(_ context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -69,6 +70,9 @@ func (g *stalledGroup) poll(id string, address byte, after, last entry.Position,
 }
 
 func TestAPollRebuildsOnlyWhatNoEarlierOneOfItsFilterHas(t *testing.T) {
+	if clocktest.Run(t, TestAPollRebuildsOnlyWhatNoEarlierOneOfItsFilterHas) {
+		return
+	}
 	g := newStalledGroup(t, 0)
 	g.poll("odd", 1, 0, 5, 5, 1, 3, 5)
 	g.poll("odd", 1, 0, 8, 3, 1, 3, 5, 7)
@@ -79,6 +83,9 @@ func TestAPollRebuildsOnlyWhatNoEarlierOneOfItsFilterHas(t *testing.T) {
 }
 
 func TestWhatIsKeptForPollsIsBounded(t *testing.T) {
+	if clocktest.Run(t, TestWhatIsKeptForPollsIsBounded) {
+		return
+	}
 	g := newStalledGroup(t, 1<<20)
 	for after := entry.Position(0); after < 64; after += 2 {
 		g.poll("odd", 1, after, after+2, 2, after+1)
@@ -89,6 +96,9 @@ func TestWhatIsKeptForPollsIsBounded(t *testing.T) {
 
 // Together they need several times what is kept, and each has polls that are given up half-way.
 func TestFiltersThatPushEachOtherOutMissNothing(t *testing.T) {
+	if clocktest.Run(t, TestFiltersThatPushEachOtherOutMissNothing) {
+		return
+	}
 	const filters, last = 24, 24
 	g := newStalledGroup(t, 512<<10)
 	var polling sync.WaitGroup
@@ -126,6 +136,9 @@ func TestFiltersThatPushEachOtherOutMissNothing(t *testing.T) {
 
 // Each poll is given up in its second new page. A filter needs six, of 2 MiB each, so together they need four times what is kept.
 func TestFiltersThatNeedMoreThanIsKeptAllGetOn(t *testing.T) {
+	if clocktest.Run(t, TestFiltersThatNeedMoreThanIsKeptAllGetOn) {
+		return
+	}
 	if testing.Short() {
 		t.Skip("it moves a gigabyte")
 	}

@@ -14,11 +14,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestAReceiptOfMuchGasWaitsForOtherReceiptsButForNoSearch(t *testing.T) {
+	if clocktest.Run(t, TestAReceiptOfMuchGasWaitsForOtherReceiptsButForNoSearch) {
+		return
+	}
 	hash := common.Hash{1}
 	var serving sync.WaitGroup
 	role := func(ctx context.Context, env *node.Env) error {
@@ -62,6 +66,9 @@ func TestAReceiptOfMuchGasWaitsForOtherReceiptsButForNoSearch(t *testing.T) {
 
 // The network has no history to ask, so a search there would be an error.
 func TestARecentSystemTransactionIsNotLookedForInHistory(t *testing.T) {
+	if clocktest.Run(t, TestARecentSystemTransactionIsNotLookedForInHistory) {
+		return
+	}
 	system := entry.OpeningWithLog(1000).Hash
 	nodes := nodetest.New(t, cluster.Shape{Gateways: 1})
 	serving := make(chan struct{})

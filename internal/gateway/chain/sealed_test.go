@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/known"
@@ -17,6 +18,9 @@ import (
 
 func TestASearchOfAGroupThatIsDownTakesFromHistoryWhatThatHasSealed(t *testing.T) {
 	known.Bug(t, 529).FailsWith(`it rebuilt \d+ entries`)
+	if clocktest.Run(t, TestASearchOfAGroupThatIsDownTakesFromHistoryWhatThatHasSealed) {
+		return
+	}
 	const sealed, last = 390, 400
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, History: 1})
 	g := stalledGroupIn(t, c, 0)

@@ -14,11 +14,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestEventsDoNotWaitForAGroupThatAnswersOnlyPings(t *testing.T) {
+	if clocktest.Run(t, TestEventsDoNotWaitForAGroupThatAnswersOnlyPings) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
 	protocol.Share.Handle(c.Start("sequencer-0", idle).Server, func(_ context.Context, request *protocol.ShareRequest) (*protocol.ShareReply, error) {
@@ -40,6 +44,9 @@ func TestEventsDoNotWaitForAGroupThatAnswersOnlyPings(t *testing.T) {
 
 // The long searches here never end: the relay lists one position at a time.
 func TestLongSearchesOfAGroupThatIsDownHoldUpNoShortOne(t *testing.T) {
+	if clocktest.Run(t, TestLongSearchesOfAGroupThatIsDownHoldUpNoShortOne) {
+		return
+	}
 	const searches, long = 8, 1 << 40
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
@@ -74,6 +81,9 @@ func TestLongSearchesOfAGroupThatIsDownHoldUpNoShortOne(t *testing.T) {
 
 // A subscription takes that for a sign that it is not cut off from the hosts.
 func TestEachRebuiltEntryCountsAsProgress(t *testing.T) {
+	if clocktest.Run(t, TestEachRebuiltEntryCountsAsProgress) {
+		return
+	}
 	const entries = 3
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }

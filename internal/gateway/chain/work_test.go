@@ -14,12 +14,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The nodes here answer at once, but say that each search has taken an hour.
 func TestCostlyReadsAreChargedToTheirClient(t *testing.T) {
+	if clocktest.Run(t, TestCostlyReadsAreChargedToTheirClient) {
+		return
+	}
 	var requests atomic.Int64
 	var serving sync.WaitGroup
 	role := func(ctx context.Context, env *node.Env) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/demo"
@@ -86,6 +86,9 @@ func (b browser) sees(selector string, texts ...string) {
 }
 
 func TestTheDemoInABrowser(t *testing.T) {
+	if clocktest.Run(t, TestTheDemoInABrowser) {
+		return
+	}
 	b := newBrowser(t)
 	c := rolestest.Start(t, cluster.Shape{Gateways: 2, Groups: demo.Groups})
 	exchange, err := demo.Open(t.Context(), c.File.URLs()[0])
@@ -132,6 +135,9 @@ func TestTheDemoInABrowser(t *testing.T) {
 }
 
 func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
+	if clocktest.Run(t, TestFourHundredGroupsFitOnAScreen) {
+		return
+	}
 	b := newBrowser(t)
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Lanes: 1, Groups: 400})
 	for _, n := range c.File.Nodes {
@@ -155,7 +161,7 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 			return nil
 		})
 	}
-	server := httptest.NewServer(console.New(c.Dial(certs.Operator), share.NewWork(1)))
+	server := clocktest.NewServer(t, console.New(c.Dial(certs.Operator), share.NewWork(1)))
 	defer server.Close()
 
 	b.do(chromedp.Navigate(server.URL))

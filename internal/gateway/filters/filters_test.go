@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
@@ -54,6 +55,9 @@ func poll(t *testing.T, r *Registry, to, wantFrom uint64) *Lease {
 }
 
 func TestGatewaysThatAreApartAgreeOnTheCursor(t *testing.T) {
+	if clocktest.Run(t, TestGatewaysThatAreApartAgreeOnTheCursor) {
+		return
+	}
 	_, a, b := apart(t)
 	poll(t, a, 20, 10).Settle(true)
 	poll(t, b, 30, 20).Settle(false)
@@ -64,6 +68,9 @@ func TestGatewaysThatAreApartAgreeOnTheCursor(t *testing.T) {
 }
 
 func TestTheEventsOfAGatewayThatDiedComeAgain(t *testing.T) {
+	if clocktest.Run(t, TestTheEventsOfAGatewayThatDiedComeAgain) {
+		return
+	}
 	_, a, b := apart(t)
 	dead := poll(t, a, 20, 10)
 	dead.stopRenewing()
@@ -74,6 +81,9 @@ func TestTheEventsOfAGatewayThatDiedComeAgain(t *testing.T) {
 }
 
 func TestAGatewayThatCannotReachTheLogFinishesNoReply(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayThatCannotReachTheLogFinishesNoReply) {
+		return
+	}
 	c, a, _ := apart(t)
 	held := poll(t, a, 20, 10)
 	defer held.stopRenewing()
@@ -87,6 +97,9 @@ func TestAGatewayThatCannotReachTheLogFinishesNoReply(t *testing.T) {
 // The other nodes see the same as in TestALeaseEndsIfItsHolderIsKnownToBeDead.
 func TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite(t *testing.T) {
 	known.Bug(t, 86).FailsWith("want a lease from 20")
+	if clocktest.Run(t, TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite) {
+		return
+	}
 	_, a, b := apart(t)
 	written := poll(t, a, 20, 10)
 	if err := written.Finish(); err != nil {
@@ -98,6 +111,9 @@ func TestEventsDoNotComeAgainIfTheirGatewayDiesJustAfterItsWrite(t *testing.T) {
 
 // The other nodes can't know whether the reply was written. They give its events again, and so skip none.
 func TestOnlyTheLastReplyComesAgainIfItsGatewayDiesJustAfterItsWrite(t *testing.T) {
+	if clocktest.Run(t, TestOnlyTheLastReplyComesAgainIfItsGatewayDiesJustAfterItsWrite) {
+		return
+	}
 	_, a, b := apart(t)
 	poll(t, a, 20, 10).Settle(true)
 	written := poll(t, a, 30, 20)
@@ -144,6 +160,9 @@ func pollAgain(t *testing.T, r *Registry, to, wantFrom uint64) {
 }
 
 func TestNoPollOvertakesAHolderThatMayHaveWritten(t *testing.T) {
+	if clocktest.Run(t, TestNoPollOvertakesAHolderThatMayHaveWritten) {
+		return
+	}
 	for name, written := range map[string]bool{"written": true, "not written": false} {
 		t.Run(name, func(t *testing.T) {
 			c, a, b := apart(t)
@@ -169,6 +188,9 @@ func TestNoPollOvertakesAHolderThatMayHaveWritten(t *testing.T) {
 // The other nodes see the same as if it had written the reply. See TestNoPollOvertakesAHolderThatMayHaveWritten.
 func TestAFilterGoesOnWithoutAGatewayThatFrozeBeforeItsLastBytes(t *testing.T) {
 	known.Bug(t, 155).FailsWith("is out of reach")
+	if clocktest.Run(t, TestAFilterGoesOnWithoutAGatewayThatFrozeBeforeItsLastBytes) {
+		return
+	}
 	c, a, b := apart(t)
 	c.Start("gateway-0", func(ctx context.Context, _ *node.Env) error { // its port is open, and that is all
 		<-ctx.Done()
@@ -179,6 +201,9 @@ func TestAFilterGoesOnWithoutAGatewayThatFrozeBeforeItsLastBytes(t *testing.T) {
 }
 
 func TestALeaseEndsIfItsHolderIsKnownToBeDead(t *testing.T) {
+	if clocktest.Run(t, TestALeaseEndsIfItsHolderIsKnownToBeDead) {
+		return
+	}
 	for _, how := range []string{"its port refuses", "it has started again"} {
 		t.Run(how, func(t *testing.T) {
 			c, a, b := apart(t)
@@ -192,6 +217,9 @@ func TestALeaseEndsIfItsHolderIsKnownToBeDead(t *testing.T) {
 }
 
 func TestALeaseHoldsUntilTheCursorReachesItsFirstEvent(t *testing.T) {
+	if clocktest.Run(t, TestALeaseHoldsUntilTheCursorReachesItsFirstEvent) {
+		return
+	}
 	_, a, b := apart(t)
 	held := poll(t, a, 20, 10)
 	defer held.Settle(false)
@@ -207,6 +235,9 @@ func TestALeaseHoldsUntilTheCursorReachesItsFirstEvent(t *testing.T) {
 }
 
 func TestALeaseEndsIfItsHolderIsNoMember(t *testing.T) {
+	if clocktest.Run(t, TestALeaseEndsIfItsHolderIsNoMember) {
+		return
+	}
 	c, _, b := apart(t)
 	removed := New("gateway-9", c.Dial("gateway-0"), 8)
 	held, err := removed.Lease(t.Context(), installed(), at(20))
@@ -218,6 +249,9 @@ func TestALeaseEndsIfItsHolderIsNoMember(t *testing.T) {
 }
 
 func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {
+	if clocktest.Run(t, TestNoPollOvertakesOneWhoseReplyIsSlow) {
+		return
+	}
 	_, a, b := apart(t)
 	slow := poll(t, a, 20, 10)
 	if lease, err := b.Lease(t.Context(), installed(), at(30)); !errors.Is(err, ErrBusy) {
@@ -228,6 +262,9 @@ func TestNoPollOvertakesOneWhoseReplyIsSlow(t *testing.T) {
 }
 
 func TestAPollWaitsForOneThatHasRenewedItsLease(t *testing.T) {
+	if clocktest.Run(t, TestAPollWaitsForOneThatHasRenewedItsLease) {
+		return
+	}
 	_, a, b := apart(t)
 	slow := poll(t, a, 20, 10)
 	time.AfterFunc(2*renewTime+renewTime/2, func() { slow.Settle(true) })
@@ -235,6 +272,9 @@ func TestAPollWaitsForOneThatHasRenewedItsLease(t *testing.T) {
 }
 
 func TestAFilterNeedsNoGatewayThatHasSeenIt(t *testing.T) {
+	if clocktest.Run(t, TestAFilterNeedsNoGatewayThatHasSeenIt) {
+		return
+	}
 	c, a, b := apart(t)
 	silence(c, b.self)
 	f := &Filter{ID: "logs", Query: &protocol.FilterQuery{Client: "c", Logs: &protocol.LogQuery{From: protocol.RangeEnd{Kind: 2, Value: 7}}}, Cursor: protocol.Watermark{Block: 3, Event: 4}}
@@ -261,6 +301,9 @@ func TestAFilterNeedsNoGatewayThatHasSeenIt(t *testing.T) {
 }
 
 func TestAClientsFiltersAreCountedAcrossGateways(t *testing.T) {
+	if clocktest.Run(t, TestAClientsFiltersAreCountedAcrossGateways) {
+		return
+	}
 	_, all := several(t, 2)
 	for i := range 5 {
 		err := all[i%2].Install(t.Context(), &Filter{ID: strconv.Itoa(i), Query: &protocol.FilterQuery{Client: "c"}})
@@ -272,6 +315,9 @@ func TestAClientsFiltersAreCountedAcrossGateways(t *testing.T) {
 
 // Otherwise the next gateway would search from where the log last heard, which may have been pruned.
 func TestARareEmptyPollMovesTheCursorForAllGateways(t *testing.T) {
+	if clocktest.Run(t, TestARareEmptyPollMovesTheCursorForAllGateways) {
+		return
+	}
 	_, a, b := apart(t)
 	to := protocol.Watermark{Block: 130, Event: 20}
 	f, err := a.Find(t.Context(), "f")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/wait"
@@ -43,6 +44,9 @@ func eventually(t *testing.T, what string, isSo func() bool) {
 
 // The holder tells the log of its write as soon as it is asked, and never answers.
 func TestAPollGoesOnOnceTheLogHasHeardASlowHolder(t *testing.T) {
+	if clocktest.Run(t, TestAPollGoesOnOnceTheLogHasHeardASlowHolder) {
+		return
+	}
 	c, slow, b := apart(t)
 	var held atomic.Pointer[Lease]
 	serveAfter(c, slow, b, func(ctx context.Context) {
@@ -64,6 +68,9 @@ func TestAPollGoesOnOnceTheLogHasHeardASlowHolder(t *testing.T) {
 // The holder's reply has been written, and all that it says takes longer than answerTimeout to arrive.
 func TestAPollDoesNotWaitForASlowGatewaysPollOfItsFilter(t *testing.T) {
 	known.Bug(t, 212).MayFailWith("is out of reach")
+	if clocktest.Run(t, TestAPollDoesNotWaitForASlowGatewaysPollOfItsFilter) {
+		return
+	}
 	c, slow, b := apart(t)
 	serveAfter(c, slow, b, func(ctx context.Context) { wait.For(ctx, 2*answerTimeout) })
 	finishing(t, slow)
@@ -75,6 +82,9 @@ func TestAPollDoesNotWaitForASlowGatewaysPollOfItsFilter(t *testing.T) {
 
 // The holder wrote its reply and died. Only one gateway has heard of that write.
 func TestNoPollRepeatsAReplyThatOnlyASilentGatewayKnowsOf(t *testing.T) {
+	if clocktest.Run(t, TestNoPollRepeatsAReplyThatOnlyASilentGatewayKnowsOf) {
+		return
+	}
 	c, all := several(t, 3)
 	dead, told, b := all[0], all[1], all[2]
 	finishing(t, dead)
@@ -94,6 +104,9 @@ func TestNoPollRepeatsAReplyThatOnlyASilentGatewayKnowsOf(t *testing.T) {
 }
 
 func TestEveryGatewayHearsOfAWrittenReply(t *testing.T) {
+	if clocktest.Run(t, TestEveryGatewayHearsOfAWrittenReply) {
+		return
+	}
 	c, all := several(t, 5)
 	for _, r := range all[1:] {
 		serveAfter(c, r, all[0], func(context.Context) {})

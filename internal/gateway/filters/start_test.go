@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -33,6 +34,9 @@ func wantSilence(t *testing.T, r *Registry) {
 }
 
 func TestAFilterGoesOnOnceItsHolderHasStartedAgainBehindACut(t *testing.T) {
+	if clocktest.Run(t, TestAFilterGoesOnOnceItsHolderHasStartedAgainBehindACut) {
+		return
+	}
 	c, a, b := apart(t)
 	silence(c, a.self)
 	finishing(t, a)
@@ -42,6 +46,9 @@ func TestAFilterGoesOnOnceItsHolderHasStartedAgainBehindACut(t *testing.T) {
 
 // What the old process had sent may reach the log long after the new one has started.
 func TestALeaseThatIsSavedAfterItsHolderHasStartedAgainEndsToo(t *testing.T) {
+	if clocktest.Run(t, TestALeaseThatIsSavedAfterItsHolderHasStartedAgainEndsToo) {
+		return
+	}
 	c, a, b := apart(t)
 	silence(c, a.self)
 	held := poll(t, a, 20, 10)
@@ -54,6 +61,9 @@ func TestALeaseThatIsSavedAfterItsHolderHasStartedAgainEndsToo(t *testing.T) {
 }
 
 func TestAGatewaysStartEndsNoLeaseOfItsOwnProcess(t *testing.T) {
+	if clocktest.Run(t, TestAGatewaysStartEndsNoLeaseOfItsOwnProcess) {
+		return
+	}
 	for name, late := range map[string]bool{"told before the lease": false, "told after it": true} {
 		t.Run(name, func(t *testing.T) {
 			c, a, b := apart(t)
@@ -72,6 +82,9 @@ func TestAGatewaysStartEndsNoLeaseOfItsOwnProcess(t *testing.T) {
 
 // The old process wrote its reply, and told only one gateway.
 func TestAStartRepeatsNoReplyThatASilentGatewayKnowsOf(t *testing.T) {
+	if clocktest.Run(t, TestAStartRepeatsNoReplyThatASilentGatewayKnowsOf) {
+		return
+	}
 	c, all := several(t, 3)
 	dead, told, b := all[0], all[1], all[2]
 	silence(c, dead.self)
@@ -87,6 +100,9 @@ func TestAStartRepeatsNoReplyThatASilentGatewayKnowsOf(t *testing.T) {
 }
 
 func TestAGatewaysStartIsNoFilter(t *testing.T) {
+	if clocktest.Run(t, TestAGatewaysStartIsNoFilter) {
+		return
+	}
 	_, a, b := apart(t)
 	a.Announce(t.Context())
 	if _, err := b.Find(t.Context(), startPrefix+a.self); !errors.Is(err, ErrNotFound) {

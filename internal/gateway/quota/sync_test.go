@@ -7,11 +7,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestTheKeysAreReadWhileTheLogSavesNoReport(t *testing.T) {
+	if clocktest.Run(t, TestTheKeysAreReadWhileTheLogSavesNoReport) {
+		return
+	}
 	c, m := nodetest.New(t, cluster.Shape{Gateways: 1}), NewMeter(cluster.NoQuota)
 	m.countRefusal(m.teams[cluster.Anonymous])
 	readings := make(chan struct{}, 1000)

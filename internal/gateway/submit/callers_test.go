@@ -9,10 +9,14 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // Group 1 is down, so its transaction waits for as long as its callers do.
 func TestAllCallsOfACallerThatLeavesEnd(t *testing.T) {
+	if clocktest.Run(t, TestAllCallsOfACallerThatLeavesEnd) {
+		return
+	}
 	const calls = 2000
 	ctx, _, p := start(t, nil)
 	raw, stays := call(addressIn(1), nil), make(chan error, 1)
@@ -40,6 +44,9 @@ func TestAllCallsOfACallerThatLeavesEnd(t *testing.T) {
 
 // Both wait for one transaction, and so are answered in one step. The first client's answers take for ever to encode.
 func TestOneClientsManyAnswersHoldUpNoOthers(t *testing.T) {
+	if clocktest.Run(t, TestOneClientsManyAnswersHoldUpNoOthers) {
+		return
+	}
 	ctx, c, p := start(t, nil)
 	raw, other := call(addressIn(1), nil), make(chan struct{})
 	var greedy sync.WaitGroup

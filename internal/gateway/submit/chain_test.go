@@ -13,11 +13,15 @@ import (
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // A hot key's transactions pass between the loops of the pool, the lane and its finisher, and the workers of each.
 // One that is lost on the way holds up all that are chained to it.
 func TestEveryTransactionOnAHotKeyComesBackFromTheLane(t *testing.T) {
+	if clocktest.Run(t, TestEveryTransactionOnAHotKeyComesBackFromTheLane) {
+		return
+	}
 	const senders, each, every, end = 100, 20, 50, 50
 	// It counts its calls, and logs the count. Every so often it uses more gas than a chain's run may, which breaks the chain.
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.DUP1, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0)

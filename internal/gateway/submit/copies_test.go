@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
@@ -45,6 +46,9 @@ func startUnanswered(t *testing.T) (p *submit.Pipeline, ask func(common.Hash) *p
 }
 
 func TestAGatewayOwnsUpToARefusalThatItIsStillAskingAbout(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayOwnsUpToARefusalThatItIsStillAskingAbout) {
+		return
+	}
 	p, ask := startUnanswered(t)
 	hash := common.Hash{1}
 	p.Refuse(hash)
@@ -54,6 +58,9 @@ func TestAGatewayOwnsUpToARefusalThatItIsStillAskingAbout(t *testing.T) {
 }
 
 func TestAGatewayOwnsUpToACopyThatItIsStillAskingAbout(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayOwnsUpToACopyThatItIsStillAskingAbout) {
+		return
+	}
 	p, ask := startUnanswered(t)
 	raw := call(addressIn(0), nil)
 	p.Receive(share.WithUnread(t.Context(), time.Second), raw, 0, func(txpool.Result, error) {})

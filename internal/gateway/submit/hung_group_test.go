@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // These are of P5, with a group whose disks hang: it answers pings, and nothing else.
@@ -42,6 +43,9 @@ func callFromGroup(g entry.Group, to common.Address) []byte {
 //
 // The heavy call must come while the gateway still has its witnesses, which last for 1.6 s, but after the lead has dropped that entry.
 func TestALeadDoesNotWaitForEverForAnInputOfAHungGroup(t *testing.T) {
+	if clocktest.Run(t, TestALeadDoesNotWaitForEverForAnInputOfAHungGroup) {
+		return
+	}
 	for _, after := range []time.Duration{1100 * time.Millisecond, 1250 * time.Millisecond, 1400 * time.Millisecond} {
 		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
 			t.Parallel()
@@ -84,6 +88,9 @@ func TestALeadDoesNotWaitForEverForAnInputOfAHungGroup(t *testing.T) {
 //
 // A heavy first transaction that writes nothing has one participant: its sender's group. The gateway checks only on groups whose keys the run wrote.
 func TestASenderOfAHungGroupGetsItsReceipt(t *testing.T) {
+	if clocktest.Run(t, TestASenderOfAHungGroupGetsItsReceipt) {
+		return
+	}
 	for name, sendersGroup := range map[string]entry.Group{"control": 0, "of the hung group": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

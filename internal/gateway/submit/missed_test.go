@@ -7,10 +7,14 @@ import (
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // The contract's group starts only after the client has hung up.
 func TestAnOutcomeIsChargedToAClientThatHasLeft(t *testing.T) {
+	if clocktest.Run(t, TestAnOutcomeIsChargedToAClientThatHasLeft) {
+		return
+	}
 	ctx, c, p := start(t, nil)
 	charged := make(chan *entry.Outcome, 1)
 	client, hangUp := context.WithCancel(share.WithMissed(ctx, func(o *entry.Outcome) { charged <- o }))

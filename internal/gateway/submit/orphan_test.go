@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -22,6 +23,9 @@ import (
 )
 
 func TestAnOrphanRunsAlthoughHostsHavePrunedItsOutcome(t *testing.T) {
+	if clocktest.Run(t, TestAnOrphanRunsAlthoughHostsHavePrunedItsOutcome) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
 	c.File.RetentionSeconds = 2
 	c.StartAll(cluster.Sequencer, sequencer.Run)

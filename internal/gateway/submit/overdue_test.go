@@ -15,10 +15,14 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // The group answers pings and gives witnesses, so nobody suspects it. It only never gives an outcome.
 func TestAnOutcomeThatIsOverdueIsFoundElsewhere(t *testing.T) {
+	if clocktest.Run(t, TestAnOutcomeThatIsOverdueIsFoundElsewhere) {
+		return
+	}
 	app := addressIn(1)
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Push(200_000)
 	_, loop := code.Jumpdest() // so heavy that the gateway leaves it to the hosts

@@ -25,6 +25,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
@@ -85,6 +86,9 @@ func answerOnlyPings(ctx context.Context, env *node.Env) error {
 }
 
 func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
+	if clocktest.Run(t, TestAGroupThatAnswersOnlyPingsHoldsUpNoOther) {
+		return
+	}
 	const crowd = 5000 // more than the pool has under way at once
 	ctx, c, p := start(t, nil)
 	c.Start("host-1-0", answerOnlyPings)
@@ -113,6 +117,9 @@ func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 // An attempt is made from cached witnesses before anybody knows of the trouble, and the group is to lead it.
 // It is heavy, so the gateway leaves it to its hosts, and does not settle it from a run of its own.
 func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
+	if clocktest.Run(t, TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings) {
+		return
+	}
 	writePastAHungGroup(t, 1_000_000, false)
 	for range 20 {
 		if writePastAHungGroup(t, 1_000_000, true) {
@@ -124,6 +131,9 @@ func TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
 
 // The gateway settles a light attempt itself, so it need not come to wait for the group at all.
 func TestAKeyIsNotHeldUpByALightWriterWhoseGroupAnswersOnlyPings(t *testing.T) {
+	if clocktest.Run(t, TestAKeyIsNotHeldUpByALightWriterWhoseGroupAnswersOnlyPings) {
+		return
+	}
 	writePastAHungGroup(t, 0, false)
 	writePastAHungGroup(t, 0, true)
 }
@@ -168,6 +178,9 @@ func writePastAHungGroup(t *testing.T, memory int, leads bool) bool {
 }
 
 func TestNothingOversizedIsKept(t *testing.T) {
+	if clocktest.Run(t, TestNothingOversizedIsKept) {
+		return
+	}
 	ctx, _, p := start(t, nil)
 	var err error
 	p.Receive(ctx, call(addressIn(1), make([]byte, evm.MaxTxBytes)), 0, func(_ txpool.Result, e error) { err = e })

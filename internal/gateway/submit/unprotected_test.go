@@ -10,9 +10,13 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestATransactionWithoutAChainIDIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestATransactionWithoutAChainIDIsRefused) {
+		return
+	}
 	ctx, _, pipeline := start(t, nil)
 	to := addressIn(0)
 	for range 8 { // for both parities
@@ -29,6 +33,9 @@ func TestATransactionWithoutAChainIDIsRefused(t *testing.T) {
 }
 
 func TestATransactionThatRanWithoutAChainIDIsNeverRefused(t *testing.T) {
+	if clocktest.Run(t, TestATransactionThatRanWithoutAChainIDIsNeverRefused) {
+		return
+	}
 	ctx, c, _ := start(t, nil)
 	c.Start("host-1-0", host.Run)
 	key, _ := crypto.GenerateKey()

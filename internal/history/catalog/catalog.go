@@ -33,6 +33,7 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -60,7 +61,7 @@ type state struct {
 
 	adding chan struct{} // a lock, so that a writer and a copy can't each add a side at once
 
-	update   sync.Mutex
+	update   wait.Mutex
 	current  atomic.Pointer[contents]
 	damaged  sync.Map                           // from segment.Ref to whether the store has a note of it
 	withheld sync.Map                           // of the segments that the store did not give to the last scrub, though it answered

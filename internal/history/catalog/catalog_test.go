@@ -25,6 +25,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
@@ -284,12 +285,15 @@ func copyFrom(t *testing.T, c, source *catalog.Catalog) error {
 	source.ServeCopies(server)
 	authority := rpctest.NewAuthority(t)
 	addr, _ := authority.Serve(server, "history-0", cluster.History)
-	peer := rpc.NewPeer("history-0", addr, authority.Config("history-1", cluster.History))
+	peer := rpctest.Peer("history-0", addr, authority.Config("history-1", cluster.History))
 	defer peer.Close()
 	return c.Copy(t.Context(), peer, func(segment.Ref) {})
 }
 
 func TestACopyGoesOnPastASegmentThatIsDamagedAtItsSource(t *testing.T) {
+	if clocktest.Run(t, TestACopyGoesOnPastASegmentThatIsDamagedAtItsSource) {
+		return
+	}
 	store := newStore(t)
 	source, first := open(t, store), segment.Ref{}
 	for block := uint64(1); block <= 30; block += 10 {
@@ -307,6 +311,9 @@ func TestACopyGoesOnPastASegmentThatIsDamagedAtItsSource(t *testing.T) {
 }
 
 func TestACopyFillsGapsAndMendsDamage(t *testing.T) {
+	if clocktest.Run(t, TestACopyFillsGapsAndMendsDamage) {
+		return
+	}
 	whole, store := open(t, newStore(t)), newStore(t)
 	var refs []segment.Ref
 	for first := uint64(1); first <= 100; first += 10 {

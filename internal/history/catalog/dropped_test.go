@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -84,6 +85,9 @@ func TestNothingIsPrunedOverADamagedSegment(t *testing.T) {
 }
 
 func TestANewStoreGetsTheIndexesOfDroppedBlocks(t *testing.T) {
+	if clocktest.Run(t, TestANewStoreGetsTheIndexesOfDroppedBlocks) {
+		return
+	}
 	source, index := dropped(t)
 	c := openDropped(t, newStore(t), 21)
 	flip(t, source, index, 100)
@@ -97,6 +101,9 @@ func TestANewStoreGetsTheIndexesOfDroppedBlocks(t *testing.T) {
 }
 
 func TestTheOnlyIndexOfDroppedBlocksIsKeptThoughDamaged(t *testing.T) {
+	if clocktest.Run(t, TestTheOnlyIndexOfDroppedBlocksIsKeptThoughDamaged) {
+		return
+	}
 	store, index := dropped(t)
 	flip(t, store, index, 100)
 	c := openDropped(t, store, 21)

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // hanging is a store in which reads of some objects last until their deadline.
@@ -26,7 +27,9 @@ func (s *hanging) Read(ctx context.Context, name string, offset int64, bytes int
 }
 
 func TestACopyGoesOnPastTwoSegmentsThatHang(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestACopyGoesOnPastTwoSegmentsThatHang) {
+		return
+	}
 	store := &hanging{Store: newStore(t)}
 	source := open(t, store)
 	store.names = []string{small.seal(t, source, 1, 10).Name(), small.seal(t, source, 11, 20).Name()}
@@ -38,7 +41,9 @@ func TestACopyGoesOnPastTwoSegmentsThatHang(t *testing.T) {
 }
 
 func TestACopyTakesAllThatFollowsTwoSegmentsThatHang(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestACopyTakesAllThatFollowsTwoSegmentsThatHang) {
+		return
+	}
 	store := &hanging{Store: newStore(t)}
 	source := open(t, store)
 	for block := uint64(1); block <= 40; block++ {

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // The side that a release has forked has the tenure and the times of the other.
@@ -32,6 +33,9 @@ func putByHand(t *testing.T, c *catalog.Catalog, side segmenttest.Side, segments
 }
 
 func TestBlocksBeforeAGapWithoutAnIndexAreErrorsUntilTheOperatorVouches(t *testing.T) {
+	if clocktest.Run(t, TestBlocksBeforeAGapWithoutAnIndexAreErrorsUntilTheOperatorVouches) {
+		return
+	}
 	store := holding{segments: [][2]uint64{{1, 11}}}.store(t, forkedSide)
 	c := open(t, store)
 	must(t, copyFrom(t, c, holding{segments: [][2]uint64{{30, 30}}}.of(t, segmenttest.Side{})))

@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // A worn store fails to read one object until that is written again.
@@ -38,6 +39,9 @@ func (w *worn) Put(ctx context.Context, name string, data io.Reader, size int64)
 func always() bool { return true }
 
 func TestAScrubGoesPastWhatItCannotReadAndThatIsMended(t *testing.T) {
+	if clocktest.Run(t, TestAScrubGoesPastWhatItCannotReadAndThatIsMended) {
+		return
+	}
 	for _, failure := range []error{syscall.EIO, objects.ErrShort, syscall.Errno(117)} {
 		store := &worn{Store: newStore(t), err: failure}
 		c, whole := open(t, store), open(t, newStore(t))
@@ -76,6 +80,9 @@ func TestWhatAStoreDoesNotGiveIsNeitherDamagedNorWhole(t *testing.T) {
 }
 
 func TestADamagedSegmentIsMendedFromSegmentsOfOtherBounds(t *testing.T) {
+	if clocktest.Run(t, TestADamagedSegmentIsMendedFromSegmentsOfOtherBounds) {
+		return
+	}
 	store := newStore(t)
 	c, other := open(t, store), open(t, newStore(t))
 	flip(t, store, small.seal(t, c, 1, 20), 100)
@@ -113,6 +120,9 @@ func TestDamageIsKnownToAllWhoUseTheStoreUntilItIsPutRight(t *testing.T) {
 }
 
 func TestASegmentThatTheStoreWithholdsIsCopiedAgain(t *testing.T) {
+	if clocktest.Run(t, TestASegmentThatTheStoreWithholdsIsCopiedAgain) {
+		return
+	}
 	store := &worn{Store: newStore(t), err: syscall.EACCES}
 	c, other := open(t, store), open(t, newStore(t))
 	small.seal(t, other, 1, 10)

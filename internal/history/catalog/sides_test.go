@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // A holding is a store's segments, each as its first and last block. Of those in dropped it has only a merged index.
@@ -41,6 +42,9 @@ func (h holding) store(t *testing.T, side segmenttest.Side) objects.Store {
 }
 
 func TestACopyTakesOnlyItsOwnSideOfTheLog(t *testing.T) {
+	if clocktest.Run(t, TestACopyTakesOnlyItsOwnSideOfTheLog) {
+		return
+	}
 	short, fourHundred := holding{segments: [][2]uint64{{1, 10}, {11, 20}}}, [][2]uint64{{1, 100}, {101, 200}, {201, 300}, {301, 400}}
 	long := holding{fourHundred, [][2]uint64{{401, 410}}}
 	goneBack, forked := segmenttest.Side{Name: 1, LateSeconds: 5}, segmenttest.Side{Name: 1}
@@ -78,6 +82,9 @@ func TestACopyTakesOnlyItsOwnSideOfTheLog(t *testing.T) {
 }
 
 func TestACopyTakesNoIndexOfAnotherSideBeforeAGap(t *testing.T) {
+	if clocktest.Run(t, TestACopyTakesNoIndexOfAnotherSideBeforeAGap) {
+		return
+	}
 	early := [][2]uint64{{1, 5}, {6, 10}, {11, 15}, {16, 20}}
 	own := holding{segments: [][2]uint64{{401, 410}}}.of(t, segmenttest.Side{})
 	if err := copyFrom(t, own, holding{dropped: early}.of(t, segmenttest.Side{Name: 1, LateSeconds: 5})); !errors.Is(err, entry.ErrFork) || own.Indexes() != 1 {

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // dispute leaves the note that version 1 wrote about position 150, which is in a segment.
@@ -18,6 +19,9 @@ func dispute(t *testing.T, store objects.Store, in segment.Ref) (note string) {
 }
 
 func TestADisputeGoesWithItsSegment(t *testing.T) {
+	if clocktest.Run(t, TestADisputeGoesWithItsSegment) {
+		return
+	}
 	old, store := newStore(t), newStore(t)
 	ref := small.seal(t, open(t, old), 1, 10)
 	note := dispute(t, old, ref)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 const (
@@ -23,6 +26,7 @@ const (
 	tries = 2
 	// A lookup reads many small ranges at once, each over a connection of its own.
 	idleConnections = 128
+	dialTimeout     = 30 * time.Second
 	// pageTimeout is how long a listing waits for its next thousand objects.
 	pageTimeout = 15 * time.Second
 	// longestUpload is far beyond the hours that the largest merge takes.
@@ -37,7 +41,7 @@ type bucket struct {
 
 // openBucket takes s3://BUCKET[/PREFIX][?endpoint=URL][&region=REGION]. The keys come from
 // the usual places: AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, the credentials file, or the machine's role.
-func openBucket(address string) (Store, error) {
+func openBucket(network sockets.Network, address string) (Store, error) {
 	u, err := url.Parse(address)
 	if err != nil {
 		return nil, err
@@ -63,6 +67,11 @@ func openBucket(address string) (Store, error) {
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
+	}
+	transport.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return network.Dial(ctx, addr)
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
 	b := &bucket{name: u.Host, prefix: strings.Trim(u.Path, "/"), region: query.Get("region")}

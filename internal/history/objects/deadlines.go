@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
+
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -127,7 +128,7 @@ func (s *timed) Put(ctx context.Context, name string, data io.Reader, size int64
 
 // A lent reader fails once its owner has it back, so that a call which was left behind can't touch it.
 type lent struct {
-	mu    sync.Mutex
+	mu    wait.Mutex
 	data  io.Reader
 	moved func()
 }

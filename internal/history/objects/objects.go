@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/platform/sector"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 // Labels is the directory in which a store that is in use has at least one object.
@@ -54,9 +55,12 @@ type Object struct {
 }
 
 // Open returns the store at an s3:// address, or else in the folder with that path. It does no I/O.
-func Open(address string) (Store, error) {
+func Open(address string) (Store, error) { return OpenOver(sockets.TCP, address) }
+
+// OpenOver is Open for a bucket on a given network.
+func OpenOver(network sockets.Network, address string) (Store, error) {
 	if strings.HasPrefix(address, "s3://") {
-		return openBucket(address)
+		return openBucket(network, address)
 	}
 	if strings.Contains(address, "://") {
 		return nil, fmt.Errorf("%s is neither a folder nor an s3:// address", address)

@@ -56,6 +56,7 @@ type Rig struct {
 	apart map[entry.Group]bool // see KeepApart
 
 	mu      sync.Mutex
+	last    entry.Position
 	counted [][]entry.Position // by counter: the receipts that it counts
 	answers []answer
 	senders []common.Address
@@ -176,6 +177,7 @@ func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline
 		}
 		nonce++
 		r.mu.Lock()
+		r.last = max(r.last, result.Place.Position)
 		for _, counted := range []int{g, callee} {
 			r.counted[counted] = append(r.counted[counted], result.Place.Position)
 		}
@@ -228,16 +230,11 @@ func (r *Rig) Move(counter int, to entry.Group) {
 	})
 }
 
-// Last returns the position of a recent receipt.
-func (r *Rig) Last() (p entry.Position) {
+// Last returns the highest position of any receipt.
+func (r *Rig) Last() entry.Position {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, positions := range r.counted {
-		if len(positions) > 0 {
-			p = max(p, positions[len(positions)-1])
-		}
-	}
-	return p
+	return r.last
 }
 
 // Senders returns the accounts that send the load.
@@ -303,6 +300,9 @@ func (r *Rig) Pruned(g entry.Group, p entry.Position) {
 	r.t.Helper()
 	r.Until("the log is pruned", func() bool {
 		_, err := protocol.Follow.Call(r.t.Context(), r.Operator.Relays()[0].Peer, &protocol.FollowRequest{Group: g, After: p})
+		if err == nil {
+			time.Sleep(100 * time.Millisecond) // each look has the relay read all the log from there on
+		}
 		return rpc.CodeOf(err) == rpc.Pruned
 	})
 }

@@ -27,6 +27,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -40,7 +41,7 @@ var (
 )
 
 func newBackup(t *testing.T, r *hosttest.Rig) *backup.Backup {
-	return &backup.Backup{FS: vfs.NewCrashableMem(), Dir: "/backup", Cluster: r.File, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	return &backup.Backup{FS: vfs.NewCrashableMem(), Dir: "/backup", Cluster: r.File, Sockets: r.Sockets, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 }
 
 // keep runs a backup until the test ends, and waits for its first snapshots.
@@ -98,6 +99,9 @@ func restore(t *testing.T, r *hosttest.Rig, b *backup.Backup, g entry.Group) {
 }
 
 func TestAGroupComesBackWithNothingLost(t *testing.T) {
+	if clocktest.Run(t, TestAGroupComesBackWithNothingLost) {
+		return
+	}
 	for name, every := range map[string]time.Duration{"from an old snapshot": time.Hour, "while snapshots go on": time.Second} {
 		t.Run(name, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
@@ -113,6 +117,9 @@ func TestAGroupComesBackWithNothingLost(t *testing.T) {
 }
 
 func TestAGroupComesBackFromOneSnapshotAndABucket(t *testing.T) {
+	if clocktest.Run(t, TestAGroupComesBackFromOneSnapshotAndABucket) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
 	b := newBackup(t, r)
 	r.Ready("history-0")
@@ -129,6 +136,9 @@ func TestAGroupComesBackFromOneSnapshotAndABucket(t *testing.T) {
 }
 
 func TestAGroupComesBackAcrossMoves(t *testing.T) {
+	if clocktest.Run(t, TestAGroupComesBackAcrossMoves) {
+		return
+	}
 	type move struct {
 		counter int
 		to      entry.Group
@@ -168,6 +178,9 @@ func TestAGroupComesBackAcrossMoves(t *testing.T) {
 }
 
 func TestAGroupThatWasAddedMeanwhileIsKept(t *testing.T) {
+	if clocktest.Run(t, TestAGroupThatWasAddedMeanwhileIsKept) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 1, 600)
 	r.Move(0, 2)
 	old := r.Dial(certs.Operator)
@@ -183,6 +196,9 @@ func TestAGroupThatWasAddedMeanwhileIsKept(t *testing.T) {
 }
 
 func TestABackupFollowsChangesOfNodesBetweenItsSnapshots(t *testing.T) {
+	if clocktest.Run(t, TestABackupFollowsChangesOfNodesBetweenItsSnapshots) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	keep(t, r, b, time.Hour)
@@ -200,6 +216,9 @@ func TestABackupFollowsChangesOfNodesBetweenItsSnapshots(t *testing.T) {
 }
 
 func TestABackupThatStoppedLongAgoCatchesUpAfterTheLoss(t *testing.T) {
+	if clocktest.Run(t, TestABackupThatStoppedLongAgoCatchesUpAfterTheLoss) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -233,6 +252,9 @@ func damageChunks(r *hosttest.Rig, name string) {
 }
 
 func TestDamageThatASourceHasNotNoticedStaysOut(t *testing.T) {
+	if clocktest.Run(t, TestDamageThatASourceHasNotNoticedStaysOut) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	r.Run(100)
 	damageChunks(r, replicas[0])
@@ -256,6 +278,9 @@ func TestDamageThatASourceHasNotNoticedStaysOut(t *testing.T) {
 }
 
 func TestRestoreRefusesToDoHarm(t *testing.T) {
+	if clocktest.Run(t, TestRestoreRefusesToDoHarm) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -299,6 +324,9 @@ func sealedBeyond(t *testing.T, r *hosttest.Rig, b *backup.Backup, p entry.Posit
 }
 
 func TestRestoreFailsAcrossAGapEvenIfThatWasDropped(t *testing.T) {
+	if clocktest.Run(t, TestRestoreFailsAcrossAGapEvenIfThatWasDropped) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -332,6 +360,9 @@ func TestRestoreFailsAcrossAGapEvenIfThatWasDropped(t *testing.T) {
 }
 
 func TestABackupBelongsToOneLog(t *testing.T) {
+	if clocktest.Run(t, TestABackupBelongsToOneLog) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -369,6 +400,9 @@ func TestABackupBelongsToOneLog(t *testing.T) {
 }
 
 func TestRestoreRefusesTheBucketOfAnotherLog(t *testing.T) {
+	if clocktest.Run(t, TestRestoreRefusesTheBucketOfAnotherLog) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
 	b := newBackup(t, r)
 	r.Ready("history-0")
@@ -377,7 +411,7 @@ func TestRestoreRefusesTheBucketOfAnotherLog(t *testing.T) {
 	}
 	file := *r.File
 	file.History.Store, b.Cluster = objectstest.Bucket(t), &file
-	other, err := objects.Open(file.History.Store)
+	other, err := objects.OpenOver(r.Sockets, file.History.Store)
 	if err == nil {
 		err = errors.Join(other.Create(t.Context()), history.AddLabel(t.Context(), other, 2))
 	}

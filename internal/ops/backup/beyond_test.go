@@ -15,12 +15,16 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The store has no mark of its log, like an earlier release's or a snapshot. Its proof names the log that the new one continues.
 func TestAStoreFromBeyondARecoverysEndIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAStoreFromBeyondARecoverysEndIsRefused) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -36,6 +40,9 @@ func TestAStoreFromBeyondARecoverysEndIsRefused(t *testing.T) {
 }
 
 func TestALostLogsStoreIsRefusedThoughTheNewLogHasPassedIt(t *testing.T) {
+	if clocktest.Run(t, TestALostLogsStoreIsRefusedThoughTheNewLogHasPassedIt) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(10)
@@ -90,6 +97,9 @@ func expectRefusedStore(t *testing.T, r *hosttest.Rig, old vfs.FS) {
 
 // A host has heard of more of the log than it has stored. Two recoveries later those positions are another log's, and later in time.
 func TestAnOldSnapshotServesAllReplicasAfterTwoRecoveries(t *testing.T) {
+	if clocktest.Run(t, TestAnOldSnapshotServesAllReplicasAfterTwoRecoveries) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(10)

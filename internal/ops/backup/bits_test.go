@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/known"
 )
 
@@ -67,11 +68,17 @@ func recoverTeams(t *testing.T, r *hosttest.Rig, b *backup.Backup, change func([
 }
 
 func TestAFlippedBitInAnOnlyCopyIsMendedByItsChecksum(t *testing.T) {
+	if clocktest.Run(t, TestAFlippedBitInAnOnlyCopyIsMendedByItsChecksum) {
+		return
+	}
 	r, b := afterADrop(t)
 	recoverTeams(t, r, b, flipMiddle, "teams", "network")
 }
 
 func TestLostTeamsAreMadeAgainFromAllOfHistory(t *testing.T) {
+	if clocktest.Run(t, TestLostTeamsAreMadeAgainFromAllOfHistory) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	r.Run(10)
 	recoverTeams(t, r, newBackup(t, r), zero, "teams")
@@ -79,11 +86,17 @@ func TestLostTeamsAreMadeAgainFromAllOfHistory(t *testing.T) {
 
 func TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop(t *testing.T) {
 	known.Bug(t, 452).FailsWith("the backup's teams")
+	if clocktest.Run(t, TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop) {
+		return
+	}
 	r, b := afterADrop(t)
 	recoverTeams(t, r, b, zero, "teams")
 }
 
 func TestAFlippedBitInTheOnlyClusterFileIsReadPast(t *testing.T) {
+	if clocktest.Run(t, TestAFlippedBitInTheOnlyClusterFileIsReadPast) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	b.FS, b.Dir = vfs.Default, t.TempDir()
@@ -106,6 +119,9 @@ func TestAFlippedBitInTheOnlyClusterFileIsReadPast(t *testing.T) {
 
 // Several bits make that file valid, but only one gives the ports that "weft init" lays out.
 func TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast(t *testing.T) {
+	if clocktest.Run(t, TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	b.FS, b.Dir = vfs.Default, t.TempDir()
@@ -128,11 +144,17 @@ func TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast(t *testing.T) {
 }
 
 func TestAFlippedBitInTheOnlyLedgerIsMendedByItsChecksum(t *testing.T) {
+	if clocktest.Run(t, TestAFlippedBitInTheOnlyLedgerIsMendedByItsChecksum) {
+		return
+	}
 	r, b := afterADrop(t)
 	recoverTeams(t, r, b, flipMiddle, "ledger")
 }
 
 func TestAFlippedBitInASnapshotWithoutParityIsMendedByItsChecksum(t *testing.T) {
+	if clocktest.Run(t, TestAFlippedBitInASnapshotWithoutParityIsMendedByItsChecksum) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)

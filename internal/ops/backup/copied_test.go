@@ -6,11 +6,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // Some tools copy only files.
 func TestACopyOfABackupNeedsNoEmptyDirectory(t *testing.T) {
+	if clocktest.Run(t, TestACopyOfABackupNeedsNoEmptyDirectory) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)

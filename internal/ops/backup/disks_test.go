@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/sector/sectortest"
@@ -22,6 +23,9 @@ import (
 
 // The survivor has the log twice: in its Raft log, and in its archive.
 func TestABadSectorInASurvivorStopsNoRecovery(t *testing.T) {
+	if clocktest.Run(t, TestABadSectorInASurvivorStopsNoRecovery) {
+		return
+	}
 	for _, file := range []string{"raft/log-", "raft/snapshot-", "relay/MANIFEST-", "label"} {
 		t.Run(file, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, 600)
@@ -44,6 +48,9 @@ func TestABadSectorInASurvivorStopsNoRecovery(t *testing.T) {
 
 // Linux refuses a link to another user's file.
 func TestARestoreCopiesWhatItMayNotLink(t *testing.T) {
+	if clocktest.Run(t, TestARestoreCopiesWhatItMayNotLink) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -59,6 +66,9 @@ func TestARestoreCopiesWhatItMayNotLink(t *testing.T) {
 }
 
 func TestARecoveryEndsAtDamageOnlyOnTheOperatorsWord(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryEndsAtDamageOnlyOnTheOperatorsWord) {
+		return
+	}
 	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	b := newBackup(t, r)
 	logs := outrunHistory(t, r, b)
@@ -72,6 +82,9 @@ func TestARecoveryEndsAtDamageOnlyOnTheOperatorsWord(t *testing.T) {
 }
 
 func TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery(t *testing.T) {
+	if clocktest.Run(t, TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -109,6 +122,9 @@ func TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery(t *testing.T) {
 
 // Only the damaged Raft log has the last request.
 func TestARecoveryGivesUpNoSingleRequestToDamage(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryGivesUpNoSingleRequestToDamage) {
+		return
+	}
 	for _, file := range []string{"raft/log-", "raft/snapshot-"} {
 		t.Run(file, func(t *testing.T) {
 			r := hosttest.NewWithWholeRaftLog(t, 2, 600)
@@ -134,6 +150,9 @@ func TestARecoveryGivesUpNoSingleRequestToDamage(t *testing.T) {
 }
 
 func TestARecoverySaysWhereHistorysUnsealedBatchesLackAnObject(t *testing.T) {
+	if clocktest.Run(t, TestARecoverySaysWhereHistorysUnsealedBatchesLackAnObject) {
+		return
+	}
 	for missing, name := range []string{"the first", "the second"} {
 		t.Run(name, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, 600)

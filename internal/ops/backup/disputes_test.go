@@ -12,11 +12,15 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // Version 1 left a note if a sealed receipt differed from a late settlement. Only that receipt is an error.
 func TestADisputeOutlastsABackupAndARecovery(t *testing.T) {
+	if clocktest.Run(t, TestADisputeOutlastsABackupAndARecovery) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)

@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
@@ -90,6 +91,9 @@ func awaitCompaction(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
 }
 
 func TestADropUpToTheLastSnapshotsLeavesEnoughToRecover(t *testing.T) {
+	if clocktest.Run(t, TestADropUpToTheLastSnapshotsLeavesEnoughToRecover) {
+		return
+	}
 	r, b := withBucket(t)
 	backUp(t, r, b)
 	sealMore(t, r)
@@ -107,6 +111,9 @@ func TestADropUpToTheLastSnapshotsLeavesEnoughToRecover(t *testing.T) {
 }
 
 func TestARunningBackupsLedgerIsAsNewAsItsLastSnapshots(t *testing.T) {
+	if clocktest.Run(t, TestARunningBackupsLedgerIsAsNewAsItsLastSnapshots) {
+		return
+	}
 	r, running := withBucket(t)
 	awaitSealed(t, r, r.Last())
 	r.Stop("history-0")
@@ -138,6 +145,9 @@ func TestARunningBackupsLedgerIsAsNewAsItsLastSnapshots(t *testing.T) {
 }
 
 func TestARecoveryTakesTheNoncesFromASequencerIfHistoryDoesNotReachTheLedger(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryTakesTheNoncesFromASequencerIfHistoryDoesNotReachTheLedger) {
+		return
+	}
 	for _, trouble := range []string{"old", "damaged"} {
 		t.Run(trouble, func(t *testing.T) {
 			r, b := withBucket(t)
@@ -176,6 +186,9 @@ func TestARecoveryTakesTheNoncesFromASequencerIfHistoryDoesNotReachTheLedger(t *
 }
 
 func TestARecoveryGivesUpAndVouchesForNoBlockOfTheNewLog(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryGivesUpAndVouchesForNoBlockOfTheNewLog) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
@@ -205,6 +218,9 @@ func restoredHistory(t *testing.T, b *backup.Backup, disk vfs.FS) *catalog.Catal
 }
 
 func TestARestoreBringsDroppedSegmentsBackOnlyForArchiveHostsAndIfTheyFit(t *testing.T) {
+	if clocktest.Run(t, TestARestoreBringsDroppedSegmentsBackOnlyForArchiveHostsAndIfTheyFit) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	sealMore(t, r)
@@ -237,6 +253,9 @@ func TestARestoreBringsDroppedSegmentsBackOnlyForArchiveHostsAndIfTheyFit(t *tes
 }
 
 func TestARepeatedRecoveryKeepsTheIndexOfDroppedBlocks(t *testing.T) {
+	if clocktest.Run(t, TestARepeatedRecoveryKeepsTheIndexOfDroppedBlocks) {
+		return
+	}
 	r, b := withBucket(t)
 	awaitCompaction(t, r, b)
 	backUp(t, r, b)

@@ -13,10 +13,14 @@ import (
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestARecoveryMayEndBeforeItsLedger(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryMayEndBeforeItsLedger) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -47,6 +51,9 @@ func TestARecoveryMayEndBeforeItsLedger(t *testing.T) {
 }
 
 func TestALedgerBeyondTheEndAddsNoNonceToASurvivors(t *testing.T) {
+	if clocktest.Run(t, TestALedgerBeyondTheEndAddsNoNonceToASurvivors) {
+		return
+	}
 	r, b := withBucket(t)
 	sealMore(t, r)
 	sealed := r.Last()

@@ -8,9 +8,13 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestARecoveryTakesNoSegmentOfAnotherRecoverysLog(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryTakesNoSegmentOfAnotherRecoverysLog) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)

@@ -6,9 +6,13 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestARecoveryNoticesAFlippedGroupInTheBackupsClusterFile(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryNoticesAFlippedGroupInTheBackupsClusterFile) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -49,7 +51,11 @@ type Backup struct {
 	ClusterFile string
 	// Network, if any, is asked for code that came in blocks which history has dropped, if the ledger lacks it.
 	Network *peers.Network
+	// Sockets is where history's bucket and the old network's nodes are. It is sockets.TCP if nil.
+	Sockets sockets.Network
 }
+
+func (b *Backup) sockets() sockets.Network { return cmp.Or(b.Sockets, sockets.TCP) }
 
 func (b *Backup) root() folder { return folder{b.FS, b.Dir} }
 
@@ -78,7 +84,7 @@ func (b *Backup) openStore() (objects.Store, error) {
 	if b.copiesHistory() {
 		return b.localStore(), nil
 	}
-	bucket, err := objects.Open(b.Cluster.HistoryStore())
+	bucket, err := objects.OpenOver(b.sockets(), b.Cluster.HistoryStore())
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +119,7 @@ type keeper struct {
 	results   map[entry.Group]uint64 // how many each snapshot of this run has
 	rounds    map[entry.Group]round
 	damaged   sync.Map   // of the groups whose snapshot the scrub has set aside
-	changing  sync.Mutex // is held to follow history, and to remove or rename a snapshot
+	changing  wait.Mutex // is held to follow history, and to remove or rename a snapshot
 	spareFrom uint64     // the first block whose segment gets a spare, or 0 if none does; changing guards it
 
 	nodesVersion uint64        // of the newest list of nodes that saveSettings has seen

@@ -18,12 +18,16 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
 )
 
 // Every relay and sequencer is lost. The writer has had the newest blocks, which it must not seal.
 func TestARecoveryKeepsWhatHistoryHadNotSealed(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryKeepsWhatHistoryHadNotSealed) {
+		return
+	}
 	for _, stopped := range []string{"sequencer-0", "history-0"} {
 		t.Run(stopped, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, 600)
@@ -60,6 +64,9 @@ func TestARecoveryKeepsWhatHistoryHadNotSealed(t *testing.T) {
 
 // Damage may be why the log was lost. A sequencer has the log twice, so one damaged file costs nothing.
 func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
+	if clocktest.Run(t, TestASurvivorWithADamagedArchiveStillGivesItsRaftLog) {
+		return
+	}
 	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	original := newBackup(t, r)
 	survivor := outrunHistory(t, r, original)[0].FS.(*vfs.MemFS)
@@ -94,6 +101,9 @@ func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
 
 // Nothing can be recovered across a gap until the ledger has passed it, so that must not wait for the ledger's next round.
 func TestARunningBackupTakesItsLedgerAcrossAGapAtOnce(t *testing.T) {
+	if clocktest.Run(t, TestARunningBackupTakesItsLedgerAcrossAGapAtOnce) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	file := *r.File
@@ -124,6 +134,9 @@ func TestARunningBackupTakesItsLedgerAcrossAGapAtOnce(t *testing.T) {
 
 // The recovered log runs, unseen by the backup, and is lost too. Its survivor turns up only after the next recovery.
 func TestALateSurvivorOfARecoveredLogCounts(t *testing.T) {
+	if clocktest.Run(t, TestALateSurvivorOfARecoveredLogCounts) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
@@ -158,6 +171,9 @@ func TestALateSurvivorOfARecoveredLogCounts(t *testing.T) {
 
 // The survivor has nothing after the first try's end, but it is the last copy of blocks before that.
 func TestALateSurvivorFillsAGap(t *testing.T) {
+	if clocktest.Run(t, TestALateSurvivorFillsAGap) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	for range 2 {

@@ -6,12 +6,16 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/sector/sectortest"
 )
 
 func TestALostHeartbeatStopsNoRecovery(t *testing.T) {
+	if clocktest.Run(t, TestALostHeartbeatStopsNoRecovery) {
+		return
+	}
 	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	b := newBackup(t, r)
 	r.Run(20)
@@ -32,6 +36,9 @@ func TestALostHeartbeatStopsNoRecovery(t *testing.T) {
 }
 
 func TestARecoveryDoesNotCallABlockWholeWhoseEndItLacks(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryDoesNotCallABlockWholeWhoseEndItLacks) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(20)

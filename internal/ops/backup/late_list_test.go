@@ -8,11 +8,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 // The first run may have chosen other machines, on which the new network may be running.
 func TestALateSurvivorsListDoesNotReplaceThatOfARecovery(t *testing.T) {
+	if clocktest.Run(t, TestALateSurvivorsListDoesNotReplaceThatOfARecovery) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(10)

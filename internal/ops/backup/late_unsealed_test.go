@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
@@ -37,6 +38,9 @@ func withAnUnsealedEntry(t *testing.T, r *hosttest.Rig, b *backup.Backup) (store
 }
 
 func TestHistorySavesADamagedUnsealedObjectAgain(t *testing.T) {
+	if clocktest.Run(t, TestHistorySavesADamagedUnsealedObjectAgain) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	_, last, _, isSaved := withAnUnsealedEntry(t, r, newBackup(t, r))
 	flipBit(t, r.FS("history-0"), nodetest.Dir+"/"+history.OwnStore+"/"+last.Name)
@@ -45,6 +49,9 @@ func TestHistorySavesADamagedUnsealedObjectAgain(t *testing.T) {
 
 // A writer of the old log was frozen during the recovery, and its upload ends after that.
 func TestALateUnsealedObjectIsNoPartOfTheRecoveredLog(t *testing.T) {
+	if clocktest.Run(t, TestALateUnsealedObjectIsNoPartOfTheRecoveredLog) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	store, late, lost, _ := withAnUnsealedEntry(t, r, b)

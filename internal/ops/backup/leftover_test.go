@@ -6,11 +6,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The host stopped just as it had copied a replica. At its next start that copy would replace the restored store.
 func TestARestoreLeavesNoCopyThatWouldReplaceIt(t *testing.T) {
+	if clocktest.Run(t, TestARestoreLeavesNoCopyThatWouldReplaceIt) {
+		return
+	}
 	const state = nodetest.Dir + "/state"
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b, disk := newBackup(t, r), vfs.NewMem()

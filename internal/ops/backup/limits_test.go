@@ -5,11 +5,15 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/known"
 )
 
 // The last transactions are on no disk that is left. The recovery must not claim them, and must keep all that it names.
 func TestARecoveryWithoutAnySurvivorNamesWhatItKeeps(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryWithoutAnySurvivorNamesWhatItKeeps) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
@@ -23,6 +27,9 @@ func TestARecoveryWithoutAnySurvivorNamesWhatItKeeps(t *testing.T) {
 
 func TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft(t *testing.T) {
 	known.Bug(t, 107).FailsWith("had a receipt")
+	if clocktest.Run(t, TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
@@ -34,6 +41,9 @@ func TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft(t *testing.T) {
 
 // This is what is kept of bug 483: a refusal that names the group, and no state that is made up.
 func TestASecondBackupMakesUpForALostSnapshot(t *testing.T) {
+	if clocktest.Run(t, TestASecondBackupMakesUpForALostSnapshot) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	second := afterPowerLoss(b)

@@ -12,10 +12,14 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestALinkToNowhereIsNotTakenForAnAbsentFile(t *testing.T) {
+	if clocktest.Run(t, TestALinkToNowhereIsNotTakenForAnAbsentFile) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	survivor := outrunHistory(t, r, b)[0]

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/sequencer"
@@ -20,6 +21,9 @@ import (
 
 // Whatever has a state that is not certain to be of the new log's past must be out of the reach of later backups and restores.
 func TestARecoveryLeavesNoSnapshotOfTheLostLogInUse(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryLeavesNoSnapshotOfTheLostLogInUse) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
@@ -43,6 +47,9 @@ func TestARecoveryLeavesNoSnapshotOfTheLostLogInUse(t *testing.T) {
 
 // With history in a bucket, nothing else in the folder shows that it has the lost log's snapshots again.
 func TestARecoveredBackupThatIsCopiedOverAnEarlierCopyIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestARecoveredBackupThatIsCopiedOverAnEarlierCopyIsRefused) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds, objectstest.Bucket(t))
 	b := newBackup(t, r)
 	r.Ready("history-0")
@@ -68,6 +75,9 @@ func TestARecoveredBackupThatIsCopiedOverAnEarlierCopyIsRefused(t *testing.T) {
 }
 
 func TestASurvivorThatCannotBeLookedAtIsNotPassedOver(t *testing.T) {
+	if clocktest.Run(t, TestASurvivorThatCannotBeLookedAtIsNotPassedOver) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	logs := outrunHistory(t, r, b)

@@ -7,10 +7,14 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestARecoveryReadsTheStoreInAMachinesFolder(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryReadsTheStoreInAMachinesFolder) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)

@@ -17,11 +17,15 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 // The test plays a recovery that computes wrongly, and has no settlement to compare with.
 func TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise(t *testing.T) {
+	if clocktest.Run(t, TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
@@ -30,6 +34,9 @@ func TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise(t *testing.T) {
 }
 
 func TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed(t *testing.T) {
+	if clocktest.Run(t, TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -41,6 +48,9 @@ func TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed(t *testing.T)
 
 // The test plays a history node of the first release that has computed wrongly. The hosts were right, so the restore goes on.
 func TestAWrongReceiptOfTheFirstReleaseIsAnError(t *testing.T) {
+	if clocktest.Run(t, TestAWrongReceiptOfTheFirstReleaseIsAnError) {
+		return
+	}
 	const wrong, right = 1, 2
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)

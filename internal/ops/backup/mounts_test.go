@@ -7,10 +7,14 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
+	if clocktest.Run(t, TestAnEmptyMountPointIsNotTakenForALostDisk) {
+		return
+	}
 	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	b := newBackup(t, r)
 	survivor := outrunHistory(t, r, b)[0]
@@ -34,6 +38,9 @@ func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
 }
 
 func TestADisksLostAndFoundIsNotTakenForANode(t *testing.T) {
+	if clocktest.Run(t, TestADisksLostAndFoundIsNotTakenForANode) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b, machine := newBackup(t, r), vfs.NewMem()
 	_, err := vfs.Clone(outrunHistory(t, r, b)[0].FS, machine, nodetest.Dir, "/machine/nodes/sequencer-0")

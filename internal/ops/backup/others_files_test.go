@@ -17,10 +17,14 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestABackupTakesOverNoFolderThatHoldsSomething(t *testing.T) {
+	if clocktest.Run(t, TestABackupTakesOverNoFolderThatHoldsSomething) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	r.Run(100)
 	for path, taken := range map[string]bool{"cluster.json": false, "work/thesis": false, "history/segments/1": false, "lock": false, "lost+found/1": true} {
@@ -39,6 +43,9 @@ func TestABackupTakesOverNoFolderThatHoldsSomething(t *testing.T) {
 }
 
 func TestARestoreDestroysNoOldState(t *testing.T) {
+	if clocktest.Run(t, TestARestoreDestroysNoOldState) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	r.Run(100)
 	r.Stop(replicas[0]) // its store begins before the others', as an archive host's does
@@ -76,6 +83,9 @@ func TestARestoreDestroysNoOldState(t *testing.T) {
 
 // The log has gone on since the backup, and the only history node has then lost its disk.
 func TestARestoreSaysIfNothingLeadsOnFromTheBackup(t *testing.T) {
+	if clocktest.Run(t, TestARestoreSaysIfNothingLeadsOnFromTheBackup) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	r.Run(100)
 	b := newBackup(t, r)
@@ -98,6 +108,9 @@ func TestARestoreSaysIfNothingLeadsOnFromTheBackup(t *testing.T) {
 
 // The history node has lost what follows the archive's store, and the cluster file does not say so.
 func TestARestoreThatKeepsAnArchiveBringsItsGroupBack(t *testing.T) {
+	if clocktest.Run(t, TestARestoreThatKeepsAnArchiveBringsItsGroupBack) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	r.Run(100)
 	r.Stop(replicas[0])

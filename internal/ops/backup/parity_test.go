@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
@@ -24,6 +25,9 @@ func pathWith(t *testing.T, b *backup.Backup, dir, part string) string {
 }
 
 func TestADamagedSnapshotBringsItsGroupBackAfterADrop(t *testing.T) {
+	if clocktest.Run(t, TestADamagedSnapshotBringsItsGroupBackAfterADrop) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
@@ -38,6 +42,9 @@ func TestADamagedSnapshotBringsItsGroupBackAfterADrop(t *testing.T) {
 
 // The manual has the operator run the backup once more before a lost group is restored.
 func TestABackupMendsTheSnapshotOfALostGroup(t *testing.T) {
+	if clocktest.Run(t, TestABackupMendsTheSnapshotOfALostGroup) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	snapshot := pathWith(t, b, b.Dir, "/group-0-")
@@ -56,6 +63,9 @@ func TestABackupMendsTheSnapshotOfALostGroup(t *testing.T) {
 }
 
 func TestASnapshotIsMendedThoughItsParitysIndexIsDamaged(t *testing.T) {
+	if clocktest.Run(t, TestASnapshotIsMendedThoughItsParitysIndexIsDamaged) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)

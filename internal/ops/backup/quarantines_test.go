@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -51,6 +52,9 @@ func settleWrongly(t *testing.T, r *hosttest.Rig) (wrong, last entry.Position) {
 }
 
 func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine) {
+		return
+	}
 	for _, source := range []string{"a survivor", "the backup", "both"} {
 		t.Run(source, func(t *testing.T) {
 			if source != "a survivor" && testing.Short() {

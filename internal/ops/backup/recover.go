@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/sector"
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -148,8 +149,8 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 		return nil, err
 	}
 	listed, listedBy := b.newestList(id, options.Logs)
-	if err = errors.Join(b.checkGroups(), checkStopped(ctx, b.Cluster)); err == nil && listed != b.Cluster {
-		err = checkStopped(ctx, listed)
+	if err = errors.Join(b.checkGroups(), checkStopped(ctx, b.sockets(), b.Cluster)); err == nil && listed != b.Cluster {
+		err = checkStopped(ctx, b.sockets(), listed)
 	}
 	if err != nil {
 		return nil, err
@@ -481,10 +482,10 @@ func (id identity) takeOver(ctx context.Context, store objects.Store) error {
 }
 
 // checkStopped fails if a node that could extend the old log or its history may still run.
-func checkStopped(ctx context.Context, file *cluster.File) error {
+func checkStopped(ctx context.Context, network sockets.Network, file *cluster.File) error {
 	var probes errgroup.Group
 	for _, n := range slices.Concat(file.WithRole(cluster.Sequencer), file.WithRole(cluster.History)) {
-		probes.Go(func() error { return node.CheckStopped(ctx, file, n) })
+		probes.Go(func() error { return node.CheckStopped(ctx, network, file, n) })
 	}
 	if err := probes.Wait(); err != nil {
 		return fmt.Errorf("%w: stop the old network first. Nothing was changed", err)
@@ -497,7 +498,7 @@ func (b *Backup) sharedFolder(ctx context.Context, id identity) objects.Store {
 	if b.Cluster.History.Store == "" || !b.copiesHistory() {
 		return nil
 	}
-	store, err := objects.Open(b.Cluster.HistoryStore())
+	store, err := objects.OpenOver(b.sockets(), b.Cluster.HistoryStore())
 	if err == nil {
 		err = id.checkRelated(ctx, store)
 	}

@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -59,6 +60,9 @@ func bringBack(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
 }
 
 func TestANetworkComesBackFromABucket(t *testing.T) {
+	if clocktest.Run(t, TestANetworkComesBackFromABucket) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 1, retentionSeconds, objectstest.Bucket(t))
 	b := newBackup(t, r)
 	r.Ready("history-0")
@@ -89,6 +93,9 @@ func TestANetworkComesBackFromABucket(t *testing.T) {
 }
 
 func TestANetworkComesBackAfterHistoryWasDropped(t *testing.T) {
+	if clocktest.Run(t, TestANetworkComesBackAfterHistoryWasDropped) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)

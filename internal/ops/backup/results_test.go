@@ -13,12 +13,16 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 // The snapshot's last batch lies beyond history's end, where no hash tells a fork's sides apart.
 func TestASnapshotBeyondHistoryIsJudgedByItsResults(t *testing.T) {
+	if clocktest.Run(t, TestASnapshotBeyondHistoryIsJudgedByItsResults) {
+		return
+	}
 	expectJudgedByResults(t, func(s *store.Store, proof protocol.Proof) {
 		proof.Seq, proof.Block, proof.Hash = proof.Seq+1e6, proof.Block+1e6, 7
 		s.Reach(proof)
@@ -27,11 +31,17 @@ func TestASnapshotBeyondHistoryIsJudgedByItsResults(t *testing.T) {
 
 // All the group's hosts would be restored from it, and agree.
 func TestASnapshotThatOnlyOneHostHasComputedIsJudgedByItsResults(t *testing.T) {
+	if clocktest.Run(t, TestASnapshotThatOnlyOneHostHasComputedIsJudgedByItsResults) {
+		return
+	}
 	expectJudgedByResults(t, markAsUnconfirmed, restoreFrom)
 }
 
 // It would replace the last sound one.
 func TestABackupPublishesNoSnapshotWithAnotherResultThanHistory(t *testing.T) {
+	if clocktest.Run(t, TestABackupPublishesNoSnapshotWithAnotherResultThanHistory) {
+		return
+	}
 	expectJudgedByResults(t, markAsUnconfirmed, func(t *testing.T, r *hosttest.Rig, b *backup.Backup, snapshot string) error {
 		mustSucceed(t, b.FS.Rename(snapshot, b.Dir+"/work/"+b.FS.PathBase(snapshot)))
 		err := b.Keep(t.Context(), r.Operator, once)

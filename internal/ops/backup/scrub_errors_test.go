@@ -10,9 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestATroubleOfTheMachineIsNoDamageToASnapshot(t *testing.T) {
+	if clocktest.Run(t, TestATroubleOfTheMachineIsNoDamageToASnapshot) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/known"
 )
@@ -47,11 +48,17 @@ func afterADrop(t *testing.T) (*hosttest.Rig, *backup.Backup) {
 }
 
 func TestABackupCanBeginJustAfterAllOfHistoryIsDropped(t *testing.T) {
+	if clocktest.Run(t, TestABackupCanBeginJustAfterAllOfHistoryIsDropped) {
+		return
+	}
 	r, b := afterADrop(t)
 	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
 }
 
 func TestABackupWithoutHistorysStartOutlivesAFlippedBit(t *testing.T) {
+	if clocktest.Run(t, TestABackupWithoutHistorysStartOutlivesAFlippedBit) {
+		return
+	}
 	r, whole := afterADrop(t)
 	backUp(t, r, whole)
 	wipeAll(r)
@@ -72,6 +79,9 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBit(t *testing.T) {
 
 func TestABackupWithoutHistorysStartOutlivesTheLossOfItsLedger(t *testing.T) {
 	known.Bug(t, 531).FailsWith("nonces only as of position 0")
+	if clocktest.Run(t, TestABackupWithoutHistorysStartOutlivesTheLossOfItsLedger) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
@@ -82,6 +92,9 @@ func TestABackupWithoutHistorysStartOutlivesTheLossOfItsLedger(t *testing.T) {
 }
 
 func TestARecoveryGoesByTheSpareOfADamagedClusterFile(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryGoesByTheSpareOfADamagedClusterFile) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	b.FS, b.Dir = vfs.Default, t.TempDir()
@@ -106,6 +119,9 @@ func TestARecoveryGoesByTheSpareOfADamagedClusterFile(t *testing.T) {
 }
 
 func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T) {
+	if clocktest.Run(t, TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
@@ -119,6 +135,9 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T)
 
 func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing.T) {
 	known.Bug(t, 483).FailsWith("the state of group 0 only as of position 0")
+	if clocktest.Run(t, TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables) {
+		return
+	}
 	r, b := afterADrop(t)
 	backUp(t, r, b)
 	wipeAll(r)
@@ -140,6 +159,9 @@ func loseTables(t *testing.T, b *backup.Backup) {
 }
 
 func TestAnEarlierReleasesBackupOutlivesADamagedSmallFile(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesBackupOutlivesADamagedSmallFile) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(10)

@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -137,6 +138,9 @@ func outrunHistory(t *testing.T, r *hosttest.Rig, b *backup.Backup) []backup.Nod
 }
 
 func TestACrashedSequencersDiskHasAllThatHistoryLacks(t *testing.T) {
+	if clocktest.Run(t, TestACrashedSequencersDiskHasAllThatHistoryLacks) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	logs := outrunHistory(t, r, b)
@@ -157,6 +161,9 @@ func TestACrashedSequencersDiskHasAllThatHistoryLacks(t *testing.T) {
 }
 
 func TestARecoveryMayBeKilledAtAnyWrite(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryMayBeKilledAtAnyWrite) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	original := newBackup(t, r)
 	options := backup.RecoverOptions{Logs: outrunHistory(t, r, original)}
@@ -197,6 +204,9 @@ func TestARecoveryMayBeKilledAtAnyWrite(t *testing.T) {
 }
 
 func TestASequencerIsSeededOnlyOnce(t *testing.T) {
+	if clocktest.Run(t, TestASequencerIsSeededOnlyOnce) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
@@ -223,6 +233,9 @@ func TestASequencerIsSeededOnlyOnce(t *testing.T) {
 }
 
 func TestABackupMendsWhatEarlierRoundsCopied(t *testing.T) {
+	if clocktest.Run(t, TestABackupMendsWhatEarlierRoundsCopied) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -256,6 +269,9 @@ func TestABackupMendsWhatEarlierRoundsCopied(t *testing.T) {
 }
 
 func TestARecoveryGivesUpDamagedBlocksOnlyIfToldTo(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryGivesUpDamagedBlocksOnlyIfToldTo) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	for range 3 {
@@ -286,6 +302,9 @@ func TestARecoveryGivesUpDamagedBlocksOnlyIfToldTo(t *testing.T) {
 }
 
 func TestABackupFailsIfItsHistoryTrails(t *testing.T) {
+	if clocktest.Run(t, TestABackupFailsIfItsHistoryTrails) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	r.Run(100)
@@ -313,6 +332,9 @@ func dropUpTo(t *testing.T, b *backup.Backup, p entry.Position) {
 }
 
 func TestALedgerIsTakenFromTheSequencersUnderLoad(t *testing.T) {
+	if clocktest.Run(t, TestALedgerIsTakenFromTheSequencersUnderLoad) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
 	b := newBackup(t, r)
 	file := *r.File
@@ -340,6 +362,9 @@ func TestALedgerIsTakenFromTheSequencersUnderLoad(t *testing.T) {
 
 // The index is the only record of the dropped blocks, and it also has blocks that the recovery gives up.
 func TestAnIndexOfBothDroppedAndLostBlocksIsCut(t *testing.T) {
+	if clocktest.Run(t, TestAnIndexOfBothDroppedAndLostBlocksIsCut) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	file := *r.File
@@ -384,6 +409,9 @@ func TestAnIndexOfBothDroppedAndLostBlocksIsCut(t *testing.T) {
 
 // Hosts keep results, from which no transaction can be brought back. But the operator must learn that some are lost.
 func TestASurvivingHostTellsHowFarTheLostLogHadGot(t *testing.T) {
+	if clocktest.Run(t, TestASurvivingHostTellsHowFarTheLostLogHadGot) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	r.Run(100)

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer"
@@ -37,6 +38,9 @@ func teamsOf(t *testing.T, r *hosttest.Rig) []protocol.Team {
 }
 
 func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup) {
+		return
+	}
 	stolen, fresh, contract := []common.Hash{protocol.KeyDigest("stolen")}, []common.Hash{protocol.KeyDigest("fresh")}, []common.Address{{1}}
 	for _, c := range []struct {
 		name             string
@@ -109,6 +113,9 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 
 // The first try goes on beyond a gap that hides a revocation. The second has the missing segment, which lies before the first try's end.
 func TestARepeatedRecoveryTakesARevocationFromALateSurvivor(t *testing.T) {
+	if clocktest.Run(t, TestARepeatedRecoveryTakesARevocationFromALateSurvivor) {
+		return
+	}
 	r, stolen := hosttest.NewWithHistory(t, 2, 0, retentionSeconds), []common.Hash{protocol.KeyDigest("stolen")}
 	b := newBackup(t, r)
 	changeTeams(t, r, protocol.TeamChange{Name: "a", Add: true, NewKeys: stolen})

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -44,6 +45,9 @@ func saveUnsettled(t *testing.T, r *hosttest.Rig) entry.Position {
 }
 
 func TestABackupKeepsWhatFollowsAnUnsettledEntry(t *testing.T) {
+	if clocktest.Run(t, TestABackupKeepsWhatFollowsAnUnsettledEntry) {
+		return
+	}
 	for name, every := range map[string]time.Duration{"one round": 0, "a backup that keeps running": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)

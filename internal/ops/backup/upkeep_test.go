@@ -10,9 +10,13 @@ import (
 	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestOneDamagedSmallFileStopsNoRecovery(t *testing.T) {
+	if clocktest.Run(t, TestOneDamagedSmallFileStopsNoRecovery) {
+		return
+	}
 	for _, name := range []string{"network", "teams"} {
 		t.Run(name, func(t *testing.T) {
 			r := hosttest.NewWithHistory(t, 2, 0, 600)
@@ -31,6 +35,9 @@ func TestOneDamagedSmallFileStopsNoRecovery(t *testing.T) {
 }
 
 func TestARunningBackupFillsAnEmptiedFolderAgain(t *testing.T) {
+	if clocktest.Run(t, TestARunningBackupFillsAnEmptiedFolderAgain) {
+		return
+	}
 	for _, kind := range []string{"own stores", "a bucket"} {
 		t.Run(kind, func(t *testing.T) {
 			var store []string

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -43,6 +44,9 @@ func onlyQuestion(t *testing.T, n *peers.Network) health.Question {
 }
 
 func TestAQuestionShowsUntilItIsAnswered(t *testing.T) {
+	if clocktest.Run(t, TestAQuestionShowsUntilItIsAnswered) {
+		return
+	}
 	_, env, operator := start(t)
 	if env.Confirmed(doubt) {
 		t.Fatal("a question has answered itself")
@@ -61,6 +65,9 @@ func TestAQuestionShowsUntilItIsAnswered(t *testing.T) {
 }
 
 func TestAnAnswerNeverCountsForALaterQuestion(t *testing.T) {
+	if clocktest.Run(t, TestAnAnswerNeverCountsForALaterQuestion) {
+		return
+	}
 	c, env, operator := start(t)
 	other := doubt
 	other.Unknown = "whether its archive is its own"
@@ -87,6 +94,9 @@ func TestAnAnswerNeverCountsForALaterQuestion(t *testing.T) {
 }
 
 func TestOnlyTheOperatorAnswers(t *testing.T) {
+	if clocktest.Run(t, TestOnlyTheOperatorAnswers) {
+		return
+	}
 	c, env, operator := start(t)
 	env.Ask(doubt)
 	for _, caller := range []string{"gateway-0", "sequencer-0"} {
@@ -97,6 +107,9 @@ func TestOnlyTheOperatorAnswers(t *testing.T) {
 }
 
 func TestARefusedAnswerLeavesTheQuestionOpen(t *testing.T) {
+	if clocktest.Run(t, TestARefusedAnswerLeavesTheQuestionOpen) {
+		return
+	}
 	_, env, operator := start(t)
 	q := doubt
 	q.Accept = func(context.Context, *protocol.Answer) error { return rpc.Errorf(rpc.Invalid, "that can't be") }

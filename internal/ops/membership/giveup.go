@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -26,7 +27,7 @@ If either is false, saved transactions may be lost. The log then stops as soon a
 const giveUpCallTime = 2 * time.Second
 
 // GiveUp has the sequencers that wait to hear from the named ones go on without them. It needs no leader, and returns once there is one.
-func GiveUp(ctx context.Context, path string, names []string, out io.Writer) error {
+func GiveUp(ctx context.Context, over sockets.Network, path string, names []string, out io.Writer) error {
 	file, err := cluster.Load(path)
 	if err != nil {
 		return err
@@ -35,6 +36,7 @@ func GiveUp(ctx context.Context, path string, names []string, out io.Writer) err
 	if err != nil {
 		return err
 	}
+	network = network.Over(over)
 	defer network.Close()
 	useNewestList(network, file.Version)
 	sequencers := network.WithRole(cluster.Sequencer)

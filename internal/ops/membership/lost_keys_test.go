@@ -13,13 +13,16 @@ import (
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 // A replacement reads no clock. Each certificate here is made, copied and lost, and must work until it is replaced.
 func TestALostCertificateIsRevokedHoweverItWasMade(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestALostCertificateIsRevokedHoweverItWasMade) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{})
 	dir := certs.Beside(c.Path)
 	lose := func() error { return os.Remove(filepath.Join(dir, "operator.crt")) }
@@ -51,7 +54,7 @@ func TestALostCertificateIsRevokedHoweverItWasMade(t *testing.T) {
 		if err := call(); err != nil {
 			t.Fatalf("the certificate made by %s does not work: %v", made.by, err)
 		}
-		if err := cmp.Or(lose(), membership.ReplaceOperator(t.Context(), c.Path, t.Output())); err != nil {
+		if err := cmp.Or(lose(), membership.ReplaceOperator(t.Context(), clocktest.Sockets(), c.Path, t.Output())); err != nil {
 			t.Fatal(err)
 		}
 		if err := call(); rpc.CodeOf(err) != rpc.Denied {
@@ -62,14 +65,16 @@ func TestALostCertificateIsRevokedHoweverItWasMade(t *testing.T) {
 
 // "weft certs" makes such a certificate if the folder has none, and the log never hears of it.
 func TestALostCertificateFromAClockThatWasAheadIsRevoked(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestALostCertificateFromAClockThatWasAheadIsRevoked) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{})
 	dir := certs.Beside(c.Path)
 	if err := certs.IssueOperator(dir, uint64(time.Now().Add(24*time.Hour).UnixNano())); err != nil {
 		t.Fatal(err)
 	}
 	thief := c.Dial(certs.Operator)
-	if err := cmp.Or(os.Remove(filepath.Join(dir, "operator.crt")), membership.ReplaceOperator(t.Context(), c.Path, t.Output())); err != nil {
+	if err := cmp.Or(os.Remove(filepath.Join(dir, "operator.crt")), membership.ReplaceOperator(t.Context(), clocktest.Sockets(), c.Path, t.Output())); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := protocol.Health.Call(t.Context(), thief.Member("sequencer-0").Peer, &protocol.None{}); rpc.CodeOf(err) != rpc.Denied {
@@ -78,7 +83,9 @@ func TestALostCertificateFromAClockThatWasAheadIsRevoked(t *testing.T) {
 }
 
 func TestANodeIsRemovedWithTheOperatorsCertificateAlone(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestANodeIsRemovedWithTheOperatorsCertificateAlone) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{Relays: 1, Gateways: 1})
 	path := filepath.Join(t.TempDir(), cluster.FileName)
 	err := cmp.Or(c.File.Save(path), os.Mkdir(certs.Beside(path), 0o700))
@@ -88,7 +95,7 @@ func TestANodeIsRemovedWithTheOperatorsCertificateAlone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	e, err := membership.Open(t.Context(), path, t.Output())
+	e, err := membership.OpenOver(t.Context(), clocktest.Sockets(), path, t.Output())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,14 +110,18 @@ func TestANodeIsRemovedWithTheOperatorsCertificateAlone(t *testing.T) {
 
 // The folder has served an earlier log, so its certificate has a number that this log has never heard of.
 func TestACertificateFromAnEarlierLogIsRevoked(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestACertificateFromAnEarlierLogIsRevoked) {
+		return
+	}
 	for _, lost := range []string{"operator.crt", "operator.serial"} {
 		replaceAfterAnEarlierLog(t, lost)
 	}
 }
 
 func TestACertificateFromAnEarlierLogIsRevokedThoughTheFolderHasForgottenIt(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestACertificateFromAnEarlierLogIsRevokedThoughTheFolderHasForgottenIt) {
+		return
+	}
 	replaceAfterAnEarlierLog(t, "operator.crt", "operator.serial")
 	replaceAfterAnEarlierLog(t, "operator.key", "operator.serial")
 }
@@ -137,7 +148,7 @@ func replaceAfterAnEarlierLog(t *testing.T, lost ...string) {
 			t.Fatal(err)
 		}
 	}
-	if err := membership.ReplaceOperator(t.Context(), c.Path, t.Output()); err != nil {
+	if err := membership.ReplaceOperator(t.Context(), clocktest.Sockets(), c.Path, t.Output()); err != nil {
 		t.Fatal(err)
 	}
 	call := func(n *peers.Network) error {

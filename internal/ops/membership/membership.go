@@ -29,6 +29,7 @@ import (
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 const (
@@ -53,6 +54,11 @@ type Editor struct {
 
 // Open connects to the network of a cluster file, and tells out what happens.
 func Open(ctx context.Context, path string, out io.Writer) (*Editor, error) {
+	return OpenOver(ctx, sockets.TCP, path, out)
+}
+
+// OpenOver is Open with other sockets than TCP's.
+func OpenOver(ctx context.Context, over sockets.Network, path string, out io.Writer) (*Editor, error) {
 	file, err := cluster.Load(path)
 	if err != nil {
 		return nil, err
@@ -61,7 +67,7 @@ func Open(ctx context.Context, path string, out io.Writer) (*Editor, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := peers.NewStrict(file, certs.Operator, identity) // the file's settings are written out for every machine
+	n := peers.NewStrict(file, certs.Operator, identity).Over(over) // the file's settings are written out for every machine
 	e := &Editor{File: file, path: path, out: out, network: n}
 	if launcher, err := launch.Attach(filepath.Dir(path)); err == nil && launcher.RunsAll() { // most networks have no launcher
 		e.dev = launcher

@@ -13,14 +13,15 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 // ReplaceOperator makes a new certificate for the operator beside a cluster file, and revokes all the earlier ones.
 // It needs the authority's key, but not the old certificate.
-func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
+func ReplaceOperator(ctx context.Context, over sockets.Network, path string, out io.Writer) error {
 	dir := certs.Beside(path)
-	roster, err := rosterAsAuthority(ctx, path, out)
+	roster, err := rosterAsAuthority(ctx, over, path, out)
 	if err != nil {
 		return fmt.Errorf("nothing is changed, and the old certificates still work: %w", err)
 	}
@@ -36,7 +37,7 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 		if err := certs.IssueOperator(dir, next); err != nil {
 			return err
 		}
-		if e, err = Open(ctx, path, out); err == nil {
+		if e, err = OpenOver(ctx, over, path, out); err == nil {
 			defer e.Close()
 			roster, err = ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{RevokeOperators: true})
 		}
@@ -51,7 +52,7 @@ func ReplaceOperator(ctx context.Context, path string, out io.Writer) error {
 }
 
 // rosterAsAuthority asks the leader for the roster, though every certificate in the folder may be revoked.
-func rosterAsAuthority(ctx context.Context, path string, out io.Writer) (*protocol.Roster, error) {
+func rosterAsAuthority(ctx context.Context, over sockets.Network, path string, out io.Writer) (*protocol.Roster, error) {
 	file, err := cluster.Load(path)
 	if err != nil {
 		return nil, err
@@ -60,7 +61,7 @@ func rosterAsAuthority(ctx context.Context, path string, out io.Writer) (*protoc
 	if err != nil {
 		return nil, err
 	}
-	e := &Editor{File: file, out: out, network: peers.NewStrict(file, certs.Operator, identity)}
+	e := &Editor{File: file, out: out, network: peers.NewStrict(file, certs.Operator, identity).Over(over)}
 	defer e.Close()
 	return ask(ctx, e, protocol.ChangeNodes, &protocol.ChangeRequest{})
 }

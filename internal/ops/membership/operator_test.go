@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -26,7 +27,9 @@ import (
 )
 
 func TestAReplacedOperatorIsRefused(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestAReplacedOperatorIsRefused) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{Sequencers: 3, Relays: 1, Gateways: 1, Replicas: 2, History: 1})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -61,7 +64,7 @@ func TestAReplacedOperatorIsRefused(t *testing.T) {
 
 	c.Stop("host-0-0")
 	var said strings.Builder
-	if err := membership.ReplaceOperator(ctx, c.Path, &said); err != nil || !strings.Contains(said.String(), "host-0-0") {
+	if err := membership.ReplaceOperator(ctx, clocktest.Sockets(), c.Path, &said); err != nil || !strings.Contains(said.String(), "host-0-0") {
 		t.Fatalf("it should name the node that is down, but said %q, %v", said.String(), err)
 	}
 	if err := addTeam(old, "stolen"); err == nil || !strings.Contains(err.Error(), "revoked") {
@@ -86,12 +89,14 @@ func TestAReplacedOperatorIsRefused(t *testing.T) {
 }
 
 func TestARevokedOperatorIsToldSo(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestARevokedOperatorIsToldSo) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{})
 	old := c.Dial(certs.Operator)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := membership.ReplaceOperator(ctx, c.Path, io.Discard); err != nil {
+	if err := membership.ReplaceOperator(ctx, clocktest.Sockets(), c.Path, io.Discard); err != nil {
 		t.Fatal(err)
 	}
 	if err := health.AwaitLeader(ctx, old, io.Discard); err == nil || !strings.Contains(err.Error(), "revoked") {

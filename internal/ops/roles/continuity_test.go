@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -150,6 +151,9 @@ func (l *lineage) mustBeStopped() {
 }
 
 func TestAnyOneNodeStopsALogThatHasGoneBack(t *testing.T) {
+	if clocktest.Run(t, TestAnyOneNodeStopsALogThatHasGoneBack) {
+		return
+	}
 	for _, witness := range []string{"host-0-0", "relay-0", "gateway-0", "history-0"} {
 		t.Run(witness, func(t *testing.T) {
 			l := newLineage(t, cluster.Shape{Sequencers: 3, Relays: 1, History: 1})
@@ -180,6 +184,9 @@ func TestAnyOneNodeStopsALogThatHasGoneBack(t *testing.T) {
 
 // The log has outgrown the host's position by the time that the host returns, so only the hash can tell.
 func TestAHostThatReturnsLateStopsALogThatDiffers(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatReturnsLateStopsALogThatDiffers) {
+		return
+	}
 	for _, when := range []string{"within the retention", "beyond it", "beyond it, while history is down"} {
 		t.Run(when, func(t *testing.T) {
 			const host = "host-0-0"
@@ -230,6 +237,9 @@ func TestAHostThatReturnsLateStopsALogThatDiffers(t *testing.T) {
 
 // The control of the last case above: the proof is of the true log.
 func TestAHostReturnsLateWhileHistoryIsDown(t *testing.T) {
+	if clocktest.Run(t, TestAHostReturnsLateWhileHistoryIsDown) {
+		return
+	}
 	const host = "host-0-0"
 	l := newLineage(t, cluster.Shape{History: 1})
 	l.File.RetentionSeconds = 2
@@ -250,6 +260,9 @@ func TestAHostReturnsLateWhileHistoryIsDown(t *testing.T) {
 
 // The clock goes back with the disk, so the log makes the same block again, at the same time.
 func TestALogThatGoesBackWithItsClockIsNotTakenForAFork(t *testing.T) {
+	if clocktest.Run(t, TestALogThatGoesBackWithItsClockIsNotTakenForAFork) {
+		return
+	}
 	const host = "host-0-0"
 	l := newLineage(t, cluster.Shape{})
 	var ahead atomic.Int64
@@ -304,6 +317,9 @@ func (l *lineage) awaitApplied(seq uint64) {
 
 // One machine has kept running. In the second case its disk is empty, so its sequencer can't be the first to lead.
 func TestAMachineThatKeptRunningStopsALogThatHasGoneBack(t *testing.T) {
+	if clocktest.Run(t, TestAMachineThatKeptRunningStopsALogThatHasGoneBack) {
+		return
+	}
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			l := withMemos(t)
@@ -332,6 +348,9 @@ func TestAMachineThatKeptRunningStopsALogThatHasGoneBack(t *testing.T) {
 }
 
 func TestAMachinesMemoryRaisesNoFalseAlarm(t *testing.T) {
+	if clocktest.Run(t, TestAMachinesMemoryRaisesNoFalseAlarm) {
+		return
+	}
 	l := withMemos(t)
 	for _, names := range [][]string{l.sequencers, l.sequencers[:2]} {
 		l.saveOnAll()
@@ -366,6 +385,9 @@ func TestAMachinesMemoryRaisesNoFalseAlarm(t *testing.T) {
 
 // Here the sequencer's machine restarts too, so the network looks like a healthy one whose host is down, and must go on.
 func TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns(t *testing.T) {
+	if clocktest.Run(t, TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{})
 	l.start(l.sequencers...)
 	l.save()
@@ -381,6 +403,9 @@ func TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns(t *testing.T) 
 }
 
 func TestAGatewayAndALaneAreNotReadyWhileTheLogIsStopped(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayAndALaneAreNotReadyWhileTheLogIsStopped) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{Lanes: 1})
 	l.start("sequencer-0", "gateway-0", "lane-0")
 	l.says("", "gateway-0", "lane-0")
@@ -391,6 +416,9 @@ func TestAGatewayAndALaneAreNotReadyWhileTheLogIsStopped(t *testing.T) {
 }
 
 func TestRestartsRaiseNoAlarm(t *testing.T) {
+	if clocktest.Run(t, TestRestartsRaiseNoAlarm) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{Sequencers: 3, Relays: 1, History: 1})
 	all := append(slices.Clone(l.sequencers), "host-0-0", "relay-0", "gateway-0", "history-0")
 	l.start(all...)
@@ -403,6 +431,9 @@ func TestRestartsRaiseNoAlarm(t *testing.T) {
 }
 
 func TestALogIsFoundedOnlyOnce(t *testing.T) {
+	if clocktest.Run(t, TestALogIsFoundedOnlyOnce) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{})
 	const name = "sequencer-0"
 	l.start(name, "host-0-0")
@@ -460,6 +491,9 @@ func (l *lineage) dropHomeNote() {
 
 // While the others are down, nobody can tell the first machine that it has gone back. When they return, it must give way.
 func TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn(t *testing.T) {
+	if clocktest.Run(t, TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn) {
+		return
+	}
 	t.Run("briefly", func(t *testing.T) { leadApart(t, 0) })
 	t.Run("for longer than the true log has run", func(t *testing.T) { leadApart(t, 6*entry.BlocksPerSecond) })
 }
@@ -487,6 +521,9 @@ func leadApart(t *testing.T, lasts uint64) {
 
 // To wipe the outvoted sequencer leaves its memo, with a transaction of its own log. On a quiet network no later one replaces that.
 func TestTheMemoOfAnOutvotedSequencerDoesNotStopTheTrueLog(t *testing.T) {
+	if clocktest.Run(t, TestTheMemoOfAnOutvotedSequencerDoesNotStopTheTrueLog) {
+		return
+	}
 	l, first, old := grown(t)
 	whole, last := l.File, l.save()
 	l.stop(l.sequencers...)

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -25,6 +26,9 @@ import (
 )
 
 func TestAFolderOfAnotherReleaseIsRefusedAndKept(t *testing.T) {
+	if clocktest.Run(t, TestAFolderOfAnotherReleaseIsRefusedAndKept) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{Relays: 1})
 	for _, n := range c.File.Nodes {
 		c.Stop(n.Name)
@@ -66,7 +70,7 @@ func TestAFolderOfAnotherReleaseIsRefusedAndKept(t *testing.T) {
 		}
 		before := files()
 		self, _ := c.File.Node(test.name)
-		config := node.Config{Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
+		config := node.Config{Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), Sockets: clocktest.Sockets(), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
 		err := node.Serve(t.Context(), config, test.role)
 		if t.Log(err); !errors.Is(err, compat.ErrUnknown) || !slices.Equal(files(), before) {
 			t.Errorf("%s: got %v, and %v became %v", dir, err, before, files())

@@ -12,12 +12,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
 )
 
 // The first machine's disks go back, and it still has its first cluster file. Nobody that knows better runs.
 func TestAFirstMachineOnOldDisksWaitsForTheAddedSequencers(t *testing.T) {
+	if clocktest.Run(t, TestAFirstMachineOnOldDisksWaitsForTheAddedSequencers) {
+		return
+	}
 	l, first, old := grown(t)
 	whole, want := l.File, l.save().Position+1
 	l.stop(l.sequencers...)
@@ -35,6 +39,9 @@ func TestAFirstMachineOnOldDisksWaitsForTheAddedSequencers(t *testing.T) {
 // The folder of its cluster file goes back too, so the machine is just as if the network had never grown.
 func TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog(t *testing.T) {
 	known.Bug(t, 4).FailsWith("given out a second time")
+	if clocktest.Run(t, TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog) {
+		return
+	}
 	l, first, old := grown(t)
 	l.stop(l.sequencers...)
 	l.File = first
@@ -47,6 +54,9 @@ func TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog(t *testing.T) {
 
 // The operator's copy of a machine's files keeps its token, and may be copied to the machine again.
 func TestATokenThatIsCopiedAgainFoundsNoSecondLog(t *testing.T) {
+	if clocktest.Run(t, TestATokenThatIsCopiedAgainFoundsNoSecondLog) {
+		return
+	}
 	const name = "sequencer-0"
 	l := newLineage(t, cluster.Shape{})
 	l.store(name)
@@ -57,6 +67,9 @@ func TestATokenThatIsCopiedAgainFoundsNoSecondLog(t *testing.T) {
 
 // A recovery makes a new authority, and its files are copied over those that a machine has.
 func TestATokenOfAnotherAuthorityFoundsNoLog(t *testing.T) {
+	if clocktest.Run(t, TestATokenOfAnotherAuthorityFoundsNoLog) {
+		return
+	}
 	const name = "sequencer-0"
 	l, earlier := newLineage(t, cluster.Shape{}), t.TempDir()
 	l.must(deploy.Write(earlier, l.File))
@@ -68,6 +81,9 @@ func TestATokenOfAnotherAuthorityFoundsNoLog(t *testing.T) {
 
 // Between the removal's two records, the voters have changed and the list of nodes has not.
 func TestANetworksFirstChangeMayRemoveASequencer(t *testing.T) {
+	if clocktest.Run(t, TestANetworksFirstChangeMayRemoveASequencer) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{Sequencers: 3})
 	l.store(l.sequencers...)
 	l.until("it is removed", func() bool { // which is refused while another seems to lag

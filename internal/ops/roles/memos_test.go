@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 )
 
@@ -38,6 +39,9 @@ func (l *lineage) awaitTestimony(name string, suits func(*protocol.Testimony) bo
 }
 
 func TestAnotherRolesMachineStopsALogThatHasGoneBack(t *testing.T) {
+	if clocktest.Run(t, TestAnotherRolesMachineStopsALogThatHasGoneBack) {
+		return
+	}
 	for _, keeper := range []string{"host-0-0", "relay-0", "history-0"} {
 		t.Run(keeper, func(t *testing.T) {
 			l := withKeepersMemo(t, keeper)
@@ -63,6 +67,9 @@ func (l *lineage) rebootSequencerWith(disks map[string]vfs.FS) {
 }
 
 func TestAnotherRolesMachineMeasuresAnOutage(t *testing.T) {
+	if clocktest.Run(t, TestAnotherRolesMachineMeasuresAnOutage) {
+		return
+	}
 	for _, keeper := range []string{"host-0-0", "relay-0", "history-0"} {
 		t.Run(keeper, func(t *testing.T) {
 			l := withKeepersMemo(t, keeper)

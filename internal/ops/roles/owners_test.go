@@ -23,6 +23,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -108,7 +109,7 @@ func (l *lineage) serve(ctx context.Context, name string, disk vfs.FS) error {
 	if err != nil {
 		return err
 	}
-	return roles.Serve(ctx, node.Config{Self: self, Cluster: l.File, Certs: certs.Beside(l.Path), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)})
+	return roles.Serve(ctx, node.Config{Self: self, Cluster: l.File, Certs: certs.Beside(l.Path), Sockets: clocktest.Sockets(), FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)})
 }
 
 // refuses demands that a node does not run on a disk.
@@ -122,6 +123,9 @@ func (l *lineage) refuses(name string, disk vfs.FS, words string) {
 }
 
 func TestAnotherGroupsStoreIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAnotherGroupsStoreIsRefused) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{Groups: 2})
 	l.store("sequencer-0", "host-0-0", "host-1-0")
 	disks := l.stop("host-0-0", "host-1-0")
@@ -132,6 +136,9 @@ func TestAnotherGroupsStoreIsRefused(t *testing.T) {
 }
 
 func TestAnotherNetworksStoreIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAnotherNetworksStoreIsRefused) {
+		return
+	}
 	for name, store := range map[string]string{"host-0-0": "state", "relay-0": "relay", "sequencer-0": "raft"} {
 		t.Run(store, func(t *testing.T) {
 			l := newLineage(t, cluster.Shape{Relays: 1})
@@ -157,6 +164,9 @@ func TestAnotherNetworksStoreIsRefused(t *testing.T) {
 }
 
 func TestAFolderWithoutItsLabelJoinsNoOtherLog(t *testing.T) {
+	if clocktest.Run(t, TestAFolderWithoutItsLabelJoinsNoOtherLog) {
+		return
+	}
 	for _, release := range []string{"this release", "an earlier release"} {
 		t.Run(release, func(t *testing.T) {
 			l, stores := newLineage(t, cluster.Shape{Relays: 1}), map[string]string{"host-0-0": "state", "relay-0": "relay"}
@@ -180,6 +190,9 @@ func TestAFolderWithoutItsLabelJoinsNoOtherLog(t *testing.T) {
 }
 
 func TestAnEarlierReleasesStoreAloneNamesItsLog(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesStoreAloneNamesItsLog) {
+		return
+	}
 	const host = "host-0-0"
 	l, alone := newLineage(t, cluster.Shape{}), vfs.NewMem()
 	l.store("sequencer-0", host)
@@ -195,6 +208,9 @@ func TestAnEarlierReleasesStoreAloneNamesItsLog(t *testing.T) {
 }
 
 func TestAnEarlierReleasesStoreShowsItsGroupByItsResults(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesStoreShowsItsGroupByItsResults) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	r.Run(100)
 	r.Check()
@@ -210,6 +226,9 @@ func TestAnEarlierReleasesStoreShowsItsGroupByItsResults(t *testing.T) {
 }
 
 func TestAnEarlierReleasesStoreWithoutResultsShowsItsGroupByItsKeys(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesStoreWithoutResultsShowsItsGroupByItsKeys) {
+		return
+	}
 	r := hosttest.NewWithEmpty(t, 2, 1, 600)
 	r.Move(0, 2) // so that group has only keys of another's
 	r.Check()
@@ -230,6 +249,9 @@ func TestAnEarlierReleasesStoreWithoutResultsShowsItsGroupByItsKeys(t *testing.T
 }
 
 func TestAnEarlierReleasesArchiveOfAnotherLogIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesArchiveOfAnotherLogIsRefused) {
+		return
+	}
 	const relay = "relay-0"
 	l := newLineage(t, cluster.Shape{Relays: 1})
 	l.store("sequencer-0", relay)
@@ -246,6 +268,9 @@ func TestAnEarlierReleasesArchiveOfAnotherLogIsRefused(t *testing.T) {
 }
 
 func TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog(t *testing.T) {
+	if clocktest.Run(t, TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog) {
+		return
+	}
 	const name = "sequencer-0"
 	l := newLineage(t, cluster.Shape{Sequencers: 3})
 	l.store(l.sequencers...)
@@ -258,6 +283,9 @@ func TestASequencerRefusesAnEarlierReleasesArchiveOfAnotherLog(t *testing.T) {
 }
 
 func TestAnEarlierReleasesArchiveIsTakenOnceASequencerHasSpoken(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesArchiveIsTakenOnceASequencerHasSpoken) {
+		return
+	}
 	const relay = "relay-0"
 	l := newLineage(t, cluster.Shape{Relays: 1})
 	l.store("sequencer-0", relay)
@@ -289,6 +317,9 @@ func makeIdle(l *lineage, disk vfs.FS) {
 }
 
 func TestAHostWaitsForTheLogsWordOnAnotherGroupsStore(t *testing.T) {
+	if clocktest.Run(t, TestAHostWaitsForTheLogsWordOnAnotherGroupsStore) {
+		return
+	}
 	const name = "host-0-0"
 	r := hosttest.New(t, 2, 600)
 	r.Run(10)
@@ -307,6 +338,9 @@ func TestAHostWaitsForTheLogsWordOnAnotherGroupsStore(t *testing.T) {
 }
 
 func TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesEmptyStoreOfAnotherGroupIsRefused) {
+		return
+	}
 	r := hosttest.NewWithEmpty(t, 2, 1, 600)
 	r.Run(10)
 	r.Check()
@@ -326,12 +360,18 @@ func outliveFirstEntry(t *testing.T, r *hosttest.Rig) {
 
 func TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned(t *testing.T) {
 	known.Bug(t, 415).FailsWith("has taken the other group's store")
+	if clocktest.Run(t, TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned) {
+		return
+	}
 	r := hosttest.NewWithEmpty(t, 2, 1, 2)
 	outliveFirstEntry(t, r)
 	checkIdleStoreIsRefused(t, r, "host-0-0", "host-2-0")
 }
 
 func TestHistoryShowsThatAnEmptyStoreIsAnotherGroups(t *testing.T) {
+	if clocktest.Run(t, TestHistoryShowsThatAnEmptyStoreIsAnotherGroups) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 1, 2)
 	outliveFirstEntry(t, r)
 	checkIdleStoreIsRefused(t, r, "host-0-0", "host-2-0")
@@ -344,6 +384,9 @@ func TestHistoryShowsThatAnEmptyStoreIsAnotherGroups(t *testing.T) {
 }
 
 func TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory(t *testing.T) {
+	if clocktest.Run(t, TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory) {
+		return
+	}
 	r := hosttest.NewWithHistory(t, 2, 1, 2)
 	r.Move(0, 2)
 	r.Run(10)
@@ -377,6 +420,9 @@ func checkIdleStoreIsRefused(t *testing.T, r *hosttest.Rig, name, other string) 
 }
 
 func TestAnEmptyNodeLearnsNothingFromAnotherLog(t *testing.T) {
+	if clocktest.Run(t, TestAnEmptyNodeLearnsNothingFromAnotherLog) {
+		return
+	}
 	for empty, stranger := range map[string]string{"host-0-0": "relay-0", "sequencer-3": "sequencer-0"} {
 		t.Run(empty, func(t *testing.T) {
 			l := newLineage(t, cluster.Shape{Sequencers: 5, Relays: 1})

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -27,7 +28,9 @@ import (
 
 // The test plays a gateway that calls a void attempt committed. lab/promises plants a wrong run in a real one.
 func TestAWrongSettlementStopsItsSourceUntilItIsCleared(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestAWrongSettlementStopsItsSourceUntilItIsCleared) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1, Replicas: 3})
 	c.StartAll(cluster.Sequencer, roles.Run)
 	c.StartAll(cluster.Host, roles.Run)
@@ -82,7 +85,7 @@ func TestAWrongSettlementStopsItsSourceUntilItIsCleared(t *testing.T) {
 	c.StartAll(cluster.Sequencer, roles.Run)
 	expectQuarantine()
 
-	editor, err := membership.Open(t.Context(), c.Path, io.Discard)
+	editor, err := membership.OpenOver(t.Context(), clocktest.Sockets(), c.Path, io.Discard)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -30,6 +31,9 @@ import (
 // The commit 5f19178 was never released. Its folders are marked as version 1, but its records have other shapes.
 // The file is what its "weft dev --groups 1 --replicas 1 --sequencers 1 --relays 1 --retention 12s" left after 6 s, without certificates and logs.
 func TestAFolderOfAnUnreleasedCommitIsRefusedAndKept(t *testing.T) {
+	if clocktest.Run(t, TestAFolderOfAnUnreleasedCommitIsRefusedAndKept) {
+		return
+	}
 	dir := t.TempDir()
 	packed, err := zip.OpenReader("testdata/5f19178.zip")
 	must(t, err)
@@ -48,7 +52,7 @@ func TestAFolderOfAnUnreleasedCommitIsRefusedAndKept(t *testing.T) {
 			continue
 		}
 		before := contents(t, dir)
-		err := serve(t, node.Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Dir: filepath.Join(dir, "nodes", self.Name)})
+		err := serve(t, node.Config{Self: self, Cluster: file, Certs: keys, Sockets: clocktest.Sockets(), FS: vfs.Default, Dir: filepath.Join(dir, "nodes", self.Name)})
 		if t.Log(err); !errors.Is(err, compat.ErrUnknown) {
 			t.Errorf("%s gave %v", self.Name, err)
 		}
@@ -60,6 +64,9 @@ func TestAFolderOfAnUnreleasedCommitIsRefusedAndKept(t *testing.T) {
 
 // Two unreleased commits may both write the present version, and so neither folder is inspected.
 func TestARecordOfAnotherShapeIsNoDamage(t *testing.T) {
+	if clocktest.Run(t, TestARecordOfAnotherShapeIsNoDamage) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{Relays: 1})
 	for _, n := range c.File.Nodes {
 		c.Stop(n.Name)
@@ -82,7 +89,7 @@ func TestARecordOfAnotherShapeIsNoDamage(t *testing.T) {
 		must(t, errors.Join(db.Set([]byte(test.key), value, pebble.NoSync), db.Flush(), db.Close()))
 
 		self, _ := c.File.Node(test.name)
-		err = serve(t, node.Config{Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), FS: disk, Dir: nodetest.Dir})
+		err = serve(t, node.Config{Self: self, Cluster: c.File, Certs: certs.Beside(c.Path), Sockets: clocktest.Sockets(), FS: disk, Dir: nodetest.Dir})
 		if t.Log(err); !errors.Is(err, compat.ErrUnknown) {
 			t.Errorf("%s gave %v", test.name, err)
 		}

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
@@ -49,6 +50,9 @@ func (l *lineage) meet(names ...string) {
 }
 
 func TestAfterARebootTheLogWaitsForMostNodesThatKeepData(t *testing.T) {
+	if clocktest.Run(t, TestAfterARebootTheLogWaitsForMostNodesThatKeepData) {
+		return
+	}
 	const waiting = "nodes that keep data"
 	l, keepers := newLineage(t, cluster.Shape{Groups: 2, Relays: 1}), []string{"host-0-0", "host-1-0", "relay-0"}
 	l.start(l.sequencers...)
@@ -67,7 +71,7 @@ func TestAfterARebootTheLogWaitsForMostNodesThatKeepData(t *testing.T) {
 	l.stop("host-0-0")
 	l.putBack(newer)
 	l.staysClosed("sequencer-0", waiting)
-	l.must(membership.GiveUp(t.Context(), l.Path, keepers, io.Discard))
+	l.must(membership.GiveUp(t.Context(), clocktest.Sockets(), l.Path, keepers, io.Discard))
 	l.save()
 
 	l.putBack(l.stop(l.sequencers...))
@@ -76,6 +80,9 @@ func TestAfterARebootTheLogWaitsForMostNodesThatKeepData(t *testing.T) {
 }
 
 func TestAnEarlierReleasesDiskWaitsForMostListedNodes(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesDiskWaitsForMostListedNodes) {
+		return
+	}
 	const name = "sequencer-0"
 	l := newLineage(t, cluster.Shape{Groups: 2})
 	l.store(name)
@@ -91,6 +98,9 @@ func TestAnEarlierReleasesDiskWaitsForMostListedNodes(t *testing.T) {
 
 // The empty sequencer can't yet tell whether the holder's log is the network's, but must not forget how far it went.
 func TestACommitIsOwedThoughItsLogWasConfirmedOnlyLater(t *testing.T) {
+	if clocktest.Run(t, TestACommitIsOwedThoughItsLogWasConfirmedOnlyLater) {
+		return
+	}
 	const holder, wiped, laggard = "sequencer-0", "sequencer-1", "sequencer-2"
 	l := newLineage(t, cluster.Shape{Sequencers: 3})
 	l.store(l.sequencers...)
@@ -113,6 +123,9 @@ func TestACommitIsOwedThoughItsLogWasConfirmedOnlyLater(t *testing.T) {
 // Nothing that the sequencer hears differs from a healthy network in which one group is down.
 func TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued(t *testing.T) {
 	known.Bug(t, 96).FailsWith("given out a second time")
+	if clocktest.Run(t, TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{})
 	l.start(l.sequencers...)
 	l.meet("host-0-0")
@@ -127,6 +140,9 @@ func TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued(t *testing.T) {
 }
 
 func TestAMachinesMemoryNoticesALostChange(t *testing.T) {
+	if clocktest.Run(t, TestAMachinesMemoryNoticesALostChange) {
+		return
+	}
 	for what, change := range map[string]func(*lineage){
 		"of nodes": func(l *lineage) { l.addLane(0) },
 		"of teams": func(l *lineage) {
@@ -161,6 +177,9 @@ func (l *lineage) restartWithClocks(ahead time.Duration) time.Duration {
 }
 
 func TestAHostThatKeptRunningMeasuresAnOutageOfTheSequencers(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatKeptRunningMeasuresAnOutageOfTheSequencers) {
+		return
+	}
 	l, running := newLineage(t, cluster.Shape{Sequencers: 3, Relays: 1}), []string{"host-0-0", "relay-0"}
 	l.start(l.sequencers...)
 	l.meet(running...) // so that the log waits for one of them, however slow the machine is
@@ -172,6 +191,9 @@ func TestAHostThatKeptRunningMeasuresAnOutageOfTheSequencers(t *testing.T) {
 }
 
 func TestMachinesThatKeptRunningMeasureAnOutageOfAllProcesses(t *testing.T) {
+	if clocktest.Run(t, TestMachinesThatKeptRunningMeasureAnOutageOfAllProcesses) {
+		return
+	}
 	l := withMemos(t)
 	for _, wrong := range []time.Duration{30 * time.Minute, 24 * time.Hour} {
 		l.saveOnAll()
@@ -183,6 +205,9 @@ func TestMachinesThatKeptRunningMeasureAnOutageOfAllProcesses(t *testing.T) {
 
 func TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped(t *testing.T) {
 	known.Bug(t, 175).FailsWith("the log.s time is .* ahead")
+	if clocktest.Run(t, TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped) {
+		return
+	}
 	l := newLineage(t, cluster.Shape{Sequencers: 3})
 	l.store(l.sequencers...)
 	if ahead := l.restartWithClocks(30 * time.Minute); ahead > 5*time.Minute {
@@ -192,6 +217,9 @@ func TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped(t *testing.T) {
 
 // Most nodes that keep data would be silent, but for one that answers from a disk which knows nothing of the lost records.
 func TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers(t *testing.T) {
+	if clocktest.Run(t, TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers) {
+		return
+	}
 	for _, blank := range []string{"host-1-0", "relay-0", "history-0"} {
 		t.Run(blank, func(t *testing.T) {
 			const waiting, holder = "nodes that keep data", "host-0-0"
@@ -225,6 +253,9 @@ func TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers(t *testing.T) {
 
 // The second release noted no proof until it had seen a transaction.
 func TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty(t *testing.T) {
+	if clocktest.Run(t, TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty) {
+		return
+	}
 	const idle, dead = "host-0-0", "host-1-0"
 	l := newLineage(t, cluster.Shape{Groups: 2})
 	l.start(l.sequencers...)
@@ -238,6 +269,9 @@ func TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty(t *testing.T) {
 
 func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {
 	known.Bug(t, 96).FailsWith("given out a second time")
+	if clocktest.Run(t, TestANodeWithAnOldDiskEndsNoWaitForTheOthers) {
+		return
+	}
 	const holder, stale = "host-0-0", "host-1-0"
 	l := newLineage(t, cluster.Shape{Groups: 2})
 	l.start(l.sequencers...)
@@ -255,6 +289,9 @@ func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {
 
 // The sequencer that is wiped meets none of the others before the next reboot.
 func TestAWipedSequencerWaitsForMostListedNodes(t *testing.T) {
+	if clocktest.Run(t, TestAWipedSequencerWaitsForMostListedNodes) {
+		return
+	}
 	l, keepers := newLineage(t, cluster.Shape{Sequencers: 3, Groups: 2}), []string{"host-0-0", "host-1-0"}
 	l.start(l.sequencers...)
 	l.meet(keepers...)

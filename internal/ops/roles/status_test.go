@@ -20,10 +20,12 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // A watched network has real sequencers and hosts. The test plays its gateway, whose node only says that it is ready.
@@ -93,15 +95,18 @@ func (w *watched) settle(p entry.Position, verdict entry.Verdict) {
 }
 
 func TestStatusSaysWhyTheLogStandsStill(t *testing.T) {
-	disks := map[string]*sync.RWMutex{}
+	if clocktest.Run(t, TestStatusSaysWhyTheLogStandsStill) {
+		return
+	}
+	disks := map[string]*wait.Mutex{}
 	w := watch(t, func(c *nodetest.Cluster) {
 		for _, n := range c.File.WithRole(cluster.Sequencer) {
-			disk := new(sync.RWMutex)
+			disk := new(wait.Mutex)
 			disks[n.Name] = disk
 			c.SetFS(n.Name, errorfs.Wrap(c.FS(n.Name), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "raft") {
-					disk.RLock()
-					defer disk.RUnlock()
+					disk.Lock()
+					defer disk.Unlock()
 				}
 				return nil
 			})))
@@ -130,6 +135,9 @@ func TestStatusSaysWhyTheLogStandsStill(t *testing.T) {
 }
 
 func TestStatusSaysWhatASavedTransactionWaitsFor(t *testing.T) {
+	if clocktest.Run(t, TestStatusSaysWhatASavedTransactionWaitsFor) {
+		return
+	}
 	w := watch(t, func(*nodetest.Cluster) {})
 	w.Stop("host-0-0")
 	p := w.attempt(0)
@@ -155,6 +163,9 @@ func TestStatusSaysWhatASavedTransactionWaitsFor(t *testing.T) {
 }
 
 func TestStatusNamesAWrongClock(t *testing.T) {
+	if clocktest.Run(t, TestStatusNamesAWrongClock) {
+		return
+	}
 	w := watch(t, func(c *nodetest.Cluster) {
 		c.ClockError = func(name string) time.Duration { return map[string]time.Duration{"sequencer-1": time.Hour}[name] }
 	})
@@ -162,6 +173,9 @@ func TestStatusNamesAWrongClock(t *testing.T) {
 }
 
 func TestStatusSaysWhenTheLogsTimeDiffersFromMostClocks(t *testing.T) {
+	if clocktest.Run(t, TestStatusSaysWhenTheLogsTimeDiffersFromMostClocks) {
+		return
+	}
 	var ahead atomic.Int64
 	w := watch(t, func(c *nodetest.Cluster) {
 		c.ClockError = func(string) time.Duration { return time.Duration(ahead.Load()) }

@@ -14,13 +14,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 func TestAGatewayThatRunsTwiceIsNotReadyTwice(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestAGatewayThatRunsTwiceIsNotReadyTwice) {
+		return
+	}
 	c := rolestest.Start(t, cluster.Shape{Gateways: 1})
 	var ports node.Ports
 	defer ports.Release()
@@ -31,7 +34,7 @@ func TestAGatewayThatRunsTwiceIsNotReadyTwice(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var why atomic.Value
-	config := node.Config{Self: clone[0], Cluster: c.File, Certs: certs.Beside(c.Path), FS: vfs.NewMem(), Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
+	config := node.Config{Self: clone[0], Cluster: c.File, Certs: certs.Beside(c.Path), Sockets: clocktest.Sockets(), FS: vfs.NewMem(), Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
 	err := node.Serve(ctx, config, func(ctx context.Context, env *node.Env) error {
 		go func() {
 			for wait.For(ctx, 10*time.Millisecond) {

@@ -9,10 +9,14 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // Anybody can call the factory, and the address of its contract is known beforehand.
 func TestTheFirstToCallAFactoryCannotStopItsContractsWallets(t *testing.T) {
+	if clocktest.Run(t, TestTheFirstToCallAFactoryCannotStopItsContractsWallets) {
+		return
+	}
 	n := start(t)
 	dapp, rival := n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "dapp"})), n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "rival"}))
 	code := program.New().Create2(setter, 0).Op(vm.STOP).Bytes()

@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -81,7 +82,7 @@ func (n *network) eventually(what string, holds func() bool) {
 
 func (n *network) dial(scheme string, gateway int, key string) *rpc.Client {
 	n.t.Helper()
-	client, err := rpc.Dial(strings.Replace(n.File.URLs()[gateway], "http", scheme, 1) + "/?key=" + key)
+	client, err := clocktest.DialRPC(strings.Replace(n.File.URLs()[gateway], "http", scheme, 1) + "/?key=" + key)
 	if err != nil {
 		n.t.Fatal(err)
 	}

@@ -14,10 +14,14 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/teamadmin"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // The gateway may hear of a network's first team only after its key has been handed out.
 func TestASocketWhoseKeyWasIgnoredEndsWithTheFirstTeam(t *testing.T) {
+	if clocktest.Run(t, TestASocketWhoseKeyWasIgnoredEndsWithTheFirstTeam) {
+		return
+	}
 	n, key := start(t), teamadmin.NewKey()
 	n.eventually("the gateway ignores keys", func() bool { return n.dial("http", 0, key).Call(nil, "eth_chainId") == nil })
 	socket := n.dial("ws", 0, key)
@@ -30,6 +34,9 @@ func TestASocketWhoseKeyWasIgnoredEndsWithTheFirstTeam(t *testing.T) {
 }
 
 func TestASponsorshipThatArrivesAfterItsKeysRevocationIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestASponsorshipThatArrivesAfterItsKeysRevocationIsRefused) {
+		return
+	}
 	n, contract := start(t), common.Address{1}
 	digest := protocol.KeyDigest(n.addTeam(protocol.TeamChange{Name: "a", Sponsor: []common.Address{contract}}))
 	n.change(protocol.TeamChange{Name: "a", RevokedKeys: []common.Hash{digest}})

@@ -8,12 +8,16 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // mover deploys a contract that clears the slot which its calldata's first word names, and fills that of the second.
 var mover = common.FromHex("6a5f5f355560016020355500" + "5f52600b6015f3")
 
 func TestAtItsQuotaATeamGetsRoomOnlyFromItsOwnState(t *testing.T) {
+	if clocktest.Run(t, TestAtItsQuotaATeamGetsRoomOnlyFromItsOwnState) {
+		return
+	}
 	n := start(t)
 	other := n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "other"}))
 	contract := n.runs(other, sign(newSender(), 0, nil, mover)).ContractAddress

@@ -12,11 +12,15 @@ import (
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 )
 
 // The gateway's pool has found the leader, and its meter has not.
 func TestAStartingGatewayAdmitsNothingBeforeItHasReadTheTeams(t *testing.T) {
+	if clocktest.Run(t, TestAStartingGatewayAdmitsNothingBeforeItHasReadTheTeams) {
+		return
+	}
 	n := start(t)
 	n.change(protocol.TeamChange{Name: cluster.Anonymous, GasPerSecond: new(int64(0))})
 	n.Stop("gateway-1")

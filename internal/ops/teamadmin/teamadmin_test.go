@@ -18,10 +18,14 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/teamadmin"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/health"
 )
 
 func TestARevokedKeyStopsWorkingEverywhere(t *testing.T) {
+	if clocktest.Run(t, TestARevokedKeyStopsWorkingEverywhere) {
+		return
+	}
 	n := start(t)
 	key, other := n.addTeam(protocol.TeamChange{Name: "a"}), n.addTeam(protocol.TeamChange{Name: "b"})
 	open := []*rpc.Client{n.dial("http", 0, key), n.dial("ws", 0, key), n.dial("ws", 1, key)}
@@ -51,6 +55,9 @@ func TestARevokedKeyStopsWorkingEverywhere(t *testing.T) {
 }
 
 func TestATransactionThatWaitedUnderARevokedKeyNeverRuns(t *testing.T) {
+	if clocktest.Run(t, TestATransactionThatWaitedUnderARevokedKeyNeverRuns) {
+		return
+	}
 	n := start(t)
 	key, sender := n.addTeam(protocol.TeamChange{Name: "a"}), newSender()
 	team, stranger := n.dial("http", 0, key), n.dial("http", 0, "")
@@ -74,6 +81,9 @@ func TestATransactionThatWaitedUnderARevokedKeyNeverRuns(t *testing.T) {
 }
 
 func TestAQuotaRefusesForGoodButNeverADuplicate(t *testing.T) {
+	if clocktest.Run(t, TestAQuotaRefusesForGoodButNeverADuplicate) {
+		return
+	}
 	n := start(t)
 	key := n.addTeam(protocol.TeamChange{Name: "a"})
 	team, elsewhere, stranger := n.dial("ws", 0, key), n.dial("http", 1, key), n.dial("http", 0, "")
@@ -111,6 +121,9 @@ func TestAQuotaRefusesForGoodButNeverADuplicate(t *testing.T) {
 
 // Transactions that write one slot depend on each other, so their outcomes come from hosts and not from the gateway.
 func TestATeamIsChargedWhatRanWhoeverRanIt(t *testing.T) {
+	if clocktest.Run(t, TestATeamIsChargedWhatRanWhoeverRanIt) {
+		return
+	}
 	n := start(t)
 	key := n.addTeam(protocol.TeamChange{Name: "a"})
 	clients := []*rpc.Client{n.dial("ws", 0, key), n.dial("ws", 1, key)}
@@ -136,6 +149,9 @@ func TestATeamIsChargedWhatRanWhoeverRanIt(t *testing.T) {
 }
 
 func TestWithoutAQuorumTheOperatorIsToldWhy(t *testing.T) {
+	if clocktest.Run(t, TestWithoutAQuorumTheOperatorIsToldWhy) {
+		return
+	}
 	n := start(t)
 	n.Stop("sequencer-1") // first, so that it makes no pledge
 	n.Stop("sequencer-0")
@@ -149,6 +165,9 @@ func TestWithoutAQuorumTheOperatorIsToldWhy(t *testing.T) {
 }
 
 func TestABurstStopsAtTheQuotaOfState(t *testing.T) {
+	if clocktest.Run(t, TestABurstStopsAtTheQuotaOfState) {
+		return
+	}
 	n := start(t)
 	const fits, senders = 50, 300 // each adds its nonce and a slot
 	key := n.addTeam(protocol.TeamChange{Name: "a", StateBytes: new(int64(fits * 200)), Deploy: new(false)})
@@ -191,6 +210,9 @@ func TestABurstStopsAtTheQuotaOfState(t *testing.T) {
 func slotOf(i int) common.Hash { return common.Hash{byte(i), byte(i >> 8)} }
 
 func TestADuplicateIsNotCharged(t *testing.T) {
+	if clocktest.Run(t, TestADuplicateIsNotCharged) {
+		return
+	}
 	n := start(t)
 	key := n.addTeam(protocol.TeamChange{Name: "a"})
 	clients := []*rpc.Client{n.dial("ws", 0, key), n.dial("ws", 1, key)}

@@ -30,7 +30,7 @@ func Preserve(ctx context.Context, n *peers.Network, clusterFile, team string, k
 	}
 	ctx, cancel := context.WithTimeout(ctx, sealWait)
 	defer cancel()
-	store, err := objects.Open(file.HistoryStore())
+	store, err := objects.OpenOver(n.Sockets(), file.HistoryStore())
 	for i := 0; i < len(keys) && err == nil; i++ {
 		err = store.Put(ctx, fmt.Sprintf("%s/%x-%s", revokedDirectory, keys[i], team), strings.NewReader("\n"), 1)
 	}

@@ -9,9 +9,13 @@ import (
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestATeamSponsorsItsContractAndIsCreditedForWhatOthersClear(t *testing.T) {
+	if clocktest.Run(t, TestATeamSponsorsItsContractAndIsCreditedForWhatOthersClear) {
+		return
+	}
 	n := start(t)
 	key, rivalKey := n.addTeam(protocol.TeamChange{Name: "lottery"}), n.addTeam(protocol.TeamChange{Name: "rival"})
 	n.change(protocol.TeamChange{Name: cluster.Anonymous, GasPerSecond: new(int64(0))})

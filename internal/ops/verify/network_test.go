@@ -23,6 +23,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
@@ -30,6 +31,9 @@ import (
 )
 
 func TestNetwork(t *testing.T) {
+	if clocktest.Run(t, TestNetwork) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 1, Groups: 3, Replicas: 2})
 	idle := common.Address{1, 2, 3}
 	c.File.Genesis[idle] = cluster.Account{Nonce: 1, Code: []byte{0}, Storage: map[common.Hash]common.Hash{{1}: {1}}}
@@ -41,6 +45,7 @@ func TestNetwork(t *testing.T) {
 	}
 	for _, workload := range []string{"hot-pool", "dynamic"} {
 		config := bench.Defaults()
+		config.Network = c.Sockets
 		config.RPC, config.Calls = []string{"http://" + front.Self.RPC}, 50
 		config.Load.Workload, config.Load.Senders, config.Load.Contracts, config.Load.Duration = workload, 100, 100, 300*time.Millisecond
 		if report, err := bench.Run(t.Context(), config); err != nil || report.Mismatches.Count > 0 {
@@ -114,6 +119,9 @@ func TestNetwork(t *testing.T) {
 }
 
 func TestAFundedAddressMayBecomeAFactory(t *testing.T) {
+	if clocktest.Run(t, TestAFundedAddressMayBecomeAFactory) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	key := cluster.DevKeys()[0]
 	factory := crypto.CreateAddress(crypto.PubkeyToAddress(key.PublicKey), 0)

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/sockets/memory"
 	"weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -51,7 +52,7 @@ func TestHTTPAndWebSocketWaitOnTheFakeClock(t *testing.T) {
 		}
 		defer client.Close()
 		began := time.Now()
-		if err := client.Call(nil, "test_sleep"); err != nil || time.Since(began) != time.Second {
+		if err := client.Call(nil, "test_sleep"); err != nil || time.Since(began) != time.Second+2*memory.Latency {
 			t.Errorf("over %s, the call took %v: %v", scheme, time.Since(began), err)
 		}
 	}

@@ -3,6 +3,7 @@ package clocktest
 import (
 	"bytes"
 	"regexp"
+	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ const (
 	// so that a process that was stopped for a while does not seem stalled.
 	stallLooks   = 4
 	lookInterval = 2 * time.Second
+	// A loop that never sleeps stops the clock too. If it makes calls, their timers keep all of them in memory.
+	maxHeapBytes = 8 << 30
 )
 
 var (
@@ -28,10 +31,15 @@ func watchForStall() <-chan string {
 	report := make(chan string, 1)
 	go func() {
 		var before []string
+		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		for same := 0; ; {
 			time.Sleep(lookInterval)
 			var dump bytes.Buffer
 			_ = pprof.Lookup("goroutine").WriteTo(&dump, 2) // a buffer takes everything
+			if metrics.Read(heap); heap[0].Value.Uint64() > maxHeapBytes {
+				report <- "the test has used too much memory. Does a loop wait for time to pass, without a sleep?\n\n" + dump.String()
+				return
+			}
 			ids, stacks := holders(dump.String())
 			if same++; len(ids) == 0 || !slices.Equal(ids, before) {
 				same = 1

@@ -2,13 +2,13 @@ package health
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 type Monitor struct {
 	network *peers.Network
 
-	mu      sync.Mutex
+	mu      wait.Mutex
 	askedAt time.Time
 	last    *survey
 	report  *Report

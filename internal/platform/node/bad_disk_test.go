@@ -14,11 +14,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestABadDiskKeepsOnlyASequencerFromANewList(t *testing.T) {
+	if clocktest.Run(t, TestABadDiskKeepsOnlyASequencerFromANewList) {
+		return
+	}
 	for name, test := range map[string]struct {
 		node         string
 		hangs, takes bool
@@ -64,7 +68,9 @@ func TestABadDiskKeepsOnlyASequencerFromANewList(t *testing.T) {
 
 // The leader's list has the log's name, which must be on the disk first.
 func TestAGatewayThatWaitsForItsDiskIsNotReady(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestAGatewayThatWaitsForItsDiskIsNotReady) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	leader := c.Start("sequencer-0", idle)
 	protocol.Latest.Handle(leader.Server, func(context.Context, *protocol.None) (*protocol.Head, error) {

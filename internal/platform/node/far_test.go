@@ -7,10 +7,14 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestANodeFindsTheNewListThroughAnyNodeThatIsLeft(t *testing.T) {
+	if clocktest.Run(t, TestANodeFindsTheNewListThroughAnyNodeThatIsLeft) {
+		return
+	}
 	for _, left := range []string{"host-1-0", "gateway-0"} {
 		t.Run(left, func(t *testing.T) {
 			t.Parallel()
@@ -34,6 +38,9 @@ func TestANodeFindsTheNewListThroughAnyNodeThatIsLeft(t *testing.T) {
 }
 
 func TestAGatewayCannotPassItselfOffAsTheNewSequencer(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayCannotPassItselfOffAsTheNewSequencer) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	gateway := c.Start("gateway-0", idle)
 	posing := gateway.Self

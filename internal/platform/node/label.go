@@ -10,7 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -197,7 +196,7 @@ func (e *Env) readLabel() (*label, error) {
 type labelSaver struct {
 	wanted atomic.Pointer[protocol.Roster]
 
-	mu    sync.Mutex // held while the disk works
+	mu    wait.Mutex // held while the disk works
 	saved *protocol.Roster
 }
 

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -34,6 +35,9 @@ func expectPage(t *testing.T, addr, path string, status int, text string) {
 }
 
 func TestOpsPort(t *testing.T) {
+	if clocktest.Run(t, TestOpsPort) {
+		return
+	}
 	env := nodetest.New(t, cluster.Shape{}).Start("host-0-0", idle)
 	env.SetNotReady("copying a snapshot")
 	expectPage(t, env.Self.Ops, "/livez", 200, "ok")
@@ -45,6 +49,9 @@ func TestOpsPort(t *testing.T) {
 }
 
 func TestCertificatesDecideWhoMayCall(t *testing.T) {
+	if clocktest.Run(t, TestCertificatesDecideWhoMayCall) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	c.Start("sequencer-0", idle)
 	c.Stop("sequencer-0") // its ports and folder must be free at once
@@ -72,9 +79,12 @@ func TestCertificatesDecideWhoMayCall(t *testing.T) {
 }
 
 func TestFolderIsLocked(t *testing.T) {
+	if clocktest.Run(t, TestFolderIsLocked) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{})
 	env := c.Start("host-0-0", idle)
-	second := node.Config{Self: c.File.Nodes[0], Cluster: c.File, Certs: certs.Beside(c.Path), FS: env.FS, Dir: env.Dir, Log: env.Log}
+	second := node.Config{Self: c.File.Nodes[0], Cluster: c.File, Certs: certs.Beside(c.Path), Sockets: clocktest.Sockets(), FS: env.FS, Dir: env.Dir, Log: env.Log}
 	if err := node.Serve(t.Context(), second, idle); err == nil || !strings.Contains(err.Error(), "another node") {
 		t.Errorf("got %v", err)
 	}

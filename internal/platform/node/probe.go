@@ -7,11 +7,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 const probeTimeout = 2 * time.Second
@@ -25,8 +25,10 @@ func announcing(config *tls.Config, file *cluster.File) *tls.Config {
 }
 
 // CheckStopped fails if whatever listens at a node's address may be a node of that network. It needs no certificate.
-func CheckStopped(ctx context.Context, file *cluster.File, n cluster.Node) error {
-	conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", n.Addr)
+func CheckStopped(ctx context.Context, network sockets.Network, file *cluster.File, n cluster.Node) error {
+	dialing, stop := context.WithTimeout(ctx, probeTimeout)
+	defer stop()
+	conn, err := network.Dial(dialing, n.Addr)
 	if err != nil {
 		return ctx.Err()
 	}

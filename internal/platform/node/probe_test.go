@@ -2,31 +2,30 @@ package node_test
 
 import (
 	"context"
-	"net"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestOnlyWhatMayBeANodeOfTheNetworkCountsAsRunning(t *testing.T) {
+	if clocktest.Run(t, TestOnlyWhatMayBeANodeOfTheNetworkCountsAsRunning) {
+		return
+	}
 	n := nodetest.New(t, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1})
 	own := n.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }).Self
 	otherChain, otherInstance := *n.File, *n.File
 	otherChain.ChainID++
 	otherInstance.Instance = "another"
-	web, secureWeb := httptest.NewServer(nil), httptest.NewUnstartedServer(nil)
-	defer web.Close()
+	web, secureWeb := clocktest.NewServer(t, nil), &httptest.Server{Listener: clocktest.Listen(t), Config: new(http.Server)}
 	secureWeb.StartTLS()
 	defer secureWeb.Close()
-	paused, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer paused.Close()
+	paused := clocktest.Listen(t)
 
 	for name, c := range map[string]struct {
 		file    *cluster.File
@@ -41,7 +40,7 @@ func TestOnlyWhatMayBeANodeOfTheNetworkCountsAsRunning(t *testing.T) {
 		"a web server with TLS":      {n.File, secureWeb.Listener.Addr().String(), false},
 		"nobody":                     {n.File, n.File.WithRole(cluster.Host)[0].Addr, false},
 	} {
-		err := node.CheckStopped(t.Context(), c.file, cluster.Node{Name: own.Name, Addr: c.addr})
+		err := node.CheckStopped(t.Context(), n.Sockets, c.file, cluster.Node{Name: own.Name, Addr: c.addr})
 		if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), c.addr) {
 			t.Errorf("%s listens, and the check says: %v", name, err)
 		}

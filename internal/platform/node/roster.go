@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -40,7 +39,7 @@ var (
 
 // A rosterKeeper holds the newest roster that a node has heard of.
 type rosterKeeper struct {
-	mu      sync.Mutex
+	mu      wait.Mutex
 	current protocol.Roster
 	changed chan struct{} // closed, and replaced, at each change
 	stop    context.CancelCauseFunc

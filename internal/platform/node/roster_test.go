@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -24,6 +25,9 @@ func learn(t *testing.T, env *node.Env, log uint64) {
 }
 
 func TestNodesOfDifferentLogsExchangeNothing(t *testing.T) {
+	if clocktest.Run(t, TestNodesOfDifferentLogsExchangeNothing) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{})
 	learn(t, c.Start("host-0-0", idle), 1)
 	c.Stop("host-0-0")
@@ -45,6 +49,9 @@ func TestNodesOfDifferentLogsExchangeNothing(t *testing.T) {
 }
 
 func TestAnotherNodesFolderIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAnotherNodesFolderIsRefused) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2})
 	env := c.Start("host-0-0", idle)
 	learn(t, env, 1)
@@ -64,6 +71,9 @@ func TestAnotherNodesFolderIsRefused(t *testing.T) {
 }
 
 func TestAReplicasFolderIsRefusedWhileThatIsOnTheList(t *testing.T) {
+	if clocktest.Run(t, TestAReplicasFolderIsRefusedWhileThatIsOnTheList) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 2, Replicas: 2})
 	for owner, name := range map[string]string{"sequencer-0": "sequencer-1", "host-0-0": "host-0-1"} {
 		env := c.Start(owner, idle)
@@ -90,6 +100,9 @@ func TestAReplicasFolderIsRefusedWhileThatIsOnTheList(t *testing.T) {
 }
 
 func TestAnOldFileDoesNotMakeAFoldersOwnerARemovedNode(t *testing.T) {
+	if clocktest.Run(t, TestAnOldFileDoesNotMakeAFoldersOwnerARemovedNode) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Replicas: 2})
 	first := *c.File
 	first.Nodes = slices.DeleteFunc(slices.Clone(first.Nodes), func(n cluster.Node) bool { return n.Name == "host-0-1" })
@@ -98,7 +111,7 @@ func TestAnOldFileDoesNotMakeAFoldersOwnerARemovedNode(t *testing.T) {
 	learn(t, added, 1)
 	c.Stop("host-0-1")
 	self, _ := first.Node("host-0-0")
-	config := node.Config{Self: self, Cluster: &first, Certs: certs.Beside(c.Path), FS: added.FS, Dir: added.Dir, Log: added.Log}
+	config := node.Config{Self: self, Cluster: &first, Certs: certs.Beside(c.Path), Sockets: clocktest.Sockets(), FS: added.FS, Dir: added.Dir, Log: added.Log}
 	err := node.Serve(t.Context(), config, func(context.Context, *node.Env) error { return errors.New("the role ran") })
 	if err == nil || !strings.Contains(err.Error(), "the folder of host-0-1") {
 		t.Errorf("got %v", err)
@@ -107,6 +120,9 @@ func TestAnOldFileDoesNotMakeAFoldersOwnerARemovedNode(t *testing.T) {
 
 // A gateway's lane believes what another gateway says of a transaction's sender.
 func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayThatWasDownLetsNoRemovedNodeIn) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 3})
 	gateway := c.Start("gateway-0", idle)
 	protocol.Offer.Handle(gateway.Server, func(context.Context, *protocol.OfferRequest) (*protocol.None, error) {
@@ -135,6 +151,9 @@ func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 }
 
 func TestALogsPastGoesWhereverItsNameDoes(t *testing.T) {
+	if clocktest.Run(t, TestALogsPastGoesWhereverItsNameDoes) {
+		return
+	}
 	c, past := nodetest.New(t, cluster.Shape{}), []protocol.PastLog{{Log: 1, LastBlock: 20}}
 	if err := c.Start("sequencer-0", idle).Learn(&protocol.Roster{Log: 3, Past: past}); err != nil {
 		t.Fatal(err)

@@ -7,10 +7,14 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestASourceThatIsBehindHidesNoChange(t *testing.T) {
+	if clocktest.Run(t, TestASourceThatIsBehindHidesNoChange) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Relays: 1, Gateways: 2})
 	relay, sequencer := c.Start("relay-0", idle), c.Start("sequencer-0", idle)
 	relay.Network.SetNodes(nil) // it answers, but hears nothing more
@@ -33,6 +37,9 @@ func TestASourceThatIsBehindHidesNoChange(t *testing.T) {
 }
 
 func TestANodeThatHearsOnlyAHostLearnsOfANewOperator(t *testing.T) {
+	if clocktest.Run(t, TestANodeThatHearsOnlyAHostLearnsOfANewOperator) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	host, gateway := c.Start("host-0-0", idle), c.Start("gateway-0", idle)
 	learn(t, gateway, 1)

@@ -17,12 +17,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestNoCallRunsBetweenNodesWhoseClusterFilesDiffer(t *testing.T) {
+	if clocktest.Run(t, TestNoCallRunsBetweenNodesWhoseClusterFilesDiffer) {
+		return
+	}
 	for name, test := range map[string]struct {
 		change func(*cluster.File)
 		want   rpc.Code
@@ -60,6 +64,9 @@ func TestNoCallRunsBetweenNodesWhoseClusterFilesDiffer(t *testing.T) {
 
 // It would fill its empty disk with the other group's state, and be ready, though nobody can call it.
 func TestAHostThatMistakesItsOwnGroupSaysSo(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatMistakesItsOwnGroupSaysSo) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2})
 	learn(t, c.Start("sequencer-0", idle), 1)
 	changed := *c.File
@@ -74,6 +81,9 @@ func TestAHostThatMistakesItsOwnGroupSaysSo(t *testing.T) {
 }
 
 func TestAHostInTheWrongGroupSaysSoThoughEveryNodeAgrees(t *testing.T) {
+	if clocktest.Run(t, TestAHostInTheWrongGroupSaysSoThoughEveryNodeAgrees) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Replicas: 2})
 	whole, changed := c.File, *c.File
 	changed.Nodes = slices.Clone(changed.Nodes)
@@ -97,6 +107,9 @@ func TestAHostInTheWrongGroupSaysSoThoughEveryNodeAgrees(t *testing.T) {
 }
 
 func TestANodeWithAnotherChainIDSaysSo(t *testing.T) {
+	if clocktest.Run(t, TestANodeWithAnotherChainIDSaysSo) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{})
 	learn(t, c.Start("sequencer-0", idle), 1)
 	changed := *c.File

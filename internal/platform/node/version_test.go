@@ -12,12 +12,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestAFileThatReusesAVersionIsRefused(t *testing.T) {
+	if clocktest.Run(t, TestAFileThatReusesAVersionIsRefused) {
+		return
+	}
 	const name = "sequencer-0"
 	c := nodetest.New(t, cluster.Shape{Gateways: 2})
 	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-1" })
@@ -29,7 +33,7 @@ func TestAFileThatReusesAVersionIsRefused(t *testing.T) {
 		file := *c.File
 		file.Version, file.Nodes = 1, nodes
 		self, _ := file.Node(name)
-		config := node.Config{Self: self, Cluster: &file, Certs: certs.Beside(c.Path), FS: c.FS(name), Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
+		config := node.Config{Self: self, Cluster: &file, Certs: certs.Beside(c.Path), Sockets: clocktest.Sockets(), FS: c.FS(name), Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)}
 		return node.Serve(t.Context(), config, func(context.Context, *node.Env) error { return nil })
 	}
 	if err := start(c.File.Nodes); err == nil || !strings.Contains(err.Error(), "out-of-date copy") {
@@ -42,6 +46,9 @@ func TestAFileThatReusesAVersionIsRefused(t *testing.T) {
 
 // An empty folder has no list to compare the file with, and the log's list is then no newer than the file's.
 func TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion(t *testing.T) {
+	if clocktest.Run(t, TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 2})
 	c.File.Version = 1
 	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-1" })
@@ -54,6 +61,9 @@ func TestAnEmptyFolderDoesNotKeepAFileThatReusesAVersion(t *testing.T) {
 
 // The host has asked while it was one version behind, and hears the log's list elsewhere before the answer comes.
 func TestALateAnswerDoesNotReplaceTheListOfItsVersion(t *testing.T) {
+	if clocktest.Run(t, TestALateAnswerDoesNotReplaceTheListOfItsVersion) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Relays: 1, Gateways: 2})
 	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-1" })
 	self, _ := c.File.Node("relay-0")

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
@@ -31,12 +32,15 @@ func afterPruning(t *testing.T, historyNodes ...behaviour) *Network {
 	for _, behave := range historyNodes {
 		add(cluster.History, 0, behave)
 	}
-	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 	t.Cleanup(n.Close)
 	return n
 }
 
 func TestAHashIsUnknownOnlyIfHistorySaysSo(t *testing.T) {
+	if clocktest.Run(t, TestAHashIsUnknownOnlyIfHistorySaysSo) {
+		return
+	}
 	for name, c := range map[string]struct {
 		historyNodes []behaviour
 		code         rpc.Code

@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -18,6 +19,9 @@ import (
 )
 
 func TestCodeThatComesLateIsTakenAndNotAskedForAgain(t *testing.T) {
+	if clocktest.Run(t, TestCodeThatComesLateIsTakenAndNotAskedForAgain) {
+		return
+	}
 	for name, source := range map[string]string{"from its host": "host-0-0", "from a relay, while its group is down": "sequencer-0"} {
 		t.Run(name, func(t *testing.T) {
 			c := nodetest.New(t, cluster.Shape{Gateways: 1})
@@ -43,6 +47,9 @@ func TestCodeThatComesLateIsTakenAndNotAskedForAgain(t *testing.T) {
 }
 
 func TestCodeComesFromAnotherRelayWhileItsGroupAndTheFirstAreDown(t *testing.T) {
+	if clocktest.Run(t, TestCodeComesFromAnotherRelayWhileItsGroupAndTheFirstAreDown) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Sequencers: 3})
 	network := c.Dial("gateway-0")
 	last := c.Start(network.Relays()[2].Name, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
@@ -63,6 +70,9 @@ func TestCodeComesFromAnotherRelayWhileItsGroupAndTheFirstAreDown(t *testing.T) 
 // Its caller waits for the group to return, as a gateway's transaction does, and so asks again only later.
 func TestCodeOnItsWayIsNotAskedForAgainAfterABreak(t *testing.T) {
 	known.Bug(t, 516).MayFailWith("it was asked for again")
+	if clocktest.Run(t, TestCodeOnItsWayIsNotAskedForAgainAfterABreak) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	asked, arrives := make(chan struct{}, 100), make(chan struct{})
 	far := c.Start("sequencer-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })

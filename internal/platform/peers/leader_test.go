@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -15,6 +16,9 @@ import (
 )
 
 func TestSilentLeaderIsAskedOnceAndLeftForTheNext(t *testing.T) {
+	if clocktest.Run(t, TestSilentLeaderIsAskedOnceAndLeftForTheNext) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
 	envs := c.StartAll(cluster.Sequencer, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
 	var silentCalls, refusals atomic.Int32
@@ -39,6 +43,9 @@ func TestSilentLeaderIsAskedOnceAndLeftForTheNext(t *testing.T) {
 }
 
 func TestLatestNeitherWaitsForAnEarlierCallNorSharesItsAnswer(t *testing.T) {
+	if clocktest.Run(t, TestLatestNeitherWaitsForAnEarlierCallNorSharesItsAnswer) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Gateways: 1})
 	leader := c.StartAll(cluster.Sequencer, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })[0]
 	calls := make(chan func(*protocol.Head, error), 1000)
@@ -63,6 +70,9 @@ func TestLatestNeitherWaitsForAnEarlierCallNorSharesItsAnswer(t *testing.T) {
 }
 
 func TestALargeRequestIsNotSentRoundDuringAnElection(t *testing.T) {
+	if clocktest.Run(t, TestALargeRequestIsNotSentRoundDuringAnElection) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
 	var calls, copies atomic.Int32
 	for i, env := range c.StartAll(cluster.Sequencer, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }) {

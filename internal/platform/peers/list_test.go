@@ -7,10 +7,14 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestAnOpenQuestionReachesNodesThatAreListedLater(t *testing.T) {
+	if clocktest.Run(t, TestAnOpenQuestionReachesNodesThatAreListedLater) {
+		return
+	}
 	lists := map[cluster.Role]func(*Network) []*Member{
 		cluster.Host: func(n *Network) []*Member { return n.Hosts(0) }, cluster.Relay: (*Network).Relays, cluster.History: (*Network).History,
 	}

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
@@ -45,12 +46,15 @@ func start(t *testing.T, role cluster.Role, behaviours ...behaviour) *Network {
 		}
 		file.Nodes = append(file.Nodes, cluster.Node{Name: name, Role: role, Group: entry.Group(i), Addr: addr})
 	}
-	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 	t.Cleanup(n.Close)
 	return n
 }
 
 func TestAsk(t *testing.T) {
+	if clocktest.Run(t, TestAsk) {
+		return
+	}
 	var calls atomic.Int32
 	recovers := func(ctx context.Context) error {
 		if calls.Add(1) < 4 {
@@ -83,6 +87,9 @@ func TestAsk(t *testing.T) {
 }
 
 func TestAskEndsWithItsContext(t *testing.T) {
+	if clocktest.Run(t, TestAskEndsWithItsContext) {
+		return
+	}
 	members := start(t, cluster.Host, hangs, nil).Members()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
@@ -94,6 +101,9 @@ func TestAskEndsWithItsContext(t *testing.T) {
 }
 
 func TestSilenceLeavesTheResultAmbiguous(t *testing.T) {
+	if clocktest.Run(t, TestSilenceLeavesTheResultAmbiguous) {
+		return
+	}
 	n := start(t, cluster.Sequencer, hangs, fails(rpc.NotLeader), answers)
 	head, ambiguous, err := AskLeader(t.Context(), n, protocol.Latest, &protocol.None{})
 	if err != nil || head.Seq != 2 || !ambiguous {
@@ -102,6 +112,9 @@ func TestSilenceLeavesTheResultAmbiguous(t *testing.T) {
 }
 
 func TestLatestNeverJoinsACallThatHasLeft(t *testing.T) {
+	if clocktest.Run(t, TestLatestNeverJoinsACallThatHasLeft) {
+		return
+	}
 	arrived, release := make(chan struct{}, 100), make(chan struct{})
 	n := start(t, cluster.Sequencer, func(context.Context) error { arrived <- struct{}{}; <-release; return nil })
 	go n.Latest(t.Context())
@@ -113,6 +126,9 @@ func TestLatestNeverJoinsACallThatHasLeft(t *testing.T) {
 }
 
 func TestOutcomeOfADeadGroupIsRecomputed(t *testing.T) {
+	if clocktest.Run(t, TestOutcomeOfADeadGroupIsRecomputed) {
+		return
+	}
 	n := start(t, cluster.Host, nil, answers)
 	outcome, err := n.Outcome(t.Context(), &entry.Place{Position: 1, Groups: []entry.Group{0}})
 	if err != nil || outcome.GasUsed != 1 || string(outcome.Output) != "true" {
@@ -121,6 +137,9 @@ func TestOutcomeOfADeadGroupIsRecomputed(t *testing.T) {
 }
 
 func TestAZoneAgreesOnWhichHostToAsk(t *testing.T) {
+	if clocktest.Run(t, TestAZoneAgreesOnWhichHostToAsk) {
+		return
+	}
 	file := &cluster.File{Groups: 2}
 	for i, zone := range []string{"a", "a", "b", "a", "b", "a"} {
 		file.Nodes = append(file.Nodes, cluster.Node{Name: fmt.Sprint(i), Role: cluster.Host, Group: entry.Group(i / 3), Zone: zone})
@@ -138,6 +157,9 @@ func TestAZoneAgreesOnWhichHostToAsk(t *testing.T) {
 
 // If the guess moved, every other call that waits for that leader would be sent again.
 func TestACallerThatGivesUpOnASlowLeaderLeavesTheGuess(t *testing.T) {
+	if clocktest.Run(t, TestACallerThatGivesUpOnASlowLeaderLeavesTheGuess) {
+		return
+	}
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	n := start(t, cluster.Sequencer, func(call context.Context) error { giveUp(); return hangs(call) }, fails(rpc.NotLeader))

@@ -9,11 +9,15 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestAnOutcomeComesFromTheOnlyGroupThatIsUp(t *testing.T) {
+	if clocktest.Run(t, TestAnOutcomeComesFromTheOnlyGroupThatIsUp) {
+		return
+	}
 	const groups = 11
 	for name, participants := range map[string][]entry.Group{"a distant bystander": {0}, "the last participant": {0, 1, 2, 3, 4, 5, groups - 1}} {
 		t.Run(name, func(t *testing.T) {
@@ -30,6 +34,9 @@ func TestAnOutcomeComesFromTheOnlyGroupThatIsUp(t *testing.T) {
 
 // Ten groups refuse connections. An outcome that waited 50 ms for each four of the bystanders could never come within 100 ms.
 func TestNotEveryOutcomeWaitsForBystandersThatAreKnownToBeDown(t *testing.T) {
+	if clocktest.Run(t, TestNotEveryOutcomeWaitsForBystandersThatAreKnownToBeDown) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 11, Replicas: 1, Gateways: 1})
 	startRecomputing(c, 10)
 	network := c.Dial("gateway-0")

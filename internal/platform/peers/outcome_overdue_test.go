@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 	"weft.dev/weft/lab/known"
@@ -41,6 +42,9 @@ func TestAGroupThatWorksThroughABacklogIsNotOverdue(t *testing.T) {
 }
 
 func TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant(t *testing.T) {
+	if clocktest.Run(t, TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant) {
+		return
+	}
 	authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: 2}
 	add := func(node cluster.Node, behave behaviour) {
 		server := new(rpc.Server)
@@ -53,7 +57,7 @@ func TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant(t *testing.T) {
 	add(cluster.Node{Name: "lead", Role: cluster.Host}, fails(rpc.Pruned))
 	add(cluster.Node{Name: "hung", Role: cluster.Host, Group: 1}, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
 	add(cluster.Node{Name: "history", Role: cluster.History}, answers)
-	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 	defer n.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
@@ -84,8 +88,10 @@ func hungGroups(t *testing.T, hung int) (*cluster.File, string, *tls.Config) {
 }
 
 func TestAnOutcomeComesFromBeyondBystandersThatOnlyAnswerPings(t *testing.T) {
-	t.Parallel()
-	n := New(hungGroups(t, 1+maxGroupsAsked))
+	if clocktest.Run(t, TestAnOutcomeComesFromBeyondBystandersThatOnlyAnswerPings) {
+		return
+	}
+	n := New(hungGroups(t, 1+maxGroupsAsked)).Over(clocktest.Sockets())
 	defer n.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -96,9 +102,12 @@ func TestAnOutcomeComesFromBeyondBystandersThatOnlyAnswerPings(t *testing.T) {
 
 // A chain's outcomes are asked for one after another, so any wait for the lead is paid at each link.
 func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
+	if clocktest.Run(t, TestNoOutcomeWaitsForALeadThatIsSuspected) {
+		return
+	}
 	for name, groups := range map[string][]entry.Group{"another participant": {0, 1}, "a bystander": {0}} {
 		t.Run(name, func(t *testing.T) {
-			n := New(hungLead(t))
+			n := New(hungLead(t)).Over(clocktest.Sockets())
 			defer n.Close()
 			for range 200 { // one is enough, and a busy machine may delay many
 				n.Suspect(0)
@@ -117,7 +126,10 @@ func TestNoOutcomeWaitsForALeadThatIsSuspected(t *testing.T) {
 // The lead answers pings, and does not know that it has stopped, as when outcomes that its disk does not take have filled its memory.
 func TestNoOutcomeWaitsForALeadThatHasJustHung(t *testing.T) {
 	known.Bug(t, 149).FailsWith("another participant has the outcome")
-	n := New(hungLead(t))
+	if clocktest.Run(t, TestNoOutcomeWaitsForALeadThatHasJustHung) {
+		return
+	}
+	n := New(hungLead(t)).Over(clocktest.Sockets())
 	defer n.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), OutcomeOverdue/2)
 	defer cancel()

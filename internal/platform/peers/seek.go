@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // A cluster file may be so old that all its sequencers have been replaced. Any node that is left knows the new ones.
@@ -55,7 +55,7 @@ func (n *Network) RosterKnownTo(ctx context.Context, node cluster.Node, version 
 type listSearch struct {
 	over atomic.Bool // a leader has answered, and knows best
 
-	mu      sync.Mutex // is held while a node is asked
+	mu      wait.Mutex // is held while a node is asked
 	version uint64     // of the newest list so far
 	turn    int
 }

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
@@ -39,12 +40,15 @@ func slowLead(t *testing.T, waitedMs ...int64) *Network {
 		listed.Addr, _ = authority.Serve(server, node.Name, node.Role)
 		file.Nodes = append(file.Nodes, listed)
 	}
-	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 	t.Cleanup(n.Close)
 	return n
 }
 
 func TestNoOutcomeWaitsUntilAStalledLeadIsOverdue(t *testing.T) {
+	if clocktest.Run(t, TestNoOutcomeWaitsUntilAStalledLeadIsOverdue) {
+		return
+	}
 	for name, groups := range map[string][]entry.Group{"another participant": {0, 1}, "a bystander": {0}} {
 		t.Run(name, func(t *testing.T) {
 			n := slowLead(t, stalledMs, stalledMs, stalledMs)
@@ -63,6 +67,9 @@ func TestNoOutcomeWaitsUntilAStalledLeadIsOverdue(t *testing.T) {
 
 // A host that is slow to answer counts as out, so each case has many tries.
 func TestAGroupIsStalledOnlyIfNoHostSaysThatItWorks(t *testing.T) {
+	if clocktest.Run(t, TestAGroupIsStalledOnlyIfNoHostSaysThatItWorks) {
+		return
+	}
 	for name, c := range map[string]struct {
 		waitedMs []int64
 		want     bool

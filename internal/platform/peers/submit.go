@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -101,7 +102,7 @@ func (n *Network) sendPiece(ctx context.Context, hashes []common.Hash, codes [][
 
 // codeUploads keeps calls of SendCode that overlap from sending the same code.
 type codeUploads struct {
-	sending sync.Mutex
+	sending wait.Mutex
 
 	mu      sync.Mutex
 	callers int

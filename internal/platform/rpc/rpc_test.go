@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
@@ -76,7 +76,7 @@ func startAlone(t *testing.T) *fixture {
 }
 
 func (f *fixture) peer(addr string) *rpc.Peer {
-	p := rpc.NewPeer("host", addr, f.Config("gateway", cluster.Gateway))
+	p := rpctest.Peer("host", addr, f.Config("gateway", cluster.Gateway))
 	f.t.Cleanup(p.Close)
 	return p
 }
@@ -89,6 +89,9 @@ func (f *fixture) expect(want rpc.Code, method *rpc.Method[blob, blob], p *rpc.P
 }
 
 func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
+	if clocktest.Run(t, TestConcurrentCallsGetTheirOwnReplies) {
+		return
+	}
 	f := start(t)
 	p := f.peer(f.addr)
 	var calls sync.WaitGroup
@@ -106,6 +109,9 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 // Under the race detector a copy of 64 MiB can take seconds, and can't be interrupted. The garbage collector waits for it,
 // and so does every goroutine that allocates. That would use up the time that another test has for its handshake.
 func TestErrorsKeepTheirCodeAndTheConnection(t *testing.T) {
+	if clocktest.Run(t, TestErrorsKeepTheirCodeAndTheConnection) {
+		return
+	}
 	f := startAlone(t)
 	p := f.peer(f.addr)
 	f.expect(rpc.Pruned, echo, p, "pruned")
@@ -119,19 +125,25 @@ func TestErrorsKeepTheirCodeAndTheConnection(t *testing.T) {
 }
 
 func TestOnlyTheRightNodesGetIn(t *testing.T) {
+	if clocktest.Run(t, TestOnlyTheRightNodesGetIn) {
+		return
+	}
 	f := start(t)
 	stranger := rpctest.NewAuthority(t).Config("gateway", cluster.Gateway)
 	stranger.InsecureSkipVerify = true
 	anonymous := f.Config("gateway", cluster.Gateway)
 	anonymous.Certificates = nil
 
-	f.expect(rpc.Denied, echo, rpc.NewPeer("host", f.addr, f.Config("relay", cluster.Relay)), "")
-	f.expect(rpc.Unreachable, echo, rpc.NewPeer("host", f.addr, stranger), "")
-	f.expect(rpc.Unreachable, echo, rpc.NewPeer("host", f.addr, anonymous), "")
-	f.expect(rpc.Unreachable, echo, rpc.NewPeer("another", f.addr, f.Config("gateway", cluster.Gateway)), "")
+	f.expect(rpc.Denied, echo, rpctest.Peer("host", f.addr, f.Config("relay", cluster.Relay)), "")
+	f.expect(rpc.Unreachable, echo, rpctest.Peer("host", f.addr, stranger), "")
+	f.expect(rpc.Unreachable, echo, rpctest.Peer("host", f.addr, anonymous), "")
+	f.expect(rpc.Unreachable, echo, rpctest.Peer("another", f.addr, f.Config("gateway", cluster.Gateway)), "")
 }
 
 func TestOpenCallsFailWhenEitherEndGoes(t *testing.T) {
+	if clocktest.Run(t, TestOpenCallsFailWhenEitherEndGoes) {
+		return
+	}
 	f := start(t)
 	first, second := f.peer(f.addr), f.peer(f.addr)
 	go func() { <-f.hanging; first.Close(); <-f.hanging; f.stop() }()
@@ -154,16 +166,15 @@ func (c cuttable) Write(b []byte) (int, error) {
 }
 
 func TestPartitionIsNoticedAndHeals(t *testing.T) {
-	f := start(t)
-	proxy, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	if clocktest.Run(t, TestPartitionIsNoticedAndHeals) {
+		return
 	}
-	defer proxy.Close()
+	f := start(t)
+	proxy := clocktest.Listen(t)
 	var cut atomic.Bool
 	go func() {
 		for near, err := proxy.Accept(); err == nil; near, err = proxy.Accept() {
-			if far, err := net.Dial("tcp", f.addr); err == nil {
+			if far, err := clocktest.Sockets().Dial(t.Context(), f.addr); err == nil {
 				go io.Copy(cuttable{far, &cut}, near)
 				go io.Copy(near, far)
 			}
@@ -179,6 +190,9 @@ func TestPartitionIsNoticedAndHeals(t *testing.T) {
 }
 
 func TestAConnectionApartNamesTheSameLog(t *testing.T) {
+	if clocktest.Run(t, TestAConnectionApartNamesTheSameLog) {
+		return
+	}
 	f := start(t)
 	f.server.Log.Store(1)
 	p := f.peer(f.addr)
@@ -190,6 +204,9 @@ func TestAConnectionApartNamesTheSameLog(t *testing.T) {
 }
 
 func TestOnlyAdjacentWireVersionsTalk(t *testing.T) {
+	if clocktest.Run(t, TestOnlyAdjacentWireVersionsTalk) {
+		return
+	}
 	f := start(t)
 	ours := compat.Wire.Span
 	for theirs, want := range map[compat.Span]rpc.Code{
@@ -205,6 +222,9 @@ func TestOnlyAdjacentWireVersionsTalk(t *testing.T) {
 
 // The first release's guide says to upgrade one node at a time, and that any node can go back.
 func TestTheRefusalOfTheFirstReleaseSaysHowToUpgrade(t *testing.T) {
+	if clocktest.Run(t, TestTheRefusalOfTheFirstReleaseSaysHowToUpgrade) {
+		return
+	}
 	f := start(t)
 	p := f.peer(f.addr)
 	p.Pretend(compat.Span{Oldest: compat.Version1, Newest: compat.Version1}, compat.Rules.Span)
@@ -214,11 +234,18 @@ func TestTheRefusalOfTheFirstReleaseSaysHowToUpgrade(t *testing.T) {
 }
 
 func TestACallerWithoutAHelloRunsNothing(t *testing.T) {
+	if clocktest.Run(t, TestACallerWithoutAHelloRunsNothing) {
+		return
+	}
 	f := start(t)
 	config := f.Config("gateway", cluster.Gateway)
 	config.ServerName = "host"
-	conn, err := tls.Dial("tcp", f.addr, config)
+	raw, err := clocktest.Sockets().Dial(t.Context(), f.addr)
 	if err != nil {
+		t.Fatal(err)
+	}
+	conn := tls.Client(raw, config)
+	if err := conn.Handshake(); err != nil {
 		t.Fatal(err)
 	}
 	defer conn.Close()
@@ -234,6 +261,9 @@ func TestACallerWithoutAHelloRunsNothing(t *testing.T) {
 }
 
 func TestNothingUnderNewRulesReachesAnOldCaller(t *testing.T) {
+	if clocktest.Run(t, TestNothingUnderNewRulesReachesAnOldCaller) {
+		return
+	}
 	f := start(t)
 	next := compat.Rules.Newest + 1
 	old, upgraded := f.peer(f.addr), f.peer(f.addr)

@@ -17,6 +17,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -117,6 +118,9 @@ func (s *scene) check(t *testing.T, snapshots int32) {
 }
 
 func TestResumesWhenTheReceiverDies(t *testing.T) {
+	if clocktest.Run(t, TestResumesWhenTheReceiverDies) {
+		return
+	}
 	s := newScene(t)
 	ctx, die := context.WithCancel(t.Context())
 	if _, err := s.fetch(ctx, die); err == nil {
@@ -138,6 +142,9 @@ func TestResumesWhenTheReceiverDies(t *testing.T) {
 }
 
 func TestResumesWhenTheSourceRestarts(t *testing.T) {
+	if clocktest.Run(t, TestResumesWhenTheSourceRestarts) {
+		return
+	}
 	s := newScene(t)
 	last, err := s.fetch(t.Context(), func() {
 		s.Stop(s.sources[0].Name)
@@ -151,6 +158,9 @@ func TestResumesWhenTheSourceRestarts(t *testing.T) {
 }
 
 func TestTurnsToAnotherSource(t *testing.T) {
+	if clocktest.Run(t, TestTurnsToAnotherSource) {
+		return
+	}
 	s := newScene(t)
 	_, err := s.fetch(t.Context(), func() { s.Stop(s.sources[0].Name) })
 	must(t, err)
@@ -158,6 +168,9 @@ func TestTurnsToAnotherSource(t *testing.T) {
 }
 
 func TestLeavesNoFolderWithoutASource(t *testing.T) {
+	if clocktest.Run(t, TestLeavesNoFolderWithoutASource) {
+		return
+	}
 	s := newScene(t)
 	_, err := s.fetch(t.Context(), func() {
 		s.Stop(s.sources[0].Name)
@@ -169,6 +182,9 @@ func TestLeavesNoFolderWithoutASource(t *testing.T) {
 }
 
 func TestServesNothingOutsideASnapshot(t *testing.T) {
+	if clocktest.Run(t, TestServesNothingOutsideASnapshot) {
+		return
+	}
 	s := newScene(t)
 	_, err := protocol.ReadSnapshot.Call(t.Context(), s.sources[0].Peer, &protocol.ChunkRequest{Name: "../../node.lock"})
 	if rpc.CodeOf(err) != rpc.Invalid {
@@ -178,6 +194,9 @@ func TestServesNothingOutsideASnapshot(t *testing.T) {
 
 // No other check covers the names and sizes of a copy's files, and a database's version is marked by a name.
 func TestDoesNotResumeByADamagedPlan(t *testing.T) {
+	if clocktest.Run(t, TestDoesNotResumeByADamagedPlan) {
+		return
+	}
 	s := newScene(t)
 	ctx, die := context.WithCancel(t.Context())
 	if _, err := s.fetch(ctx, die); err == nil {

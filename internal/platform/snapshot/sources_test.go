@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -60,6 +61,9 @@ func (s *scene) giveDisk(t *testing.T, source int, disk vfs.FS) *atomic.Int32 {
 }
 
 func TestADamagedSourceIsToldAndLeft(t *testing.T) {
+	if clocktest.Run(t, TestADamagedSourceIsToldAndLeft) {
+		return
+	}
 	s := newScene(t)
 	doubts := s.giveDisk(t, 0, rottenDisk{vfs.NewMem()})
 	_, err := s.fetch(t.Context(), func() {})
@@ -71,6 +75,9 @@ func TestADamagedSourceIsToldAndLeft(t *testing.T) {
 }
 
 func TestLeavesNoFolderIfEverySourceIsDamaged(t *testing.T) {
+	if clocktest.Run(t, TestLeavesNoFolderIfEverySourceIsDamaged) {
+		return
+	}
 	s := newScene(t)
 	for source := range s.sources {
 		s.giveDisk(t, source, rottenDisk{vfs.NewMem()})
@@ -82,6 +89,9 @@ func TestLeavesNoFolderIfEverySourceIsDamaged(t *testing.T) {
 }
 
 func TestLeavesASourceWhoseDiskHangs(t *testing.T) {
+	if clocktest.Run(t, TestLeavesASourceWhoseDiskHangs) {
+		return
+	}
 	s := newScene(t)
 	s.giveDisk(t, 0, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && isOfferedTable(op.Path) {
@@ -98,6 +108,9 @@ func TestLeavesASourceWhoseDiskHangs(t *testing.T) {
 
 // A source offers only eight snapshots at once, and a receiver that has no plan will never come back for its own.
 func TestAReceiverWithAFullDiskUsesUpNoSnapshots(t *testing.T) {
+	if clocktest.Run(t, TestAReceiverWithAFullDiskUsesUpNoSnapshots) {
+		return
+	}
 	s := newScene(t)
 	full := &node.Env{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate {

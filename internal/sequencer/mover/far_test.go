@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/mover"
@@ -19,6 +20,9 @@ import (
 
 // The new group's hosts keep up with the log, but each of their answers takes 3 s.
 func TestAMoveEndsHoweverFarItsHostsAre(t *testing.T) {
+	if clocktest.Run(t, TestAMoveEndsHoweverFarItsHostsAre) {
+		return
+	}
 	if testing.Short() {
 		t.Skip("it waits for seconds")
 	}

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -24,6 +25,9 @@ import (
 )
 
 func TestARangeWithLargeCodesOfTheGenesisMoves(t *testing.T) {
+	if clocktest.Run(t, TestARangeWithLargeCodesOfTheGenesisMoves) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2})
 	for i := range byte(120) {
 		c.File.Genesis[common.Address{0x10, i}] = cluster.Account{Code: append(make([]byte, 170_000), i), Nonce: 1}

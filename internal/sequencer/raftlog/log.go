@@ -22,6 +22,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -57,7 +58,7 @@ type Log struct {
 	state  *pb.HardState
 	buffer []byte
 
-	saving sync.Mutex // one snapshot at a time; changing covered takes both locks
+	saving wait.Mutex // one snapshot at a time; changing covered takes both locks
 
 	mu           sync.Mutex
 	segments     []segment

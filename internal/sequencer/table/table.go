@@ -29,6 +29,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -60,7 +62,7 @@ type Table struct {
 	open     map[uint64]*run // by ID: those in runs, and any that a snapshot may need
 
 	// folder is held while files are deleted, and guards what must not be.
-	folder sync.Mutex
+	folder wait.Mutex
 	busy   map[uint64]int    // being written, merged or fetched
 	wanted map[uint64]uint64 // by the snapshot with this index, which was fetched
 }

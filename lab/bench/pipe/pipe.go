@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -47,7 +48,7 @@ type Client struct {
 }
 
 // Dial connects to each URL, whose scheme may be http, https, ws or wss.
-func Dial(ctx context.Context, urls []string, socketsEach int) (*Client, error) {
+func Dial(ctx context.Context, network sockets.Network, urls []string, socketsEach int) (*Client, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no endpoint to call")
 	}
@@ -60,7 +61,7 @@ func Dial(ctx context.Context, urls []string, socketsEach int) (*Client, error) 
 			if isHTTP {
 				socketURL = "ws" + rest
 			}
-			switch s, err := dialSocket(ctx, socketURL); {
+			switch s, err := dialSocket(ctx, network, socketURL); {
 			case err == nil:
 				c.transports = append(c.transports, s)
 			case isHTTP && errors.Is(err, errNoUpgrade):

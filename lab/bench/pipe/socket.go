@@ -10,6 +10,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -25,8 +26,9 @@ var errNoUpgrade = websocket.ErrBadHandshake
 
 // socket is a WebSocket that reconnects.
 type socket struct {
-	url  string
-	wake chan struct{} // signalled when unsent grows
+	network sockets.Network
+	url     string
+	wake    chan struct{} // signalled when unsent grows
 
 	mu      sync.Mutex
 	unsent  []request
@@ -40,8 +42,8 @@ type request struct {
 	params []byte
 }
 
-func dialSocket(ctx context.Context, url string) (*socket, error) {
-	s := &socket{url: url, wake: make(chan struct{}, 1)}
+func dialSocket(ctx context.Context, network sockets.Network, url string) (*socket, error) {
+	s := &socket{network: network, url: url, wake: make(chan struct{}, 1)}
 	c, err := s.connect(ctx)
 	if err != nil {
 		return nil, err
@@ -89,8 +91,8 @@ func (s *socket) connect(ctx context.Context) (*connection, error) {
 	dialer := websocket.Dialer{
 		HandshakeTimeout: 5 * time.Second,
 		ReadBufferSize:   256 << 10,
-		NetDialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		NetDialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			conn, err := s.network.Dial(ctx, address)
 			if err != nil {
 				return nil, err
 			}

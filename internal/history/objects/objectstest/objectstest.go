@@ -3,7 +3,6 @@ package objectstest
 
 import (
 	"crypto/rand"
-	"net/http/httptest"
 	"os"
 	"strings"
 	"sync"
@@ -11,6 +10,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // Variable names a real server, such as http://127.0.0.1:7480, whose keys are in the AWS variables.
@@ -24,13 +25,12 @@ var inventKeys = sync.OnceFunc(func() {
 })
 
 // Bucket returns the address of one that does not exist yet: on the real server if there is one, else on an imitation in memory.
+// The fake clock can't reach a real server.
 func Bucket(t testing.TB) string {
 	endpoint := os.Getenv(Variable)
-	if endpoint == "" {
+	if endpoint == "" || clocktest.Fake() {
 		inventKeys()
-		server := httptest.NewServer(gofakes3.New(s3mem.New()).Server())
-		t.Cleanup(server.Close)
-		endpoint = server.URL
+		endpoint = clocktest.NewServer(t, gofakes3.New(s3mem.New()).Server()).URL
 	}
 	return "s3://weft-test-" + strings.ToLower(rand.Text()) + "/some/prefix?endpoint=" + endpoint
 }

@@ -53,6 +53,7 @@ type Cluster struct {
 // as 1 where a network needs one.
 func New(t testing.TB, shape cluster.Shape) *Cluster {
 	t.Helper()
+	clocktest.Require(t)
 	shape.Sequencers, shape.Groups, shape.Replicas = max(shape.Sequencers, 1), max(shape.Groups, 1), max(shape.Replicas, 1)
 	c := &Cluster{
 		File: &cluster.File{

@@ -13,6 +13,10 @@ import (
 // BufferBytes is how much may be written and not yet read, in each direction. Linux's buffers grow to about as much.
 const BufferBytes = 4 << 20
 
+// Latency is how long bytes take to arrive, or less if they can join others that are on their way.
+// It is not zero, since some retries wait for nothing but a round trip, and would keep a fake clock from ever moving.
+const Latency = 100 * time.Microsecond
+
 // A conn is one end of a connection. As in TCP, the other end can read all that was written before a Close,
 // and then io.EOF. It gets a reset instead if some of its own bytes were left unread, or came after the Close.
 type conn struct {
@@ -21,6 +25,8 @@ type conn struct {
 	local net.Addr
 
 	received           bytes.Buffer // never more than BufferBytes
+	arrived            int          // how many of those may be read
+	due                time.Time    // when the rest may
 	readable, writable gate
 	writing            bool // a Write is under way, so that no other may come between its parts
 	closed, reset      bool
@@ -61,21 +67,37 @@ func connect(from, to net.Addr) (near, far *conn) {
 func (c *conn) Read(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for ; ; c.readable.Wait() {
+	for {
 		switch {
 		case c.closed:
 			return 0, failure("read", c.peer.local, net.ErrClosed)
 		case c.readable.expired():
 			return 0, failure("read", c.peer.local, os.ErrDeadlineExceeded)
-		case c.received.Len() > 0 || len(b) == 0:
+		case c.arrived > 0 || len(b) == 0:
+			n := copy(b, c.received.Next(min(len(b), c.arrived)))
+			c.arrived -= n
 			c.peer.writable.Broadcast()
-			return c.received.Read(b)
+			return n, nil
+		case c.received.Len() > 0:
+			c.awaitArrival()
 		case c.reset:
 			return 0, failure("read", c.peer.local, syscall.ECONNRESET)
 		case c.peer.closed:
 			return 0, io.EOF
+		default:
+			c.readable.Wait()
 		}
 	}
+}
+
+// awaitArrival lets go of the lock while it sleeps.
+func (c *conn) awaitArrival() {
+	if early := time.Until(c.due); early > 0 {
+		c.mu.Unlock()
+		time.Sleep(early)
+		c.mu.Lock()
+	}
+	c.arrived = c.received.Len()
 }
 
 func (c *conn) Write(b []byte) (written int, err error) {
@@ -98,6 +120,9 @@ func (c *conn) Write(b []byte) (written int, err error) {
 		case c.peer.closed: // the writer learns of that only from the answer to these bytes
 			c.reset = true
 			return len(b), nil
+		}
+		if c.peer.arrived == c.peer.received.Len() {
+			c.peer.due = time.Now().Add(Latency)
 		}
 		n := min(len(b)-written, BufferBytes-c.peer.received.Len())
 		c.peer.received.Write(b[written : written+n])
@@ -122,7 +147,7 @@ func (c *conn) end(reset bool) (wasOpen bool) {
 		return false
 	}
 	c.closed, c.peer.reset = true, reset || c.received.Len() > 0
-	c.received = bytes.Buffer{}
+	c.received, c.arrived = bytes.Buffer{}, 0
 	for _, g := range []*gate{&c.readable, &c.writable, &c.peer.readable, &c.peer.writable} {
 		g.Broadcast()
 	}

@@ -1,7 +1,7 @@
 // Package memory is a sockets.Network without the operating system. All its waits are durable, so the fake
 // clock of testing/synctest moves on during them.
 //
-// It is one machine's loopback: a port has one listener, whatever the host, and bytes take no time to arrive.
+// It is one machine's loopback: a port has one listener, whatever the host.
 package memory
 
 import (
