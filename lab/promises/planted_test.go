@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,11 +17,9 @@ type edit = plant.Edit
 // A plantedBug is put in on purpose, to show that the check of a promise can fail.
 type plantedBug struct {
 	name, breaks string
-	needs        string // a fault of the random scenario, or "abuser", or "hot-pool", or nothing
+	needs        string // to show on real processes: a fault of the random scenario, a load, or nothing
 	edits        []edit
 }
-
-func (b plantedBug) makesOthersWait() bool { return b.breaks == "P5" || b.breaks == "L10" }
 
 var planted = []plantedBug{
 	{"the log is acknowledged before it is synced", "O3", "blackout", []edit{
@@ -68,6 +69,40 @@ var planted = []plantedBug{
 	{"the EVM allows one more code", "S7", "abuser", []edit{{"evm/codelimit.go", "len(c.different) > limits.Codes", "len(c.different) > limits.Codes+1"}}},
 }
 
+func plantedNamed(t *testing.T, name string) plantedBug {
+	i := slices.IndexFunc(planted, func(b plantedBug) bool { return b.name == name })
+	if i < 0 {
+		t.Fatalf("no planted bug is called %q", name)
+	}
+	return planted[i]
+}
+
+// A catcher is a quick test that a planted bug must fail, with some words. No race decides that:
+// it runs a step function, the simulation, or nodes on the fake clock.
+type catcher struct{ folder, test, says string }
+
+const basics = "lab/cases/basics"
+
+var catchers = map[string]catcher{
+	"the log is acknowledged before it is synced":              {"internal/sequencer/raftlog", "TestTheEndOfALongFileSurvivesALossOfPower", "acknowledged entries are left"},
+	"nobody adopts a dead gateway's void attempts":             {"internal/gateway/submit", "TestAnOrphanRunsAlthoughHostsHavePrunedItsOutcome", "until the transaction has run"},
+	"a witness that is slightly out of date is believed":       {"lab/sim", "TestSeeds", "P2: a witness"},
+	"latest is a little old":                                   {basics, "TestLatestHasEveryReceiptThatWasGiven", "at latest the count is"},
+	"a read at a position sees the next":                       {basics, "TestAReadAtAPositionSeesNoLaterOne", "the count is"},
+	"a range of logs lacks its first position":                 {basics, "TestARangeOfLogsHasBothItsEnds", "the range has the logs of"},
+	"the last nonce may be used again":                         {basics, "TestTheLogRefusesASendersLastNonce", "is not called used"},
+	"a time-out is a refusal":                                  {basics, "TestASendThatTimesOutIsNotRefused", "is not called unknown"},
+	"hosts wait for a silent group":                            {"internal/gateway/submit", "TestALeadDoesNotWaitForEverForAnInputOfAHungGroup", "has no receipt after"},
+	"a contract that is entered again misses its own write":    {basics, "TestAContractThatIsEnteredAgainSeesItsOwnWrites", "the count is"},
+	"a sequencer that forgot votes without hearing the others": {"internal/sequencer/consensus", "TestForgottenRecordIsWaitedFor", "but another"},
+	"a host answers from an old disk":                          {basics, "TestAHostWithAnOldDiskGivesNoOldValue", "gives the old value"},
+	"relays prune while history is dead":                       {basics, "TestNothingIsPrunedWhileHistoryIsDead", "a block that is not sealed"},
+	"relays prune while history's store is away":               {basics, "TestNothingIsPrunedWhileHistorysStoreIsAway", "a block that is not sealed"},
+	"wrong predictions go unconfirmed":                         {"lab/sim", "TestSeeds", ": P2"},
+	"a client may take all":                                    {"internal/gateway/share", "TestGreedyClientsLeaveSomeForTheNext", "one after another they got"},
+	"the EVM allows one more code":                             {"internal/evm/execute", "TestTheCodeLimitFailsARunAsTheOracleSays", "want reverted"},
+}
+
 var hastyPruning = edit{"relay/sealed.go", "if len(nodes) == 0 {", "if true {"}
 
 // wrongPredictions changes what one of a lane's attempts in eight is predicted to write. Those after it are predicted on that, and first run on it.
@@ -90,11 +125,17 @@ func TestEveryPlantedBugStillApplies(t *testing.T) {
 	}
 }
 
-func TestEveryPlantedBugHasASlowTest(t *testing.T) {
-	source := string(must(os.ReadFile("runs_test.go")))
+func TestEveryPlantedBugIsShown(t *testing.T) {
+	source := string(must(os.ReadFile("planted_runs_test.go")))
 	for _, bug := range planted {
-		if call := fmt.Sprintf("catchUnder(t, %q)", bug.needs); bug.needs != "" && !bug.makesOthersWait() && !strings.Contains(source, call) {
-			t.Errorf("no test calls %s", call)
+		if _, ok := catchers[bug.name]; !ok && !strings.Contains(source, fmt.Sprintf("catch(t, %q)", bug.name)) {
+			t.Errorf("no test shows %q: add one to catchers", bug.name)
+		}
+	}
+	for name, c := range catchers {
+		defines := func(path string) bool { return bytes.Contains(must(os.ReadFile(path)), []byte("func "+c.test+"(")) }
+		if plantedNamed(t, name); !slices.ContainsFunc(must(filepath.Glob(filepath.Join("../..", c.folder, "*_test.go"))), defines) {
+			t.Errorf("%s no longer has %s, which caught %q", c.folder, c.test, name)
 		}
 	}
 }

@@ -6,9 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"math"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -120,87 +117,6 @@ func TestWrongPredictionsAreHarmless(t *testing.T) {
 	o.binary = plant.Build(t, t.TempDir(), []edit{wrongPredictions})
 	runRandom(t, 1, o)
 }
-
-// mustSay has words of the failure, for the promises that also break if a network is merely slow.
-var mustSay = map[string]string{"H3": "pruned", "S7": "with more code", "L10": "nothing that it needs was down"}
-
-// catch runs short rounds on a small network with the bug, until one breaks the bug's promise. Since nodes race, the first may miss it.
-func catch(t *testing.T, bug plantedBug) {
-	o := options{clients: clients{scale: 0.5, workload: workload.Config{Rate: 50}, abuser: bug.needs == "abuser"}}
-	switch {
-	case bug.needs == "hot-pool":
-		o = hotPool
-	case bug.breaks == "H3":
-		o.retention = 4 * time.Second
-	}
-	o.binary = plant.Build(t, t.TempDir(), bug.edits)
-	for seed := uint64(1); seed <= 6; seed++ {
-		sc := drawScenario(scenario{clients: clients{scale: 0.5}}, seed, 1, []string{bug.needs})
-		sc.script = func(s *stage) {
-			if bug.needs == "forget" { // a node with an old disk must help to elect a leader before the last one is back; one with an empty disk does not
-				s.copyDisks(s.role(cluster.Sequencer)...)
-				s.forget(0, 0.5, func() { s.leader(); s.rest(2) })
-			} else if script := scripts[bug.needs]; script != nil {
-				script(s)
-			}
-			for i := 0; bug.breaks == "L10" && i < 4; i++ { // one try fills a gateway to its last byte only about half the time
-				_ = stallRequests(s.ctx, s.newAbuser(""), nil)
-			}
-		}
-		sc.shape = func(*rand.Rand) cluster.Shape {
-			return cluster.Shape{Sequencers: 3, Gateways: 2, Groups: groups, Replicas: map[bool]int{false: 1, true: 3}[bug.needs == "stale-host"], History: 1}
-		}
-		r, err := perform(t.Context(), sc, seed, o, filepath.Join(t.TempDir(), "run"), io.Discard)
-		if r == nil { // on a busy machine, the short patience may not be enough to start
-			t.Logf("seed %d: %v", seed, err)
-			continue
-		}
-		v := judgeRecord(r, math.MaxInt)
-		i := slices.IndexFunc(v.of[bug.breaks].examples, func(example string) bool { return strings.Contains(example, mustSay[bug.breaks]) })
-		if t.Logf("seed %d (%v) broke %v", seed, err, v.broken(false)); i >= 0 {
-			t.Log(v.of[bug.breaks].examples[i])
-			return
-		}
-	}
-	t.Errorf("%s was not found broken", bug.breaks)
-}
-
-// catchAll catches some of the planted bugs. Those that give wrong answers without a fault need no cores of their own.
-func catchAll(t *testing.T, sideBySide bool, fits func(plantedBug) bool) {
-	usual := patience
-	patience = 15 * time.Second // a network with a bug may never end its calls
-	t.Cleanup(func() { patience = usual })
-	for _, bug := range planted {
-		if fits(bug) {
-			t.Run(bug.breaks+" "+bug.name, func(t *testing.T) {
-				if sideBySide {
-					t.Parallel()
-				}
-				catch(t, bug)
-			})
-		}
-	}
-}
-
-func TestPlantedWaits(t *testing.T) { catchAll(t, false, plantedBug.makesOthersWait) }
-
-func TestPlantedWrongAnswers(t *testing.T) {
-	catchAll(t, true, func(b plantedBug) bool { return !b.makesOthersWait() && b.needs == "" })
-}
-
-// catchUnder runs one network at a time. A fault is short, and shows no bug in nodes that have no core meanwhile.
-func catchUnder(t *testing.T, need string) {
-	catchAll(t, false, func(b plantedBug) bool { return !b.makesOthersWait() && b.needs == need })
-}
-
-func TestPlantedUnderBlackout(t *testing.T)      { catchUnder(t, "blackout") }
-func TestPlantedUnderGatewaysDeath(t *testing.T) { catchUnder(t, "gateway-void") }
-func TestPlantedUnderForgetting(t *testing.T)    { catchUnder(t, "forget") }
-func TestPlantedUnderOldDisk(t *testing.T)       { catchUnder(t, "stale-host") }
-func TestPlantedUnderDeadHistory(t *testing.T)   { catchUnder(t, "kill-writer") }
-func TestPlantedUnderAbsentStore(t *testing.T)   { catchUnder(t, "store-away") }
-func TestPlantedUnderHotPool(t *testing.T)       { catchUnder(t, "hot-pool") }
-func TestPlantedUnderAbuser(t *testing.T)        { catchUnder(t, "abuser") }
 
 // A gateway or lane whose runs are wrong is stopped, and a replica whose runs are wrong stops no gateway.
 func TestPlantedWrongRuns(t *testing.T) {
