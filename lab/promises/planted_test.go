@@ -88,6 +88,8 @@ var catchers = map[string]catcher{
 	"nobody adopts a dead gateway's void attempts":             {"internal/gateway/submit", "TestAnOrphanRunsAlthoughHostsHavePrunedItsOutcome", "until the transaction has run"},
 	"a witness that is slightly out of date is believed":       {"lab/sim", "TestSeeds", "P2: a witness"},
 	"latest is a little old":                                   {basics, "TestLatestHasEveryReceiptThatWasGiven", "at latest the count is"},
+	"a duplicate gets the hash":                                {basics, "TestASecondSendOfWhatHasRunIsAlreadyKnown", "is not called known"},
+	"the block number does not wait":                           {basics, "TestTheBlockNumberNamesABlockThatHasEnded", "took a transaction after"},
 	"a read at a position sees the next":                       {basics, "TestAReadAtAPositionSeesNoLaterOne", "the count is"},
 	"a range of logs lacks its first position":                 {basics, "TestARangeOfLogsHasBothItsEnds", "the range has the logs of"},
 	"the last nonce may be used again":                         {basics, "TestTheLogRefusesASendersLastNonce", "is not called used"},

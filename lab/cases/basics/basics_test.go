@@ -253,3 +253,28 @@ func TestTheLogRefusesASendersLastNonce(t *testing.T) {
 		t.Fatalf("the rival's nonce is not called used: status %d", got.Status)
 	}
 }
+
+func TestASecondSendOfWhatHasRunIsAlreadyKnown(t *testing.T) {
+	if clocktest.Run(t, TestASecondSendOfWhatHasRunIsAlreadyKnown) {
+		return
+	}
+	n, raw := start(t, addOne), testnet.Call(counter, nil)
+	n.call("eth_sendRawTransactionSync", raw)
+	if hash, err := n.try("eth_sendRawTransaction", raw); err == nil || err.Error() != "already known" {
+		t.Fatalf("the duplicate is not called known: %v, %v", hash, err)
+	}
+}
+
+func TestTheBlockNumberNamesABlockThatHasEnded(t *testing.T) {
+	if clocktest.Run(t, TestTheBlockNumberNamesABlockThatHasEnded) {
+		return
+	}
+	n := start(t, addOne)
+	n.count()
+	for range 20 {
+		named := testnet.Quantity(n.call("eth_blockNumber"))
+		if next := testnet.Quantity(n.count().Get("blockNumber")); next <= named {
+			t.Fatalf("block %d took a transaction after block %d was named", next, named)
+		}
+	}
+}
