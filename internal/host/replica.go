@@ -56,14 +56,24 @@ type replica struct {
 	scrubber *database.Scrubber
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	disputed atomic.Bool
+<<<<<<< HEAD
 	stranded atomic.Bool                // when last asked, the log did not reach back to the store
 	lent     atomic.Bool                // results have gone to someone who needs more
 	outrun   atomic.Bool                // the last engine did not gain on the log
 	refuted  atomic.Pointer[refutation] // why it is disputed, unless by a tie
 	alarm    signal                     // follows each setting of disputed
+	voting   wait.Mutex
+||||||| d9dab741
+	stranded atomic.Bool // when last asked, the log did not reach back to the store
+	lent     atomic.Bool // results have gone to someone who needs more
+	voting   sync.Mutex
+=======
+	stranded atomic.Bool // when last asked, the log did not reach back to the store
+	lent     atomic.Bool // results have gone to someone who needs more
 	voting   sync.Mutex
 	agreed   atomic.Uint64 // a position up to which a second computation has had the store's results
 	starved  bool          // the last engine could not get an input of its next entry
+>>>>>>> faster
 
 	mayLagFor    int   // looks, before the engine is left for a peer's results
 	historyLacks error // why the last replay of history failed

@@ -29,6 +29,18 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
+<<<<<<< HEAD
+func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
+	if clocktest.Run(t, TestSpansOfResultsComeInOrderAndWithoutGaps) {
+		return
+	}
+	const atFirst, atLast, every = 30_000, 40_000, 3
+	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a span fails": 17_001} {
+||||||| d9dab741
+func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
+	const atFirst, atLast, every = 30_000, 40_000, 3
+	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a span fails": 17_001} {
+=======
 func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
 	const atFirst, atLast, every, codeEvery = 30_000, 39_000, 3, 15_000
 	codeAt := func(p entry.Position) (code [][]byte) {
@@ -38,6 +50,7 @@ func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
 		return code
 	}
 	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a page fails": 17_001} {
+>>>>>>> faster
 		t.Run(name, func(t *testing.T) {
 			s, err := store.Open(vfs.NewMem(), "state", store.Options{})
 			if err != nil {

@@ -12,10 +12,14 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 func TestNodesThatAreBehindWaitForTurnsAndHoldUpNobodyElse(t *testing.T) {
+	if clocktest.Run(t, TestNodesThatAreBehindWaitForTurnsAndHoldUpNobodyElse) {
+		return
+	}
 	r := newRig(t, 600)
 	name := r.sequencers[0]
 	r.grow(100, 10)
@@ -48,6 +52,9 @@ func TestNodesThatAreBehindWaitForTurnsAndHoldUpNobodyElse(t *testing.T) {
 
 // The relay still follows the log and answers pings, so only its replies can send the hosts on.
 func TestHostsThatAreBehindLeaveARelayWhoseReadsHang(t *testing.T) {
+	if clocktest.Run(t, TestHostsThatAreBehindLeaveARelayWhoseReadsHang) {
+		return
+	}
 	r := newRig(t, 600)
 	name := r.sequencers[0]
 	r.grow(100, 10)
@@ -76,6 +83,9 @@ func TestHostsThatAreBehindLeaveARelayWhoseReadsHang(t *testing.T) {
 }
 
 func TestTheLeadersRelayIsAskedLast(t *testing.T) {
+	if clocktest.Run(t, TestTheLeadersRelayIsAskedLast) {
+		return
+	}
 	r := newRig(t, 600)
 	r.grow(1, 10)
 	host := r.Dial("host-0-0")

@@ -5,10 +5,14 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestAHostGetsJustTheEntriesThatItsReplicaHasNotGiven(t *testing.T) {
+	if clocktest.Run(t, TestAHostGetsJustTheEntriesThatItsReplicaHasNotGiven) {
+		return
+	}
 	r := newRig(t, 600)
 	name := r.sequencers[0]
 	r.grow(10, 20)

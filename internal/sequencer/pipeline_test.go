@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
@@ -60,6 +61,9 @@ func addRecords(ctx context.Context, t *testing.T, p *pipeline, seen *[3]uint64)
 }
 
 func TestEverySequencerPassesOverAMalformedRequest(t *testing.T) {
+	if clocktest.Run(t, TestEverySequencerPassesOverAMalformedRequest) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3, Gateways: 1}, Run)
 	g.submit(3)
 	request := (&protocol.SubmitRequest{Gateway: "gateway-0", Submissions: []protocol.Submission{{Attempt: *attempt(100)}, {Attempt: *attempt(101)}}}).Pack()

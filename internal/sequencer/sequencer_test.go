@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -162,6 +163,9 @@ func (g *group) roles() (leader string, followers []string) {
 }
 
 func TestBlocksAdvanceWhenIdle(t *testing.T) {
+	if clocktest.Run(t, TestBlocksAdvanceWhenIdle) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	g.submit(3)
 	g.eventually("ten blocks pass", func() bool {
@@ -171,6 +175,9 @@ func TestBlocksAdvanceWhenIdle(t *testing.T) {
 }
 
 func TestLeaderLoss(t *testing.T) {
+	if clocktest.Run(t, TestLeaderLoss) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	for range 4 {
 		leader, _ := g.roles()
@@ -185,6 +192,9 @@ func TestLeaderLoss(t *testing.T) {
 }
 
 func TestPowerLossEverywhere(t *testing.T) {
+	if clocktest.Run(t, TestPowerLossEverywhere) {
+		return
+	}
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			g := newGroup(t, cluster.Shape{Sequencers: size}, eager)
@@ -208,6 +218,9 @@ func TestPowerLossEverywhere(t *testing.T) {
 }
 
 func TestForgottenEntryIsWaitedFor(t *testing.T) {
+	if clocktest.Run(t, TestForgottenEntryIsWaitedFor) {
+		return
+	}
 	for _, wiped := range []bool{false, true} {
 		t.Run(fmt.Sprint("wiped=", wiped), func(t *testing.T) {
 			g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
@@ -252,6 +265,9 @@ func (g *group) snapshotFile(name string) (path string) {
 }
 
 func TestDamagedSnapshotIsReplaced(t *testing.T) {
+	if clocktest.Run(t, TestDamagedSnapshotIsReplaced) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, eager)
 	g.submit(20)
 	leader, followers := g.roles()
@@ -276,6 +292,9 @@ func TestDamagedSnapshotIsReplaced(t *testing.T) {
 }
 
 func TestShortenedLogIsNotContinued(t *testing.T) {
+	if clocktest.Run(t, TestShortenedLogIsNotContinued) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, Run)
 	const name, raft = "sequencer-0", nodetest.Dir + "/raft"
 	g.submit(1)
@@ -296,6 +315,9 @@ func TestShortenedLogIsNotContinued(t *testing.T) {
 }
 
 func TestOnlyTheOperatorChangesNodes(t *testing.T) {
+	if clocktest.Run(t, TestOnlyTheOperatorChangesNodes) {
+		return
+	}
 	g := newGroup(t, cluster.Shape{Sequencers: 1, Replicas: 2}, eager)
 	g.submit(1)
 	request := &protocol.ChangeRequest{Remove: "host-0-1", Force: true}

@@ -8,12 +8,16 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 func TestAHostHearsTheLeaderThroughARelayOnlyWhileThereIsNoDoubt(t *testing.T) {
+	if clocktest.Run(t, TestAHostHearsTheLeaderThroughARelayOnlyWhileThereIsNoDoubt) {
+		return
+	}
 	const toHost, toRelay = 1, 2 // as the head's Block
 	for name, doubt := range map[string]func(*nodetest.Cluster, *atomic.Pointer[protocol.Head]){
 		"the relay stops": func(c *nodetest.Cluster, _ *atomic.Pointer[protocol.Head]) { c.Stop("relay-0") },

@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
 func TestAGatewayWaitsForItsHandshakesButNotForEver(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayWaitsForItsHandshakesButNotForEver) {
+		return
+	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
 	gateway := c.Start("gateway-0", idle)
 	frozen, err := node.Listen(c.Sockets, gateway.Network.Member("host-0-0").Addr)

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
@@ -32,12 +33,15 @@ func afterPruning(t *testing.T, historyNodes ...behaviour) *Network {
 	for _, behave := range historyNodes {
 		add(cluster.History, 0, behave)
 	}
-	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 	t.Cleanup(n.Close)
 	return n
 }
 
 func TestAHashIsUnknownOnlyIfHistorySaysSo(t *testing.T) {
+	if clocktest.Run(t, TestAHashIsUnknownOnlyIfHistorySaysSo) {
+		return
+	}
 	for name, c := range map[string]struct {
 		historyNodes []behaviour
 		code         rpc.Code
@@ -58,6 +62,9 @@ func TestAHashIsUnknownOnlyIfHistorySaysSo(t *testing.T) {
 
 // Bug 375. A sequencer's relay may keep far less than the retention.
 func TestHostsGiveWhatTheyRetainAlthoughARelayHasPrunedIt(t *testing.T) {
+	if clocktest.Run(t, TestHostsGiveWhatTheyRetainAlthoughARelayHasPrunedIt) {
+		return
+	}
 	const head = 100_000
 	for block, isRetained := range map[uint64]bool{head - 3000: true, 10: false} {
 		authority, file := rpctest.NewAuthority(t), &cluster.File{Groups: 1, RetentionSeconds: 600}

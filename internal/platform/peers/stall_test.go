@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
@@ -34,12 +35,15 @@ func slowLead(t *testing.T, waitedMs ...int64) *Network {
 		listed.Addr, _ = authority.Serve(server, node.Name, node.Role)
 		file.Nodes = append(file.Nodes, listed)
 	}
-	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 	t.Cleanup(n.Close)
 	return n
 }
 
 func TestNoOutcomeWaitsUntilAStalledLeadIsOverdue(t *testing.T) {
+	if clocktest.Run(t, TestNoOutcomeWaitsUntilAStalledLeadIsOverdue) {
+		return
+	}
 	for name, groups := range map[string][]entry.Group{"another participant": {0, 1}, "a bystander": {0}} {
 		t.Run(name, func(t *testing.T) {
 			n := slowLead(t, stalledMs, stalledMs, stalledMs)

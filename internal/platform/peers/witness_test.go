@@ -10,11 +10,15 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
 
 func TestPromptCallsShareRequestsAndEachGetsItsOwnWitnesses(t *testing.T) {
+	if clocktest.Run(t, TestPromptCallsShareRequestsAndEachGetsItsOwnWitnesses) {
+		return
+	}
 	const never = entry.Forever // the host waits for this position until the test ends
 	authority, server := rpctest.NewAuthority(t), new(rpc.Server)
 	var requests atomic.Int32

@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -32,6 +33,9 @@ func (f *fixture) observedPeer() (*rpc.Peer, *observer) {
 }
 
 func TestEveryReplyFollowsAReport(t *testing.T) {
+	if clocktest.Run(t, TestEveryReplyFollowsAReport) {
+		return
+	}
 	f := start(t)
 	p, o := f.observedPeer()
 	for i, call := range []func(){
@@ -55,6 +59,9 @@ func TestEveryReplyFollowsAReport(t *testing.T) {
 }
 
 func TestRepliesThatShareAWriteShareAReport(t *testing.T) {
+	if clocktest.Run(t, TestRepliesThatShareAWriteShareAReport) {
+		return
+	}
 	const calls = 100
 	f := start(t)
 	var waiting []func(*blob, error)

@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -96,6 +97,9 @@ func recordsIn(t *testing.T, disk *vfs.MemFS) int {
 func sameOrigin(int) uint64 { return 1 }
 
 func TestALongCopyEndsWithARecentSnapshotIfItCan(t *testing.T) {
+	if clocktest.Run(t, TestALongCopyEndsWithARecentSnapshotIfItCan) {
+		return
+	}
 	for name, c := range map[string]struct {
 		added     int
 		origin    func(int) uint64
@@ -125,6 +129,9 @@ func TestALongCopyEndsWithARecentSnapshotIfItCan(t *testing.T) {
 }
 
 func TestAReceiverThatLosesPowerInALaterRoundResumes(t *testing.T) {
+	if clocktest.Run(t, TestAReceiverThatLosesPowerInALaterRoundResumes) {
+		return
+	}
 	source, disk := &busySource{added: 1, origin: sameOrigin}, vfs.NewCrashableMem()
 	sources := source.start(t)
 	ctx, die := context.WithCancel(t.Context())

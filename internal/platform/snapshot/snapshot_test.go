@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -111,6 +112,9 @@ func (s *scene) check(t *testing.T, snapshots int32) {
 }
 
 func TestResumesWhenTheReceiverDies(t *testing.T) {
+	if clocktest.Run(t, TestResumesWhenTheReceiverDies) {
+		return
+	}
 	s := newScene(t)
 	ctx, die := context.WithCancel(t.Context())
 	if _, err := s.fetch(ctx, die); err == nil {
@@ -132,6 +136,9 @@ func TestResumesWhenTheReceiverDies(t *testing.T) {
 }
 
 func TestResumesWhenTheSourceRestarts(t *testing.T) {
+	if clocktest.Run(t, TestResumesWhenTheSourceRestarts) {
+		return
+	}
 	s := newScene(t)
 	last, err := s.fetch(t.Context(), func() {
 		s.Stop(s.sources[0].Name)
@@ -145,6 +152,9 @@ func TestResumesWhenTheSourceRestarts(t *testing.T) {
 }
 
 func TestTurnsToAnotherSource(t *testing.T) {
+	if clocktest.Run(t, TestTurnsToAnotherSource) {
+		return
+	}
 	s := newScene(t)
 	_, err := s.fetch(t.Context(), func() { s.Stop(s.sources[0].Name) })
 	must(t, err)
@@ -152,6 +162,9 @@ func TestTurnsToAnotherSource(t *testing.T) {
 }
 
 func TestLeavesNoFolderWithoutASource(t *testing.T) {
+	if clocktest.Run(t, TestLeavesNoFolderWithoutASource) {
+		return
+	}
 	s := newScene(t)
 	_, err := s.fetch(t.Context(), func() {
 		s.Stop(s.sources[0].Name)
@@ -163,6 +176,9 @@ func TestLeavesNoFolderWithoutASource(t *testing.T) {
 }
 
 func TestServesNothingOutsideASnapshot(t *testing.T) {
+	if clocktest.Run(t, TestServesNothingOutsideASnapshot) {
+		return
+	}
 	s := newScene(t)
 	_, err := protocol.ReadSnapshot.Call(t.Context(), s.sources[0].Peer, &protocol.ChunkRequest{Name: "../../node.lock"})
 	if rpc.CodeOf(err) != rpc.Invalid {
@@ -172,6 +188,9 @@ func TestServesNothingOutsideASnapshot(t *testing.T) {
 
 // No other check covers the names and sizes of a copy's files, and a database's version is marked by a name.
 func TestDoesNotResumeByADamagedPlan(t *testing.T) {
+	if clocktest.Run(t, TestDoesNotResumeByADamagedPlan) {
+		return
+	}
 	s := newScene(t)
 	ctx, die := context.WithCancel(t.Context())
 	if _, err := s.fetch(ctx, die); err == nil {
