@@ -86,7 +86,7 @@ func TestHostsGiveWhatTheyRetainAlthoughARelayHasPrunedIt(t *testing.T) {
 			addr, _ := authority.Serve(server, string(role), role)
 			file.Nodes = append(file.Nodes, cluster.Node{Name: string(role), Role: role, Addr: addr})
 		}
-		n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+		n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 		t.Cleanup(n.Close)
 		n.heads.remember(protocol.Head{Seq: 1, Block: head})
 		if found, err := n.Find(t.Context(), 0, common.Hash{1}); len(found) != 1 {

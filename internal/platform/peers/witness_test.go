@@ -36,7 +36,7 @@ func TestPromptCallsShareRequestsAndEachGetsItsOwnWitnesses(t *testing.T) {
 	})
 	addr, _ := authority.Serve(server, "host", cluster.Host)
 	file := &cluster.File{Groups: 1, Nodes: []cluster.Node{{Name: "host", Role: cluster.Host, Addr: addr}}}
-	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway))
+	n := New(file, "gateway", authority.Config("gateway", cluster.Gateway)).Over(clocktest.Sockets())
 	defer n.Close()
 
 	var open sync.WaitGroup

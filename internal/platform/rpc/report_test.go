@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
 
 type observer struct {
@@ -26,7 +27,7 @@ func (o *observer) Heard(report detector.Report) {
 }
 
 func (f *fixture) observedPeer() (*rpc.Peer, *observer) {
-	p, o := rpc.NewPeer("host", f.addr, f.Config("gateway", cluster.Gateway)), new(observer)
+	p, o := rpctest.Peer("host", f.addr, f.Config("gateway", cluster.Gateway)), new(observer)
 	p.Observer = o
 	f.t.Cleanup(p.Close)
 	return p, o
