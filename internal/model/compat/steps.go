@@ -49,8 +49,6 @@ const (
 	DigestWithoutGroups Step = 4
 	// LaneByWait: the lane goes to a node whose work waits little, and no longer by the gaps between its requests.
 	LaneByWait Step = 4
-	// DelegatedAccounts: accounts can delegate to code (EIP-7702).
-	DelegatedAccounts Step = 4
 	// IndexedAddresses: a block's segment has the postings for each address's list of transactions.
 	IndexedAddresses Step = 4
 )
