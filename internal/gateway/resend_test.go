@@ -109,10 +109,14 @@ func TestNoAnswerNamesABlockThatStillTakesTransactions(t *testing.T) {
 
 func TestTheBlockNumberNeedsNoGroup(t *testing.T) {
 	u := newUser(t)
-	for group := range 3 {
-		breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(group))
-	}
-	u.equal("an attempt that no host can end", mispredict.Submit(t.Context(), network().ClusterFile, u.next(&u.address, nil)), nil)
-	u.call("eth_blockNumber")
-	u.call("eth_feeHistory", 1, "latest", nil)
+	raw := u.next(&u.address, nil)
+	t.Run("while all are paused", func(t *testing.T) {
+		for group := range 3 {
+			breakUntilCleanup(t, launch.Pause, launch.Resume, launch.Group(group))
+		}
+		u.equal("an attempt that no host can end", mispredict.Submit(t.Context(), network().ClusterFile, raw), nil)
+		u.call("eth_blockNumber")
+		u.call("eth_feeHistory", 1, "latest", nil)
+	})
+	u.call("eth_sendRawTransactionSync", raw) // or it would run in another test's block
 }
