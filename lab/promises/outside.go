@@ -61,6 +61,9 @@ func loadOnly(ctx context.Context, o options) (*Record, error) {
 				},
 			)
 		})
+		if o.thirdRelease {
+			r.ThirdReleaseUntil = r.now()
+		}
 		s.during(Fault{What: "the network should be whole again", Class: severe}, func() {})
 	})
 	if err != nil {

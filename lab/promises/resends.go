@@ -22,10 +22,13 @@ func saysWillRun(c *Call) bool {
 	return c.found() || isAcknowledged(c) || c.says("will execute") || c.says("is saved")
 }
 
+// mayBeOfThirdRelease reports whether a call's gateway may not have promised S8 and B7, nor a position with a hash.
+func (j *judge) mayBeOfThirdRelease(c *Call) bool { return c.Began < j.ThirdReleaseUntil }
+
 // judgeHash is for a plain send that got the hash. Any gateway may give a receipt once the log has its position.
 func (j *judge) judgeHash(c *Call, s *story) {
 	j.right("S1", c.Ended, hashIn(c.answer()) == s.Hash(), "another hash: %v", c)
-	if s.place != nil {
+	if s.place != nil && !j.mayBeOfThirdRelease(c) {
 		j.right("S8", c.Ended, s.place.position > j.floor(c.Began), "it had run at position %d, and should be already known: %v", s.place.position, c)
 	}
 }

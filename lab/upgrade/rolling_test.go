@@ -17,7 +17,7 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	old := buildRelease(t, lastRelease)
 	this, err := devnet.Build(t.Context(), t.TempDir())
 	must(t, err)
-	startOn(t, old, this, present).upgradeUnderLoad(lastRelease)
+	startOn(t, old, this, present).upgradeUnderLoad(lastRelease, "-third-release")
 }
 
 // buildRelease returns the binary of an earlier commit.

@@ -57,8 +57,8 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 	r.expectNewRulesFromOnePosition()
 }
 
-// upgradeUnderLoad takes the name by which the status calls one of the two releases.
-func (r *rehearsal) upgradeUnderLoad(release string) {
+// upgradeUnderLoad takes the name by which the status calls one of the two releases, and more flags for the check of the promises.
+func (r *rehearsal) upgradeUnderLoad(release string, flags ...string) {
 	testnet.UnderLoad(r.T, r.ClusterFile, func() {
 		// Half of the nodes get the new release, a sequencer of each leads, and they go back.
 		var half []string
@@ -102,7 +102,7 @@ func (r *rehearsal) upgradeUnderLoad(release string) {
 		}
 		r.AwaitReady(launch.All)
 		r.advance()
-	}, "-scale", "0.3", "-probes", "-workload", "hot-pool", "-rate", "100")
+	}, append(flags, "-scale", "0.3", "-probes", "-workload", "hot-pool", "-rate", "100")...)
 	r.weft(r.new, "verify")
 }
 
