@@ -113,6 +113,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Promises that were weakened](weakened-promises.md) after the first release, and what became of each.
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
+- [Whole networks on a fake clock](fake-clock.md)
 - [Tests that failed by chance](flaky-tests.md), and [the later ones](chance-failures.md)
 - [The faster design](the-faster-design.md), which is kept as patches.
 - [The layout of the tree](layout.md)

@@ -39,6 +39,8 @@ Twelve runs of twelve then had their void at the first try. An independent reade
 
 ## Fake time, and tests side by side
 
+**The first row of the table below was wrong:** whole networks do run in a bubble, and [all such tests now do](fake-clock.md).
+
 We looked for the tests under `internal/` that wait on the real clock and could run in a `testing/synctest` bubble. Few are left: most of the long tests of
 `gateway/{jsonrpc,subscriptions,quota,txpool}` and `relay/logstore` already have a fake clock, and spend their time computing. Four were converted, in `platform/database`, `platform/loop` and `host/store`.
 Only the two of `platform/database` had waited for long: 2.2 s together, and now 0.02 s. Each of the four still fails when its code is broken, and no longer has a deadline that a busy machine could miss.

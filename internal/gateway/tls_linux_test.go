@@ -6,15 +6,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // Clients that give up and connect again would otherwise keep their address's queue longer than their patience, for good.
 func TestAHandshakeWhoseClientHasLeftIsNotMade(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
+	listener := clocktest.Listen(t)
 	client, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)

@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // A lateListener hands over each connection only once its request has lain unread for as long as a pause.
@@ -35,10 +36,7 @@ func TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits(t *testing.T) {
 				submitted.Store(true)
 				done(raw("1"), nil)
 			}})
-			tcp, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
+			tcp := clocktest.Listen(t)
 			conn, err := net.Dial("tcp", tcp.Addr().String())
 			if err != nil {
 				t.Fatal(err)
@@ -60,11 +58,7 @@ func TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits(t *testing.T) {
 
 // A reply to a client that has hung up fails, which closes the connection. Its reader may have more requests in its buffer.
 func TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed(t *testing.T) {
-	tcp, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer tcp.Close()
+	tcp := clocktest.Listen(t)
 	client, err := net.Dial("tcp", tcp.Addr().String())
 	if err != nil {
 		t.Fatal(err)

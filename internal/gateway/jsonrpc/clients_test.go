@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func (reads) Who(ctx context.Context) string { return identity.Of(ctx) }
@@ -25,6 +26,9 @@ func secretKey(_ context.Context, key string) (*identity.Grant, error) {
 }
 
 func TestEveryCallKnowsItsClient(t *testing.T) {
+	if clocktest.Run(t, TestEveryCallKnowsItsClient) {
+		return
+	}
 	s := newServer(t, cluster.Limits{}, whoSends)
 	conn := dial(t, s)
 	for _, method := range []string{"who", "test_who"} {

@@ -3,24 +3,25 @@ package jsonrpc
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestADrainAnswersWhatWasTaken(t *testing.T) {
+	if clocktest.Run(t, TestADrainAnswersWhatWasTaken) {
+		return
+	}
 	taken := make(chan func(Result, error), 2)
 	s := newServer(t, cluster.Limits{}, map[string]Send{"slow": func(_ context.Context, _ []gjson.Result, done func(Result, error)) { taken <- done }})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := clocktest.Listen(t)
 	go s.Serve(t.Context(), listener)
 	address := listener.Addr().String()
 
@@ -49,11 +50,8 @@ func TestADrainAnswersWhatWasTaken(t *testing.T) {
 		s.Drain(t.Context(), 0)
 		close(drained)
 	}()
-	for refused := false; !refused; {
-		probe, err := net.Dial("tcp", address)
-		if refused = err != nil; !refused {
-			probe.Close()
-		}
+	for !clocktest.Sockets().Refuses(t.Context(), address) {
+		time.Sleep(time.Millisecond)
 	}
 	overHTTP(raw("2"), nil)
 	if reply := <-posted; gjson.Get(reply, "result").Int() != 2 {
@@ -83,14 +81,17 @@ func (s stuck) Read(ctx context.Context) error {
 }
 
 func TestADrainAnswersTheCallsThatItCutsOff(t *testing.T) {
+	if clocktest.Run(t, TestADrainAnswersTheCallsThatItCutsOff) {
+		return
+	}
 	const sends = 20
 	calls := stuck{make(chan struct{}, sends+readsAtOnce+1)}
 	s := newServer(t, cluster.Limits{}, map[string]Send{"slow": func(ctx context.Context, _ []gjson.Result, done func(Result, error)) {
 		context.AfterFunc(ctx, func() { done(nil, Errorf(Unknown, "unknown")) })
 		calls.taken <- struct{}{}
 	}})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil || s.api.Reads.RegisterName("stuck", calls) != nil {
+	listener := clocktest.Listen(t)
+	if err := s.api.Reads.RegisterName("stuck", calls); err != nil {
 		t.Fatal("setting up: ", err)
 	}
 	go s.Serve(t.Context(), listener)

@@ -16,9 +16,13 @@ import (
 
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestASendThatHasBeenHandedOverNeitherCountsNorKeepsItsRequest(t *testing.T) {
+	if clocktest.Run(t, TestASendThatHasBeenHandedOverNeitherCountsNorKeepsItsRequest) {
+		return
+	}
 	const sends, each, limit = 100, 200_000, 8 << 20
 	lone := request(1, "park", `"`+strings.Repeat("a", each)+`"`)
 	for name, body := range map[string]string{"lone": lone, "batch": "[" + lone + "]", "mixed batch": "[" + lone + "," + request(2, "test_echo", `"a"`) + "]"} {

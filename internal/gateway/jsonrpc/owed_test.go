@@ -14,9 +14,13 @@ import (
 
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestAPromptSocketGoesOnWhileReadsHaveItsClientsShareOfMemory(t *testing.T) {
+	if clocktest.Run(t, TestAPromptSocketGoesOnWhileReadsHaveItsClientsShareOfMemory) {
+		return
+	}
 	s := newServer(t, cluster.Limits{HeldBytes: replyMemory}, largeReceipts)
 	conn := dial(t, s)
 	if !s.heldReplyBytes.Take("127.0.0.1", replyMemory/2-1) {
@@ -34,6 +38,9 @@ func TestAPromptSocketGoesOnWhileReadsHaveItsClientsShareOfMemory(t *testing.T) 
 }
 
 func TestASocketThatIsOwedTooMuchIsToldWhy(t *testing.T) {
+	if clocktest.Run(t, TestASocketThatIsOwedTooMuchIsToldWhy) {
+		return
+	}
 	s := newServer(t, cluster.Limits{HeldBytes: 1 << 19}, largeReceipts)
 	conn := dial(t, s)
 	conn.WriteMessage(websocket.TextMessage, []byte(request(1, "send", "")))
@@ -43,6 +50,9 @@ func TestASocketThatIsOwedTooMuchIsToldWhy(t *testing.T) {
 }
 
 func TestADrainingSocketThatStaysOpenSaysThatACallDidNotRun(t *testing.T) {
+	if clocktest.Run(t, TestADrainingSocketThatStaysOpenSaysThatACallDidNotRun) {
+		return
+	}
 	started := make(chan func(Result, error), 2)
 	s := newServer(t, cluster.Limits{}, map[string]Send{"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) { started <- done }})
 	conn := dial(t, s)
@@ -67,6 +77,9 @@ func TestADrainingSocketsErrorsSayThatTheRequestTimedOut(t *testing.T) {
 }
 
 func TestAPromptSocketGoesOnWhileUnreadOnesHaveItsClientsReserve(t *testing.T) {
+	if clocktest.Run(t, TestAPromptSocketGoesOnWhileUnreadOnesHaveItsClientsReserve) {
+		return
+	}
 	s := newServer(t, cluster.Limits{HeldBytes: replyMemory}, largeReceipts)
 	conn := dial(t, s)
 	if !s.heldReplyBytes.Take("127.0.0.1", replyMemory*3/4) || !s.socketReserve.Take("127.0.0.1", replyMemory*3/8) {

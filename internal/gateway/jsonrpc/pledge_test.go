@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 type pledger struct{ settled chan bool }
@@ -49,6 +50,9 @@ type brokenWriter struct{ *httptest.ResponseRecorder }
 func (brokenWriter) FlushError() error { return errors.New("broken pipe") }
 
 func TestAPledgeHoldsOnlyIfItsResultIsWritten(t *testing.T) {
+	if clocktest.Run(t, TestAPledgeHoldsOnlyIfItsResultIsWritten) {
+		return
+	}
 	s, p := newServer(t, cluster.Limits{ReplyBytes: 1 << 16}, nil), pledger{make(chan bool, 1)}
 	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
 		t.Fatal(err)
@@ -103,6 +107,9 @@ func (p pledger) Waver(ctx context.Context, bytes int) string {
 }
 
 func TestAReplyIsNotFinishedOnceItsPledgeHasLapsed(t *testing.T) {
+	if clocktest.Run(t, TestAReplyIsNotFinishedOnceItsPledgeHasLapsed) {
+		return
+	}
 	s, p := newServer(t, cluster.Limits{}, nil), pledger{make(chan bool, 1)}
 	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
 		t.Fatal(err)

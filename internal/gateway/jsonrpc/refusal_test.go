@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -12,9 +11,13 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestGoEthereumsClientCanMatchEveryRefusal(t *testing.T) {
+	if clocktest.Run(t, TestGoEthereumsClientCanMatchEveryRefusal) {
+		return
+	}
 	deep := json.RawMessage(strings.Repeat("[", 2*maxDepth) + strings.Repeat("]", 2*maxDepth))
 	for name, c := range map[string]struct {
 		limits   cluster.Limits
@@ -33,9 +36,8 @@ func TestGoEthereumsClientCanMatchEveryRefusal(t *testing.T) {
 	} {
 		for _, scheme := range []string{"http", "ws"} {
 			t.Run(name+" over "+scheme, func(t *testing.T) {
-				server := httptest.NewServer(newServer(t, c.limits, nil))
-				defer server.Close()
-				client, err := rpc.Dial(scheme + strings.TrimPrefix(server.URL, "http"))
+				server := clocktest.NewServer(t, newServer(t, c.limits, nil))
+				client, err := clocktest.DialRPC(scheme + strings.TrimPrefix(server.URL, "http"))
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // A backlog answers each send "unknown", until its transaction has ended. Its client may have two resends served, and earns none with time.
@@ -78,6 +79,9 @@ func (b *backlog) send(tx int64, wantServed bool) {
 }
 
 func TestResendsBeyondTheirAllowanceAreNotServed(t *testing.T) {
+	if clocktest.Run(t, TestResendsBeyondTheirAllowanceAreNotServed) {
+		return
+	}
 	b := newBacklog(t)
 	for range 3 {
 		b.send(1, true)
@@ -164,6 +168,9 @@ func TestOnlyAPlainIDIsCutOutOfARequest(t *testing.T) {
 }
 
 func TestResendsOverHTTPAndInBatchesArePutOffToo(t *testing.T) {
+	if clocktest.Run(t, TestResendsOverHTTPAndInBatchesArePutOffToo) {
+		return
+	}
 	for _, way := range []string{"HTTP", "HTTP batch", "WebSocket batch"} {
 		b := newBacklog(t)
 		ask := func(id int) gjson.Result {

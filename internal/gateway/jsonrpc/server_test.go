@@ -22,6 +22,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 type reads struct{}
@@ -67,8 +68,7 @@ func request(id any, method, params string) string {
 }
 
 func dial(t testing.TB, handler http.Handler) *websocket.Conn {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
+	server := clocktest.NewServer(t, handler)
 	conn, _, err := websocket.DefaultDialer.Dial("ws"+strings.TrimPrefix(server.URL, "http"), nil)
 	if err != nil {
 		t.Fatal(err)
@@ -152,6 +152,9 @@ func FuzzRequest(f *testing.F) {
 
 // Nonces arrive out of order, so the first send of a batch may need the last.
 func TestABatchsSendsRunTogether(t *testing.T) {
+	if clocktest.Run(t, TestABatchsSendsRunTogether) {
+		return
+	}
 	const n = 200
 	var arrived sync.WaitGroup
 	arrived.Add(n)
@@ -174,6 +177,9 @@ func TestABatchsSendsRunTogether(t *testing.T) {
 }
 
 func TestWaitingSendsAreBoundedAndLeaveReadsAlone(t *testing.T) {
+	if clocktest.Run(t, TestWaitingSendsAreBoundedAndLeaveReadsAlone) {
+		return
+	}
 	started, finish := make(chan bool), make(chan bool)
 	conn := dial(t, newServer(t, cluster.Limits{Sends: 1}, map[string]Send{"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
 		started <- true
@@ -210,6 +216,9 @@ func TestRepliesInMemoryAreBounded(t *testing.T) {
 }
 
 func TestAClientThatDoesNotReadIsNotRead(t *testing.T) {
+	if clocktest.Run(t, TestAClientThatDoesNotReadIsNotRead) {
+		return
+	}
 	conn, message := dial(t, newServer(t, cluster.Limits{}, simpleSends)), []byte(request(1, "send", `"`+strings.Repeat("x", 4000)+`"`))
 	for range 50_000 { // 200 MB: more than the sockets hold, less than HeldBytes
 		conn.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
@@ -267,6 +276,9 @@ func TestSubscriptions(t *testing.T) {
 
 // The stacks of idle subscriptions would be scanned by every garbage collection.
 func TestIdleSubscriptionsKeepNoGoroutinesAndEndWithTheirSocket(t *testing.T) {
+	if clocktest.Run(t, TestIdleSubscriptionsKeepNoGoroutinesAndEndWithTheirSocket) {
+		return
+	}
 	const count = 2000
 	s := newServer(t, cluster.Limits{}, nil)
 	conn, before := dial(t, s), runtime.NumGoroutine()
@@ -295,6 +307,9 @@ func TestABusySubscriptionLeavesTheSocketsOthersTheirTurn(t *testing.T) {
 }
 
 func TestEventsCountAsCalls(t *testing.T) {
+	if clocktest.Run(t, TestEventsCountAsCalls) {
+		return
+	}
 	// The burst is one call, which the subscription takes. The next is due only after maxThrottled.
 	conn := dial(t, newServer(t, cluster.Limits{CallsPerSecond: 0.001}, nil))
 	exchangeOn(t, conn, request(1, "eth_subscribe", "2"))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -20,27 +21,23 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/sockets/memory"
 )
 
 // greedy connects from another address than everybody else.
-var greedy = &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+func greedy(_, addr string) (net.Conn, error) {
+	return clocktest.Sockets().(*memory.Network).DialFrom(context.Background(), netip.MustParseAddr("127.0.0.2"), addr)
+}
 
 func listen(t *testing.T, s *Server) (addr string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := clocktest.Listen(t)
 	go s.Serve(t.Context(), listener)
-	conn, err := greedy.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Skipf("loopback has no second address: %v", err)
-	}
-	conn.Close()
 	return listener.Addr().String()
 }
 
 func greedySocket(t *testing.T, addr string) (*websocket.Conn, error) {
-	conn, _, err := (&websocket.Dialer{NetDial: greedy.Dial}).Dial("ws://"+addr, nil)
+	conn, _, err := (&websocket.Dialer{NetDial: greedy}).Dial("ws://"+addr, nil)
 	if err == nil {
 		t.Cleanup(func() { conn.Close() })
 	}
@@ -79,6 +76,9 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestHalfSentMessagesTakeOnlyTheirClientsShare(t *testing.T) {
+	if clocktest.Run(t, TestHalfSentMessagesTakeOnlyTheirClientsShare) {
+		return
+	}
 	const memory = 1 << 20
 	s := newServer(t, cluster.Limits{HeldBytes: memory}, nil)
 	addr := listen(t, s)
@@ -96,13 +96,15 @@ func TestHalfSentMessagesTakeOnlyTheirClientsShare(t *testing.T) {
 }
 
 func TestStalledClientsGiveBackWhatTheyHold(t *testing.T) {
+	if clocktest.Run(t, TestStalledClientsGiveBackWhatTheyHold) {
+		return
+	}
 	s := newServer(t, cluster.Limits{}, nil)
 	s.stall = 300 * time.Millisecond
 	addr := listen(t, s)
-	// On a busy machine the handshake itself can count as stalled.
 	eventually(t, "a message is begun", func() bool { return beginMessage(t, addr, 1000) == nil })
 	for _, method := range []string{http.MethodPost, http.MethodGet} {
-		conn, err := greedy.Dial("tcp", addr)
+		conn, err := greedy("tcp", addr)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -119,6 +121,9 @@ func TestStalledClientsGiveBackWhatTheyHold(t *testing.T) {
 }
 
 func TestOneClientCannotTakeEveryConnection(t *testing.T) {
+	if clocktest.Run(t, TestOneClientCannotTakeEveryConnection) {
+		return
+	}
 	addr, opened := listen(t, newServer(t, cluster.Limits{Connections: 20}, nil)), 0
 	for range 15 {
 		if _, err := greedySocket(t, addr); err == nil {
@@ -171,12 +176,18 @@ func expectRoomForReplies(t *testing.T, s *Server) {
 
 // No time-out helps the other client, and none can hit it on a busy machine.
 func TestRepliesThatNobodyReadsTakeOnlyTheirClientsShare(t *testing.T) {
+	if clocktest.Run(t, TestRepliesThatNobodyReadsTakeOnlyTheirClientsShare) {
+		return
+	}
 	s, addr := leaveRepliesUnread(t, time.Hour)
 	expectServed(t, addr)
 	expectRoomForReplies(t, s)
 }
 
 func TestRepliesThatNobodyReadsAreGivenUp(t *testing.T) {
+	if clocktest.Run(t, TestRepliesThatNobodyReadsAreGivenUp) {
+		return
+	}
 	s, _ := leaveRepliesUnread(t, time.Second)
 	eventually(t, "all is free", func() bool {
 		expectRoomForReplies(t, s)

@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"context"
-	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // The start of each send stands for the time that it takes to decode and hash a large transaction.
@@ -63,6 +63,9 @@ func TestOneClientsLargeRequestsDoNotAllStartAtOnce(t *testing.T) {
 }
 
 func TestOneClientsLargeMessagesDoNotAllStartAtOnce(t *testing.T) {
+	if clocktest.Run(t, TestOneClientsLargeMessagesDoNotAllStartAtOnce) {
+		return
+	}
 	var decoding atomic.Int64
 	s := newServer(t, cluster.Limits{}, map[string]Send{
 		"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
@@ -74,8 +77,7 @@ func TestOneClientsLargeMessagesDoNotAllStartAtOnce(t *testing.T) {
 			done(raw("1"), nil)
 		},
 	})
-	web := httptest.NewServer(s)
-	defer web.Close()
+	web := clocktest.NewServer(t, s)
 	conn, _, err := websocket.DefaultDialer.Dial("ws"+strings.TrimPrefix(web.URL, "http"), nil)
 	if err != nil {
 		t.Fatal(err)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // lateBy is past a watchedServer's patience, which is long enough for a prompt reply on a busy machine.
@@ -34,8 +35,8 @@ func eachWatchedServer(t *testing.T, test func(*testing.T, *watchedServer)) {
 			t.Parallel()
 			s := &watchedServer{Server: newServer(t, cluster.Limits{}, nil), pledger: pledger{make(chan bool, 8)}, scheme: scheme}
 			s.api.Patience = lateBy
-			tcp, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil || s.api.Reads.RegisterName("pledge", s.pledger) != nil {
+			tcp := clocktest.Listen(t)
+			if err := s.api.Reads.RegisterName("pledge", s.pledger); err != nil {
 				t.Fatal("setting up: ", err)
 			}
 			if s.listener = Watch(tcp); scheme != "" {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -17,6 +16,8 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/minio/minio-go/v7"
+
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // A front stands before an imitation of S3, and reports whether it has answered a request itself.
@@ -45,13 +46,12 @@ func newFrontedBucket(t *testing.T) *frontedBucket {
 	inventKeys(t)
 	b := &frontedBucket{clock: gofakes3.FixedTimeSource(time.Now().Add(-longestUpload - time.Hour))}
 	imitation := gofakes3.New(s3mem.New(), gofakes3.WithTimeSource(b.clock), gofakes3.WithTimeSkewLimit(0)).Server()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := clocktest.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if f := b.front.Load(); f == nil || !(*f)(w, r) {
 			imitation.ServeHTTP(w, r)
 		}
 	}))
-	t.Cleanup(server.Close)
-	store, err := Open("s3://shared/ours?endpoint=" + server.URL)
+	store, err := OpenOver(clocktest.Sockets(), "s3://shared/ours?endpoint="+server.URL)
 	noError(t, err)
 	b.bucket = store.(*bucket)
 	noError(t, errors.Join(b.Create(t.Context()), b.Put(t.Context(), "a/1", strings.NewReader("whole"), 5)))
@@ -69,6 +69,9 @@ func refuse(w http.ResponseWriter, status int, code string) bool {
 func isListing(r *http.Request) bool { return r.URL.Query().Has("prefix") }
 
 func TestABucketThatIsAwaySaysNothingAboutItsObjects(t *testing.T) {
+	if clocktest.Run(t, TestABucketThatIsAwaySaysNothingAboutItsObjects) {
+		return
+	}
 	plain404 := func(w http.ResponseWriter, r *http.Request) bool { http.NotFound(w, r); return true }
 	for name, away := range map[string]front{
 		"a proxy's 404":          plain404,
@@ -115,6 +118,9 @@ func TestABucketThatIsAwaySaysNothingAboutItsObjects(t *testing.T) {
 }
 
 func TestKeysThatAreLimitedToThePrefixWork(t *testing.T) {
+	if clocktest.Run(t, TestKeysThatAreLimitedToThePrefixWork) {
+		return
+	}
 	b := newFrontedBucket(t)
 	b.put(func(w http.ResponseWriter, r *http.Request) bool {
 		within := strings.HasPrefix(r.URL.Path, "/shared/ours/") || strings.HasPrefix(r.URL.Query().Get("prefix"), "ours/")
@@ -131,6 +137,9 @@ func TestKeysThatAreLimitedToThePrefixWork(t *testing.T) {
 }
 
 func TestAnAbandonedUploadIsDroppedAndOthersStay(t *testing.T) {
+	if clocktest.Run(t, TestAnAbandonedUploadIsDroppedAndOthersStay) {
+		return
+	}
 	b := newFrontedBucket(t)
 	begin := func(key string) {
 		_, err := b.client.NewMultipartUpload(t.Context(), b.name, key, minio.PutObjectOptions{})
@@ -170,6 +179,9 @@ func TestAnObjectOfUnknownSizeGoesToGooglesEndpoint(t *testing.T) {
 
 // Mounted buckets and some tools make an empty object for each folder.
 func TestAFoldersPlaceholderIsNoObject(t *testing.T) {
+	if clocktest.Run(t, TestAFoldersPlaceholderIsNoObject) {
+		return
+	}
 	b := newFrontedBucket(t)
 	b.put(func(w http.ResponseWriter, r *http.Request) bool {
 		fmt.Fprint(w, "<ListBucketResult><Contents><Key>ours/a/</Key></Contents><Contents><Key>ours/a/1</Key><Size>5</Size></Contents></ListBucketResult>")

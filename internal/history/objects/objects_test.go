@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/objects/objectstest"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func must(t *testing.T, err error) {
@@ -26,10 +28,13 @@ func must(t *testing.T, err error) {
 }
 
 func TestEveryStoreKeepsTheContract(t *testing.T) {
+	if os.Getenv(objectstest.Variable) == "" && clocktest.Run(t, TestEveryStoreKeepsTheContract) {
+		return
+	}
 	for kind, address := range map[string]string{"folder": filepath.Join(t.TempDir(), "store"), "bucket": objectstest.Bucket(t)} {
 		t.Run(kind, func(t *testing.T) {
 			ctx := t.Context()
-			store, err := objects.Open(address)
+			store, err := objects.OpenOver(clocktest.Sockets(), address)
 			must(t, err)
 			_, readErr := store.Read(ctx, "a/1", 0, 1)
 			_, listErr := store.List(ctx, "a", "")

@@ -83,6 +83,8 @@ func TestSpecimen(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { clocktest.Run(t, test) })
 	}
+	t.Run("forgets", func(t *testing.T) { clocktest.Listen(t) })
+	t.Run("mistakes", func(t *testing.T) { clocktest.Run(t, TestHTTPAndWebSocketWaitOnTheFakeClock) })
 }
 
 func TestEachEndOfATestIsReported(t *testing.T) {
@@ -93,6 +95,8 @@ func TestEachEndOfATestIsReported(t *testing.T) {
 		"panics":     `panic: a fright.*\nFAIL\n`,
 		"exits":      `did not run.*\nFAIL\n`,
 		"nests":      `a complaint.*\nFAIL\n`,
+		"forgets":    `Begin it with.*\nFAIL\n`,
+		"mistakes":   `in its place.*\nFAIL\n`,
 		"nests/good": `--- PASS: TestSpecimen/nests/good .*\nPASS\n`,
 		"stalls":     `clock has stopped.*sync.Mutex.Lock.*TestSpecimen.*\nFAIL\n`,
 	} {

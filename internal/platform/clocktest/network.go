@@ -36,6 +36,7 @@ func useMemory() {
 // Listen listens on a free port of the test's network, until the test ends.
 func Listen(t testing.TB) net.Listener {
 	t.Helper()
+	Require(t)
 	listener, err := Sockets().Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

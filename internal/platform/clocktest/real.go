@@ -1,18 +1,49 @@
 package clocktest
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
 
-// onTheRealClock lists the tests that run nodes in their own process and can't use the fake clock, each with its reason.
-var onTheRealClock = map[string]string{}
+// onTheRealClock lists, by their reason, the tests that serve connections in their own process and can't use the fake clock.
+var onTheRealClock = map[string][]string{
+	"They ask the kernel when bytes arrived, whether they were delivered, or whether the client has left.": {
+		"TestAHandshakeWhoseClientHasLeftIsNotMade",
+		"TestAPledgeLapsesIfItsPostLayUnread",
+		"TestAPledgeLapsesIfItsRequestLayBehindAPile",
+		"TestAPromptPledgeHoldsOnASaturatedSocket",
+		"TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed",
+		"TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits",
+		"TestNoPledgeHoldsIfItsClientLeavesInTheMiddleOfTheReply",
+		"TestNoPledgeHoldsIfTheLinkToItsClientIsCut",
+		"TestThePledgesOfRepliesThatArriveHold",
+	},
+	"They test the raw system calls of package rpc, and its alarm.": {
+		"TestAConnectionThatTakesNothingHoldsUpNoOther",
+		"TestClosingEndsTheWaitForDelayedBytes",
+		"TestDelayedBytesArriveWholeAndNeverEarly",
+		"TestDelayedWritesTravelTogether",
+		"TestSocketCarriesMoreThanTheKernelHolds",
+		"TestSocketReportsFailures",
+	},
+	"Writers to a full WebSocket wait for a sync.Mutex. Every reply takes that lock, so it is no wait.Mutex.": {
+		"TestABusySubscriptionLeavesTheSocketsOthersTheirTurn",
+		"TestSubscriptions",
+	},
+}
 
-// Require ends a test that is about to run nodes on the real clock by accident. Benchmarks need that clock.
+// Require ends a test that is about to use a network on the real clock by accident. Benchmarks need that clock.
 func Require(tb testing.TB) {
 	tb.Helper()
 	name, _, _ := strings.Cut(tb.Name(), "/")
-	if !Fake() && strings.HasPrefix(name, "Test") && onTheRealClock[name] == "" {
-		tb.Fatalf("on the real clock, a busy machine can fail a test of nodes. Begin it with: if clocktest.Run(t, %s) { return }", name)
+	if Fake() || !strings.HasPrefix(name, "Test") {
+		return
 	}
+	for _, names := range onTheRealClock {
+		if slices.Contains(names, name) {
+			return
+		}
+	}
+	tb.Fatalf("on the real clock, a busy machine can fail this test. Begin it with: if clocktest.Run(t, %s) { return }", name)
 }

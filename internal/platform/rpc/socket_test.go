@@ -9,14 +9,13 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func socketPair(t testing.TB) (near, far net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
+	listener := clocktest.Listen(t)
+	var err error
 	if near, err = net.Dial("tcp", listener.Addr().String()); err == nil {
 		far, err = listener.Accept()
 	}

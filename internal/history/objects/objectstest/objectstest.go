@@ -3,6 +3,8 @@ package objectstest
 
 import (
 	"crypto/rand"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"sync"
@@ -24,13 +26,21 @@ var inventKeys = sync.OnceFunc(func() {
 	_ = os.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 })
 
+func imitation() http.Handler {
+	inventKeys()
+	return gofakes3.New(s3mem.New()).Server()
+}
+
 // Bucket returns the address of one that does not exist yet: on the real server if there is one, else on an imitation in memory.
 // The fake clock can't reach a real server.
 func Bucket(t testing.TB) string {
 	endpoint := os.Getenv(Variable)
-	if endpoint == "" || clocktest.Fake() {
-		inventKeys()
-		endpoint = clocktest.NewServer(t, gofakes3.New(s3mem.New()).Server()).URL
+	if clocktest.Fake() {
+		endpoint = clocktest.NewServer(t, imitation()).URL
+	} else if endpoint == "" { // for nodes in processes of their own
+		server := httptest.NewServer(imitation())
+		t.Cleanup(server.Close)
+		endpoint = server.URL
 	}
 	return "s3://weft-test-" + strings.ToLower(rand.Text()) + "/some/prefix?endpoint=" + endpoint
 }

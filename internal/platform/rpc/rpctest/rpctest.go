@@ -61,7 +61,6 @@ func Peer(name, addr string, config *tls.Config) *rpc.Peer {
 
 // Serve runs the server as the named node, until stop is called or the test ends.
 func (a *Authority) Serve(server *rpc.Server, name string, role cluster.Role) (addr string, stop func()) {
-	clocktest.Require(a.t)
 	listener := clocktest.Listen(a.t)
 	ctx, stop := context.WithCancel(a.t.Context())
 	go server.Serve(ctx, listener, a.Config(name, role))

@@ -1,0 +1,65 @@
+# Whole networks on a fake clock
+
+CI had refused five of its last eight runs, and the last three culprits all ran nodes in one process, on the real clock.
+There are over 500 such tests. For 19 runs of 20 to pass, each would have to fail less than once in 10,000, which no hunt by repetition can show.
+So they now run in a bubble of `testing/synctest`, where time passes only while every goroutine waits. [Testing](../docs/testing.md#the-fake-clock) says how to write one.
+
+[An earlier try](flaky-tests.md) had concluded that calls between nodes can't run in a bubble, because of the flusher of `rpc`. A design review showed that they can, if each test has a process.
+
+## A process for each test
+
+A channel or timer belongs to the bubble that made it, and a bubble must outlive its goroutines.
+
+| Option | |
+|---|---|
+| Give the flusher, the worker pool and the start times to a node or a network | Not built. `workers.Go` is called from everywhere, and would need a handle on the hottest paths. It would not reach what libraries keep for a process, such as the channels of the shared zstd coders. One goroutine left over would panic the whole package |
+| **Run each test in a child process of the test binary** | Chosen. It costs about 20 ms a test. A panic, a stall or a hang ends only that test, and its dump has only its own goroutines. Every test can be parallel, even those that set the environment |
+
+The `testing.T` that `synctest.Test` gives can't have subtests or be parallel, and the rigs call `t.Parallel`. So the child calls `testing.RunTests` inside the bubble, which gives an ordinary one.
+The bubble first sleeps from the year 2000 to the present, since five packages note their start before it begins. `platform/uptime` reads a clock of the kernel's, and is told to follow Go's.
+
+We wanted one line in each test, and have three. A function can end its caller's test only as failed or skipped, so the test itself must return.
+
+## The network in memory
+
+`sockets.Network` comes through `node.Config`, as the disk does. It replaced the variable `rpc.Dial`, which the fault tests had set.
+A real node still gets a `*net.TCPConn`, so nothing has changed for each message.
+
+We took no library. `net.Pipe` has no buffer, so two ends that both write would wait for ever. gRPC's `bufconn` is one listener without addresses, so it can't refuse a connection or tell clients apart.
+Ours passes `nettest.TestConn`, holds 4 MiB each way, and resets as TCP does.
+
+**A wrong guess: that bytes could take no time.** All but one test passed so. In the load generator's test of real protocols, the set-up never ended, and the process grew to 6.8 GB.
+Its dump showed only calls between nodes. Several of the pool's retries wait for nothing but their round trip, and batched calls are not paced by the flusher, so such a loop keeps the clock still. We did not find out which retry it was.
+With 100 µs each way the test passes in 6 s. The other tests' CPU did not change.
+
+## What did not pass at first
+
+In the review's prototype 17 of 295 tests did not pass: nine with real sockets, four at a mutex, two with subtests, one that failed and one that never ended.
+It did not name the last two. We met exactly one of each kind, `TestASecondBackupMakesUpForALostSnapshot` and `TestOrphansComeInPages`, besides the load generator's.
+
+| What | Cause | Change |
+|---|---|---|
+| Tests with a bucket, a web server or a WebSocket | Real sockets | Buckets, tools and the load generator take their sockets too |
+| Tests with subtests | `synctest`'s `T` | See above |
+| 6 tests of `ops/backup` | `keeper.changing` is held while history is followed | `wait.Mutex` |
+| 2 of `platform/node`, 1 of `sequencer` | The roster's lock is held while a hanging disk is given its time | `wait.Mutex` |
+| `TestAGroupThatTheLogNoLongerReachesTurnsToHistory`, in one run of two | `replica.voting` is held while replicas are asked | `wait.Mutex` |
+| `TestStatusSaysWhyTheLogStandsStill`, `TestAHostAsksSlowReplicasAgainBeforeItAnswers` | The tests' own `sync.RWMutex` and `sync.Once` | A `wait.Mutex`, and a channel |
+| `TestOrphansComeInPages` took 60 GB | It sent its large request again, without a pause, until the block had ended. Each call's timers kept it in memory | It sleeps for a block. A child now ends at 8 GB |
+| `TestASecondBackupMakesUpForALostSnapshot`: "the log ended at 430", but the recovery had 431 | `Rig.Last` took the receipt that arrived last for the highest | It keeps the highest |
+| `host`'s tests took 510 s of CPU | `Rig.Pruned` had the relay read the whole log every 10 ms. On the real clock that work had slowed the asking | It asks every 110 ms: 275 s |
+
+### Finding the locks
+A lock stops the clock only if somebody wants it at that moment, so passing runs prove little. We looked for the holders instead.
+`go test -overlay` gave package `sync` a `Mutex` that notes the fake time in `Lock`, and prints its callers if that has moved by `Unlock`. One run of every test then names every lock that was held while time passed.
+
+It added four that had stalled nothing yet: `health.Monitor`'s, `raftlog`'s `saving`, the lent reader's in `objects`, and a `sync.OnceValue` in a test.
+Reading added six more that are held during a call or for the disk. None of these is on the path of an ordinary transaction. `wait.Mutex` is a channel.
+
+Those that are left:
+
+| Held while time passes | Why it stays |
+|---|---|
+| `crypto/tls`'s locks for reading, writing and the handshake; `net/http`'s for a body | `rpc` has one reader and one writer for a connection, and a handler reads its own body |
+| A `sync.OnceFunc` in `replica.advance` | Only one goroutine calls it |
+| A WebSocket's `queue`, while its client does not read | Every reply takes it, and we did not measure what a channel would cost there. The two tests that reach this stay on the real clock |
