@@ -21,6 +21,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [A chain moves in](import.md): importing a dump of any size, and the first block's number.
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
 - [Freezing version 1](freezing-version-1.md), so that formats may change and what was stored still opens.
+- [Version 4's formats](version-4-formats.md): the packed log, on networks that earlier releases stored.
 - [The log's time](time.md), when clocks are wrong.
 - [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.
@@ -154,6 +155,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
 <<<<<<< HEAD
+- [Whole networks on a fake clock](fake-clock.md)
 - [Tests that failed by chance](flaky-tests.md), and [the later ones](chance-failures.md)
 - [The faster design](the-faster-design.md), which is kept as patches.
 ||||||| d9dab741
