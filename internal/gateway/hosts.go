@@ -25,11 +25,10 @@ func readyWhileHostsAnswer(ctx context.Context, env *node.Env) {
 		}
 		return ""
 	})
-<<<<<<< HEAD
 	var only outage
 	go env.WatchHosts(ctx, func() { hasReached.Store(true) }, func(silent int) {
 		isSilent := silent >= silentRounds-1 || !hasReached.Load()
-		isExcused := only.excuses(isSilent && env.Network.Groups() == 1 && !anotherReachesHosts(env.Network))
+		isExcused := only.excuses(isSilent && len(env.Network.Groups()) == 1 && !anotherReachesHosts(env.Network))
 		isDownForAll.Store(isExcused)
 		cutOff.Store(silent >= silentRounds && !isExcused)
 	})
@@ -43,53 +42,6 @@ func (o *outage) excuses(isDown bool) bool {
 	isExcused := isDown || o.wasDown
 	o.wasDown = isDown
 	return isExcused
-||||||| d9dab741
-	var answered atomic.Pointer[peers.Member] // in this round
-	for silent := 0; ; {
-		hosts := env.Network.WithRole(cluster.Host)
-		if last := answered.Swap(nil); last != nil {
-			hosts = []*peers.Member{last}
-		}
-		for _, m := range hosts {
-			m.Peer.Ping(func(err error) {
-				if err == nil {
-					answered.Store(m)
-				}
-			})
-		}
-		if !wait.For(ctx, pingEvery) {
-			return
-		}
-		if silent++; answered.Load() != nil {
-			silent = 0
-		}
-		reaches.Store(silent == 0)
-		cutOff.Store(silent >= silentRounds && (env.Network.Groups() > 1 || anotherReachesHosts(env.Network)))
-	}
-=======
-	var answered atomic.Pointer[peers.Member] // in this round
-	for silent := 0; ; {
-		hosts := env.Network.WithRole(cluster.Host)
-		if last := answered.Swap(nil); last != nil {
-			hosts = []*peers.Member{last}
-		}
-		for _, m := range hosts {
-			m.Peer.Ping(func(err error) {
-				if err == nil {
-					answered.Store(m)
-				}
-			})
-		}
-		if !wait.For(ctx, pingEvery) {
-			return
-		}
-		if silent++; answered.Load() != nil {
-			silent = 0
-		}
-		reaches.Store(silent == 0)
-		cutOff.Store(silent >= silentRounds && (len(env.Network.Groups()) > 1 || anotherReachesHosts(env.Network)))
-	}
->>>>>>> faster
 }
 
 func anotherReachesHosts(n *peers.Network) bool {

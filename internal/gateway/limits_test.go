@@ -77,16 +77,8 @@ func TestTracesStopAtTheirBound(t *testing.T) {
 
 // Ponder and Subsquid need a result for each of a block's transactions.
 func TestEveryTransactionOfABlockHasACallTrace(t *testing.T) {
-<<<<<<< HEAD
 	known.Bug(t, 245).FailsWith("trace too large")
-	u := newUser(t)
-||||||| d9dab741
-	known.Bug(t, 245)
-	u := newUser(t)
-=======
-	known.Bug(t, 245)
 	u := newUser(t).overHTTP()
->>>>>>> faster
 	receipt := u.succeed(nil, hostile.Call(common.Address{1}, 500, 1<<20))
 	traces := u.call("debug_traceBlockByNumber", receipt.Get("blockNumber").Str, object{"tracer": "callTracer"})
 	u.equal("errors", traces.Get("#.error"), "[]")

@@ -45,7 +45,7 @@ func (c *Chain) SentWith(ctx context.Context, head Head, sender common.Address, 
 		return nil, failure
 	}
 	request := &protocol.EntriesRequest{Positions: []entry.Position{entry.Position(before + 1)}}
-	found, _, err := askLogInTurn(ctx, c, protocol.Entries, request, peers.Patience, func(found *protocol.EntriesReply) time.Duration {
+	found, _, err := askLogInTurn(ctx, c, c.lookups, protocol.Entries, protocol.Entries, request, peers.Patience, func(found *protocol.EntriesReply) time.Duration {
 		return time.Duration(found.Msgsize()) * byteCost
 	})
 	if err != nil {

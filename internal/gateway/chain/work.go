@@ -96,7 +96,7 @@ func (c *Chain) searchHistory(ctx context.Context, request *protocol.LogsRequest
 
 // loadInTurn loads a block for one client, at its turn.
 func (c *Chain) loadInTurn(ctx context.Context, head Head, request *protocol.BlockRequest, mostRawBytes int) (*Block, error) {
-	if request.Number == 0 { // nobody is asked for the genesis
+	if request.Number <= c.GenesisBlock { // nobody is asked for the blocks before the log
 		return c.load(ctx, request)
 	}
 	reply, err := c.describeInTurn(ctx, c.work, blocks{isOld(head, request.Number)}, request)

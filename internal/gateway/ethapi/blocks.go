@@ -250,35 +250,25 @@ func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.
 	return e.GetTransactionByBlockNumberAndIndex(ctx, hashRef(hash), index)
 }
 
-// leastReceiptBytes is about the JSON of a receipt without logs.
-const leastReceiptBytes = 1200
-
 // GetBlockReceipts leaves out long reasons if the block has no room for them beside its logs.
 func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
-<<<<<<< HEAD
-	all, err := e.blockReceipts(ctx, r)
+	stream := func(head chain.Head, found *chain.Block) jsonrpc.Stream {
+		return e.streamBlock(head, found.Number, e.encodeReceipts)
+	}
+	all, err := e.blockReceipts(ctx, r, stream)
 	reasons := share.Optional(ctx)
 	if err == nil && reasons.Load() > 0 {
-		err = share.Reserve(ctx, len(all)*leastReceiptBytes)
+		err = share.Reserve(ctx, len(all)*bareReceiptBytes)
 	}
 	if limit, _ := errors.AsType[share.LimitError](err); limit.Bytes == 0 || reasons.Load() == 0 {
 		return all, err
 	}
 	share.Unreserve(ctx)
 	reasons.Add(int64(e.limits.ReplyBytes))
-	return e.blockReceipts(ctx, r)
-}
-
-func (e eth) blockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
-||||||| d9dab741
-=======
-	return e.blockReceipts(ctx, r, func(head chain.Head, found *chain.Block) jsonrpc.Stream {
-		return e.streamBlock(head, found.Number, e.encodeReceipts)
-	})
+	return e.blockReceipts(ctx, r, stream)
 }
 
 func (b *backend) blockReceipts(ctx context.Context, r blockRef, stream streamer) ([]receipt, error) {
->>>>>>> faster
 	all := []receipt{}
 	found, err := b.fullBlock(ctx, r, b.incidentalBytes(), stream, func(part []protocol.Summary, _ bool) error {
 		receipts, err := b.receipts(ctx, part)

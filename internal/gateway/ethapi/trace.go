@@ -271,17 +271,7 @@ func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawM
 		return nil, nil
 	case r.config.Timeout != 0 && r.took > time.Duration(r.config.Timeout):
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "execution timeout")
-<<<<<<< HEAD
-	case result.Err != nil && result.PeakGas == 0: // the message is invalid, and never started
-		return nil, result.Err
 	case errors.Is(result.Err, evm.ErrTooMuchCode) && (r.isCall || r.config.Tracer == prestateTracer): // that tracer looks at more codes than the run
-||||||| d9dab741
-	case result.Err != nil && result.PeakGas == 0: // the message is invalid, and never started
-		return nil, result.Err
-	case errors.Is(result.Err, evm.ErrTooMuchCode): // it stopped in the middle of its calls
-=======
-	case errors.Is(result.Err, evm.ErrTooMuchCode):
->>>>>>> faster
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", result.Err)
 	case result.Untraceable() != nil:
 		return nil, result.Err

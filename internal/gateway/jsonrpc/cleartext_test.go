@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/gateway/identity"
@@ -53,7 +52,7 @@ func TestAKeyInTheClearIsRefused(t *testing.T) {
 		{"198.51.100.7:1", "secret", API{Keys: secretKey}, false},
 		{"[::ffff:198.51.100.7]:1", "secret", API{Keys: secretKey}, false},
 	} {
-		c.api.Reads, c.api.Sends = rpc.NewServer(), whoSends
+		c.api.Reads, c.api.Sends = Methods{}, whoSends
 		s := NewServer(c.api, limits, slog.New(slog.DiscardHandler), promauto.With(nil))
 		for way, asking := range ways {
 			r, w := asking(c.key), httptest.NewRecorder()

@@ -33,7 +33,7 @@ type Error struct {
 	Message string `json:"message"`
 	Data    any    `json:"data,omitempty"`
 
-	// Backoff is how long a WebSocket holds the error back, if that answers a lone send.
+	// Backoff is how long the error is held back, if it answers a send.
 	Backoff time.Duration `json:"-"`
 }
 

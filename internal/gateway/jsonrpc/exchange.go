@@ -186,10 +186,12 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 				defer e.waitingSends.end(wait)
 			}
 			running.Add(1)
-			e.send(wait.ctx, &c, send, func(answer []byte) {
-				answers[i] = bytes.Clone(answer)
-				e.waitingSends.add(wait, len(answer)/waitBytes)
-				running.Done()
+			e.send(wait.ctx, &c, send, func(answer []byte, backoff time.Duration) {
+				e.giveAfter(backoff, e.name, answer, func(answer []byte) {
+					answers[i] = bytes.Clone(answer)
+					e.waitingSends.add(wait, len(answer)/waitBytes)
+					running.Done()
+				})
 			})
 		} else {
 			reads = append(reads, i)
@@ -249,9 +251,11 @@ func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []by
 	if send := e.api.Sends[c.method]; send != nil {
 		done, wait := make(chan struct{}), e.waitingSends.begin(ctx, e.name, 1+len(c.id)/waitBytes)
 		defer e.waitingSends.end(wait)
-		e.send(wait.ctx, &c, send, func(answer []byte) {
-			reply = append(b, answer...)
-			close(done)
+		e.send(wait.ctx, &c, send, func(answer []byte, backoff time.Duration) {
+			e.giveAfter(backoff, e.name, answer, func(answer []byte) {
+				reply = append(b, answer...)
+				close(done)
+			})
 		})
 		e.endTurn()
 		<-done
@@ -276,14 +280,10 @@ func (c *call) conclude(b, reply []byte, err error) []byte {
 	return reply
 }
 
-// send starts a send. deliver is called once, with a reply that it must not keep, and must not block.
-func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]byte)) {
+// send starts a send. deliver is called once, with a reply that it must not keep, and must not block. See giveAfter for the backoff.
+func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func(reply []byte, backoff time.Duration)) {
 	var over atomic.Bool
 	admitted, params := false, first(c.params, maxParams)
-	key, wasJudged := e.text.key, e.text.key != 0 && e.text.id == c.id && e.batchReads == nil // by putOffResend
-	if !wasJudged {
-		key = e.resends.keyOf(e.name, c)
-	}
 	c = &call{id: strings.Clone(c.id), method: strings.Clone(c.method)} // a long wait must not keep the request's text
 	ctx, handedOver := e.held.lend(ctx, c)
 	done := func(result Result, err error) {
@@ -299,20 +299,18 @@ func (e *exchange) send(ctx context.Context, c *call, send Send, deliver func([]
 				reply, err = e.appendSent(ctx, b, c, result)
 			}
 			return c.conclude(b, reply, err)
-		}, deliver)
+		}, func(reply []byte) { deliver(reply, backoffFor(err)) })
 	}
 	defer e.survive(c, func(err error) { done(nil, err) })
 	if e.isAbandoned {
 		done(nil, errAbandoned)
 	} else if !e.from.Allow() {
 		done(nil, e.exceeded("rate"))
-	} else if !wasJudged && e.putOffCall(e.name, key, done) {
-		share.HandOver(ctx)
 	} else if admitted = e.sends.Take(e.name, 1); !admitted {
 		done(nil, e.exceeded("sends in flight"))
 	} else {
 		e.calls.WithLabelValues("send").Inc()
-		e.resends.watched(send, e.name, key)(share.WithUnread(ctx, e.unread), params, done)
+		send(share.WithUnread(ctx, e.unread), params, done)
 	}
 }
 

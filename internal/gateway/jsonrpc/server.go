@@ -115,26 +115,12 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		api:            api,
 		limits:         limits,
 		log:            log,
-<<<<<<< HEAD
 		clients:        newClients(limits, api.Keys, api.IsTLS),
-		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
-		batches:        share.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
-		medium:         share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
-		large:          share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
-||||||| d9dab741
-		clients:        newClients(limits, api.Keys),
-		starting:       make(chan struct{}, 8*runtime.GOMAXPROCS(0)),
-		batches:        share.NewTurns(max(runtime.GOMAXPROCS(0)/2, 2)),
-		medium:         share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
-		large:          share.NewTurns(max(runtime.GOMAXPROCS(0), 2)),
-=======
-		clients:        newClients(limits, api.Keys),
 		starting:       make(chan struct{}, 8*workers.Cores()),
 		batches:        share.NewTurns(max(workers.Cores()/2, 2)),
 		medium:         share.NewTurns(max(workers.Cores(), 2)),
 		large:          share.NewTurns(max(workers.Cores(), 2)),
 		compressing:    share.NewTurns(max(workers.Cores()/4, 2)),
->>>>>>> faster
 		stall:          stall,
 		sockets:        share.NewPool(limits.Connections),
 		connections:    share.NewPool(limits.Connections),
@@ -283,17 +269,11 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 			return
 		}
 		// Afterwards the client may hang up because it has the reply.
-<<<<<<< HEAD
-		e.pledges.settle(respondIf(w, reply, func() bool {
+		e.pledges.settle(respondIf(w, e.declineStreams(reply), func() bool {
 			setDeadline(w, time.Time{}) // that wait has its own
 			defer func() { setDeadline(w, time.Now().Add(s.stall)) }()
 			return e.mayFinish(r.Context())
 		}))
-||||||| d9dab741
-		e.pledges.settle(respondIf(w, reply, func() bool { return e.pledges.hold() && r.Context().Err() == nil }))
-=======
-		e.pledges.settle(respondIf(w, e.declineStreams(reply), func() bool { return e.pledges.hold() && r.Context().Err() == nil }))
->>>>>>> faster
 	})
 }
 

@@ -95,17 +95,8 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 			return
 		}
 		e := s.newExchange(name, from, k).of(request)
-<<<<<<< HEAD
-		e.text = text
 		e.arriveOn(watched)
 		if e.awaitTurn(ctx) != nil {
-||||||| d9dab741
-		e.text, e.pledges.arrived = text, watched.arrival(e.pledges.arrived)
-		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
-=======
-		e.pledges.arrived = watched.arrival(e.pledges.arrived)
-		if e.awaitTurn(ctx) != nil || !k.calls.begin() {
->>>>>>> faster
 			e.endTurn()
 			e.held.release()
 			continue
@@ -127,22 +118,15 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 func (e *exchange) start() {
 	k, parsed := e.socket, e.parse()
 	if c, err := parseCall(parsed.Result); parsed.err == nil && err == nil && e.api.Sends[c.method] != nil {
-<<<<<<< HEAD
-		send := e.api.Sends[c.method]
-||||||| d9dab741
-		send := e.api.Sends[c.method]
-		if e.text.key != 0 && e.text.id == c.id {
-			send = e.resends.watched(send, e.name, e.text.key)
-		}
-=======
-		backoff := new(backoff)
->>>>>>> faster
 		weight := 1 + len(c.id)/waitBytes
 		wait := e.waitingSends.join(k.running, e.name, weight, &k.latestWait)
-		e.send(wait.ctx, &c, backoff.watch(e.api.Sends[c.method]), func(reply []byte) {
+		e.send(wait.ctx, &c, e.api.Sends[c.method], func(reply []byte, backoff time.Duration) {
 			e.waitingSends.add(wait, -weight)
 			e.held.release()
-			backoff.answer(e.Server, k, e.name, reply)
+			e.giveAfter(backoff, e.name, reply, func(reply []byte) {
+				k.push(reply)
+				k.calls.end()
+			})
 		})
 		<-e.starting
 		e.endTurn()

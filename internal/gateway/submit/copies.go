@@ -95,38 +95,36 @@ func (p *Pipeline) giveAnswer(c *call) {
 }
 
 // unlessRefusedElsewhere takes a call in, unless it has lain unread during a pause, and its client may have been refused meanwhile.
-func (p *Pipeline) unlessRefusedElsewhere(c *call, take func()) {
+func (p *Pipeline) unlessRefusedElsewhere(ctx context.Context, c *call) {
 	if c.Unread == 0 {
-		p.intake.add(c.Client, take)
+		p.begin(ctx, c)
 		return
 	}
-	hash := c.Tx.Hash
+	hash, sentAt := c.Tx.Hash, time.Now().Add(-c.Unread)
 	p.copies.taking.add(hash, 1)
 	p.copies.ask(hash, func(other elsewhere) {
-		if other.refusedAt.After(c.arrived.Add(-c.Unread)) {
+		if other.refusedAt.After(sentAt) {
 			p.copies.taking.add(hash, -1)
 			c.done(txpool.Result{Tx: c.Tx}, txpool.ErrRefusedElsewhere)
 			return
 		}
-		p.intake.add(c.Client, func() {
-			take()
-			p.copies.taking.add(hash, -1)
-		})
+		p.begin(ctx, c)
+		c.home.intake.add(c.Client, func() { p.copies.taking.add(hash, -1) }) // which follows the call
 	})
 }
 
-// refusedElsewhere is txpool.Config.RefusedElsewhere.
-func (p *Pipeline) refusedElsewhere(hashes []common.Hash, done func([]txpool.RefusedCopy)) {
-	p.world.Later(func() {
+// refusedElsewhere is txpool.Config.RefusedElsewhere for the shard with that world.
+func (c *copies) refusedElsewhere(w *world, hashes []common.Hash, done func([]txpool.RefusedCopy)) {
+	w.Later(func() {
 		var refused []txpool.RefusedCopy
 		var times []time.Time
 		for i, hash := range hashes {
-			p.copies.ask(hash, func(other elsewhere) {
+			c.ask(hash, func(other elsewhere) {
 				if !other.refusedAt.IsZero() {
 					refused, times = append(refused, txpool.RefusedCopy{Hash: hash}), append(times, other.refusedAt)
 				}
 				if i == len(hashes)-1 {
-					p.world.Post(func() {
+					w.Post(func() {
 						for k, at := range times {
 							refused[k].Ago = time.Since(at)
 						}
@@ -139,16 +137,22 @@ func (p *Pipeline) refusedElsewhere(hashes []common.Hash, done func([]txpool.Ref
 }
 
 func (p *Pipeline) describeCopies(_ context.Context, request *protocol.CopiesRequest, reply func(*protocol.CopiesReply, error)) {
-	p.world.Post(func() {
-		known := new(protocol.CopiesReply)
-		for _, hash := range request.Hashes {
-			if p.pool.MayRun(hash) || p.copies.taking.has(hash) {
-				known.Held = append(known.Held, hash)
-			} else if at, ok := p.copies.lastRefusal(hash); ok {
-				known.Refused, known.Ages = append(known.Refused, hash), append(known.Ages, time.Since(at))
+	isTaking := make([]bool, len(request.Hashes)) // before the pools are asked, since it ends once they have the transaction
+	for i, hash := range request.Hashes {
+		isTaking[i] = p.copies.taking.has(hash)
+	}
+	p.pools.MayRun(request.Hashes, func(mayRun []bool) {
+		workers.Go(func() {
+			known := new(protocol.CopiesReply)
+			for i, hash := range request.Hashes {
+				if isTaking[i] || mayRun[i] {
+					known.Held = append(known.Held, hash)
+				} else if at, ok := p.copies.lastRefusal(hash); ok {
+					known.Refused, known.Ages = append(known.Refused, hash), append(known.Ages, time.Since(at))
+				}
 			}
-		}
-		p.world.Later(func() { reply(known, nil) })
+			reply(known, nil)
+		})
 	})
 }
 

@@ -1,6 +1,5 @@
 package submit
 
-<<<<<<< HEAD
 import (
 	"github.com/ethereum/go-ethereum/common"
 
@@ -13,7 +12,5 @@ import (
 func (p *Pipeline) Refuse(hash common.Hash) {
 	p.giveAnswer(&call{result: txpool.Result{Tx: &evm.Tx{Hash: hash}}, err: &protocol.Refusal{Retry: true}, done: func(txpool.Result, error) {}})
 }
-||||||| d9dab741
-=======
+
 var NewWithShards = newPipeline
->>>>>>> faster

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
@@ -49,9 +50,13 @@ func shardCount(env *node.Env) int {
 func (p *Pipeline) makeShards(ctx context.Context, count int, config txpool.Config, runner *dryrun.Runner) {
 	config.Cores = min(max((workers.Cores()-otherCores)/count, 2), mostWorkers)
 	var pools []*txpool.Pool
+	dryRuns := share.NewPool(dryRunBytes)
 	for i := range count {
-		s := &shard{world: newWorld(ctx, p.env, runner, config.Cache)}
+		s := &shard{world: newWorld(ctx, p.env, runner, dryRuns, config.Cache)}
 		s.intake.loop, config.Post, config.Seed = s.world.Loop, s.world.Post, rand.Uint64()
+		config.RefusedElsewhere = func(hashes []common.Hash, done func([]txpool.RefusedCopy)) {
+			p.copies.refusedElsewhere(s.world, hashes, done)
+		}
 		config.Ended = func(hash common.Hash, t *txpool.Timeline) {
 			s.timelines.add(hash, t)
 			p.stats.ended(t)

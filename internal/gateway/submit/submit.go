@@ -5,6 +5,7 @@ package submit
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,28 +36,6 @@ const (
 
 // A Pipeline is one gateway's transactions in progress.
 type Pipeline struct {
-<<<<<<< HEAD
-	env    *node.Env
-	world  *world
-	pool   *txpool.Pool // only the world's loop may use it
-	stats  *stats
-	intake intake
-	copies copies
-
-	callers map[<-chan struct{}]*caller // only the loop may use it
-	late    func(common.Hash)           // likewise
-	dropped func(common.Hash, bool)     // likewise
-||||||| d9dab741
-	env    *node.Env
-	world  *world
-	pool   *txpool.Pool // only the world's loop may use it
-	stats  *stats
-	intake intake
-
-	callers map[<-chan struct{}]*caller // only the loop may use it
-	late    func(common.Hash)           // likewise
-	dropped func(common.Hash, bool)     // likewise
-=======
 	env     *node.Env
 	stopped context.Context // ends when the loops do
 	cache   *cache.Cache
@@ -64,24 +43,13 @@ type Pipeline struct {
 	pools   txpool.Shards // those of the shards
 	stats   *stats
 	callers callers
->>>>>>> faster
+	copies  copies
 	answers answers
 	grown   chan struct{}
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
 func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter) *Pipeline {
-<<<<<<< HEAD
-	c := cache.New(rand.Uint64(), runner.Codes())
-	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}, dropped: func(common.Hash, bool) {}}
-	p.stats, p.intake.loop = newStats(p), p.world.Loop
-	p.copies.network, p.copies.refused = env.Network, lru.NewCache[common.Hash, time.Time](rememberedRefusals)
-	p.copies.log, p.copies.logging.Interval = env.Log, time.Minute
-||||||| d9dab741
-	c := cache.New(rand.Uint64(), runner.Codes())
-	p := &Pipeline{env: env, world: newWorld(ctx, env, runner, c), callers: map[<-chan struct{}]*caller{}, late: func(common.Hash) {}, dropped: func(common.Hash, bool) {}}
-	p.stats, p.intake.loop = newStats(p), p.world.Loop
-=======
 	return newPipeline(ctx, env, runner, meter, shardCount(env))
 }
 
@@ -89,21 +57,11 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 	c := cache.New(env.TagSeed, runner.Codes())
 	p := &Pipeline{env: env, stopped: ctx, cache: c, callers: callers{byLeft: map[<-chan struct{}]*caller{}}, grown: make(chan struct{}, 1)}
 	p.stats = newStats(p)
->>>>>>> faster
+	p.copies.network, p.copies.refused = env.Network, lru.NewCache[common.Hash, time.Time](rememberedRefusals)
+	p.copies.log, p.copies.logging.Interval = env.Log, time.Minute
 	config := txpool.Config{
-<<<<<<< HEAD
-		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
-		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
-		Dropped: func(hash common.Hash, isShed bool) { p.dropped(hash, isShed) }, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,
-		RefusedElsewhere: p.refusedElsewhere,
-||||||| d9dab741
-		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Seed: rand.Uint64(), Cache: c, Cores: min(max(runtime.GOMAXPROCS(0)-otherCores, 2), mostCores),
-		Waiting: env.Cluster.Limits.WithDefaults().Waiting, Ended: p.stats.ended, Late: func(hash common.Hash) { p.late(hash) },
-		Dropped: func(hash common.Hash, isShed bool) { p.dropped(hash, isShed) },
-=======
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Cache: c,
-		Waiting: env.Cluster.Limits.WithDefaults().Waiting,
->>>>>>> faster
+		Waiting: env.Cluster.Limits.WithDefaults().Waiting, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,
 	}
 	if meter != nil {
 		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer
@@ -125,15 +83,11 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 		p.report(report)
 		reply(new(protocol.None), nil)
 	})
-<<<<<<< HEAD
 	protocol.Copies.HandleInline(env.Server, p.describeCopies)
-||||||| d9dab741
-=======
 	protocol.TellBacklog.HandleInline(env.Server, func(_ context.Context, news *protocol.BacklogNews, reply func(*protocol.None, error)) {
 		p.postToAll(func(pool *txpool.Pool) { pool.HearBacklog(news) })
 		reply(new(protocol.None), nil)
 	})
->>>>>>> faster
 	protocol.Timeline.Handle(env.Server, p.stats.describeSteps)
 	env.OnHealth(p.stats.describe)
 	go p.adoptOrphans(ctx)
@@ -161,7 +115,8 @@ func (p *Pipeline) report(report *protocol.ReportRequest) {
 func (p *Pipeline) adoptOrphans(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(adoptEvery) {
 		request := &protocol.OrphansRequest{Gateway: p.env.Self.Name, AgeMs: uint32(orphanAge.Milliseconds())}
-		p.world.Await(func() { request.Known = p.pool.KnownOrphans() })
+		p.askAll(func(s *shard) { request.Known = append(request.Known, s.pool.KnownOrphans()...) })
+		slices.Sort(request.Known)
 		orphans, _, err := peers.AskLeader(ctx, p.env.Network, protocol.Orphans, request)
 		if err != nil {
 			continue
@@ -196,30 +151,10 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 		}
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
-<<<<<<< HEAD
-	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Unread: share.Unread(ctx), Missed: share.Missed(ctx)}, arrived: time.Now(), done: done}
-||||||| d9dab741
-	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Missed: share.Missed(ctx)}, arrived: time.Now(), done: done}
-=======
-	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Missed: share.Missed(ctx)}, arrived: loop.Now(), done: done}
->>>>>>> faster
+	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Unread: share.Unread(ctx), Missed: share.Missed(ctx)}, arrived: loop.Now(), done: done}
 	c.Done = func(result txpool.Result, err error) { p.answer(c, result, err) }
-<<<<<<< HEAD
-	p.unlessRefusedElsewhere(c, func() {
-		p.join(ctx, c)
-		p.pool.Receive(&c.Request)
-		share.HandOver(ctx) // the pool counts its transactions itself
-	})
-||||||| d9dab741
-	p.intake.add(c.Client, func() {
-		p.join(ctx, c)
-		p.pool.Receive(&c.Request)
-		share.HandOver(ctx) // the pool counts its transactions itself
-	})
-=======
 	c.home = p.shards[p.pools.Home(tx.Hash)]
-	p.begin(ctx, c)
->>>>>>> faster
+	p.unlessRefusedElsewhere(ctx, c)
 }
 
 // Send is Receive for a caller that waits.
@@ -239,17 +174,14 @@ func (p *Pipeline) Pending(hash common.Hash) (tx *evm.Tx) {
 	return tx
 }
 
-<<<<<<< HEAD
 // GoLatest asks for the end of the log that the pipeline sends to, as peers.Network.GoLatest does.
 func (p *Pipeline) GoLatest(done func(*protocol.Head, error)) { p.env.Network.GoLatest(done) }
-||||||| d9dab741
-=======
+
 // Unfinished lists a client's transactions that are in progress here.
 func (p *Pipeline) Unfinished(client string) (list []txpool.Unfinished) {
 	p.askAll(func(s *shard) { list = s.pool.AppendUnfinished(list, client) })
 	return list
 }
->>>>>>> faster
 
 // Status describes the pool.
 func (p *Pipeline) Status() (status txpool.Status, counts txpool.Counts) {

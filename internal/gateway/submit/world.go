@@ -28,13 +28,6 @@ import (
 // retryPause follows an upload of code that has failed. The sequencer will find it missing again.
 const retryPause = 100 * time.Millisecond
 
-<<<<<<< HEAD
-// A group has progressWithin to say how far it has got. A host that is slower than progressPatience is waited for only if no other answers.
-const (
-	progressWithin   = 3 * time.Second
-	progressPatience = 50 * time.Millisecond
-)
-
 // A dry run may take dryRunWithin, and all that wait for hosts may keep dryRunBytes.
 // A slow one fetches as it goes only if it takes at most a third of that: see share.HoldSpare.
 const (
@@ -42,29 +35,20 @@ const (
 	dryRunBytes  = 256 << 20
 )
 
-||||||| d9dab741
-// A group has progressWithin to say how far it has got. A host that is slower than progressPatience is waited for only if no other answers.
-const (
-	progressWithin   = 3 * time.Second
-	progressPatience = 50 * time.Millisecond
-)
-
-=======
->>>>>>> faster
 // world is the txpool.World of a gateway. Only its loop calls its methods.
 type world struct {
 	*remote.World
 	ctx    context.Context
 	env    *node.Env
 	runner *dryrun.Runner
-	memory *share.Pool // of dry runs
+	memory *share.Pool // of all shards' dry runs
 	cache  *cache.Cache
 	lane   *lane.Lane
 	idle   []*txpool.Worker
 }
 
-func newWorld(ctx context.Context, env *node.Env, runner *dryrun.Runner, c *cache.Cache) *world {
-	return &world{World: remote.New(ctx, env, c.Codes), ctx: ctx, env: env, runner: runner, memory: share.NewPool(dryRunBytes), cache: c}
+func newWorld(ctx context.Context, env *node.Env, runner *dryrun.Runner, memory *share.Pool, c *cache.Cache) *world {
+	return &world{World: remote.New(ctx, env, c.Codes), ctx: ctx, env: env, runner: runner, memory: memory, cache: c}
 }
 
 func (w *world) Work(tasks []*txpool.Task, done func()) {

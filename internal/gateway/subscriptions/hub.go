@@ -112,14 +112,8 @@ func NewHub(config Config) *Hub {
 		}),
 	}
 	if config.FewSubscriptions > 0 {
-<<<<<<< HEAD
-		h.crowd = &Hub{config: config, memory: h.memory, readers: h.readers, active: h.active, followed: h.followed}
-||||||| d9dab741
-		h.crowd = &Hub{config: config, memory: h.memory, active: h.active, followed: h.followed}
-=======
 		config.Grown = nil // a signal has one listener
-		h.crowd = &Hub{config: config, memory: h.memory, active: h.active, followed: h.followed}
->>>>>>> faster
+		h.crowd = &Hub{config: config, memory: h.memory, readers: h.readers, active: h.active, followed: h.followed}
 	}
 	return h
 }

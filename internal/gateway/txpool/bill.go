@@ -82,7 +82,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 	}
 	p.noteDelay(j)
 	needsTurn := p.lacksSpareGas(j)
-	if needsTurn && !p.takeBacklogTurn(j) {
+	if needsTurn && !p.catchUps.takeTurn(p.payerOf(j), p.clock.Now()) {
 		return nil, protocol.Postponed
 	}
 	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
@@ -94,82 +94,11 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 		p.payForBacklogTurn(j, result.GasUsed)
 	}
 	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
-	if isOverRate && (p.isCatchingUp(j.client) || p.sharesGasWithBacklog(j)) {
+	if isOverRate && (p.isCatchingUp(j.client) || p.catchUps.hasBacklog(p.payerOf(j), p.clock.Now())) {
 		refusal.Counted.Withdraw()
 		return nil, protocol.Postponed
 	}
 	return charge, refusal
-}
-
-// What a fault has held up comes to the quota all at once, and the gas that went unused meanwhile is gone. So its client's jobs wait
-// for gas, in place of being refused, for catchUpTimes the delay. That is enough for one that sends at nine tenths of its quota.
-const catchUpTimes = 10
-
-// mostCatchingUp bounds Pool.catchesUpUntil and Pool.gasBacklogs.
-const mostCatchingUp = 1 << 14
-
-// noteDelay is called when a job comes to the quota, passes its nonce on, and ends: one that is held up after its admission holds up others too.
-func (p *Pool) noteDelay(j *job) {
-	if !j.wasPostponed {
-		p.letCatchUp(j.client.name, p.clock.Now()-max(j.timeline.Arrived, j.freedAt))
-	}
-}
-
-func (p *Pool) letCatchUp(client string, delay time.Duration) {
-	if delay > protocol.BurstSeconds*time.Second {
-		until, _ := p.catchesUpUntil.Peek(client)
-		p.catchesUpUntil.Add(client, max(until, p.clock.Now()+catchUpTimes*delay))
-	}
-}
-
-// noteCaughtUp leaves a client that has no more jobs just the time for its bucket to drain.
-func (p *Pool) noteCaughtUp(c *client) {
-	drainedAt := p.clock.Now() + protocol.BurstSeconds*time.Second
-	if until, _ := p.catchesUpUntil.Peek(c.name); until > drainedAt {
-		p.catchesUpUntil.Add(c.name, drainedAt)
-	}
-}
-
-func (p *Pool) isCatchingUp(c *client) bool {
-	until, _ := p.catchesUpUntil.Peek(c.name)
-	return p.clock.Now() < until
-}
-
-// lacksSpareGas reports whether a job is part of a backlog, and should leave the gas to new transactions for now.
-func (p *Pool) lacksSpareGas(j *job) bool {
-	wasHeldUp := j.wasPostponed || j.nature.lateFlow != 0 || j.unread+p.age(j) > protocol.BurstSeconds*time.Second
-	return wasHeldUp && j.charge == nil && p.isCatchingUp(j.client) && p.config.HasSpareGas != nil && !p.config.HasSpareGas(j.client.name, j.tx)
-}
-
-// Others may keep a payer's bucket full, so one of its backlog asks the quota every backlogTurn even without spare gas.
-// In that way it gets at most the rate divided by catchUpTimes, or large transactions would fill the bucket themselves.
-const backlogTurn = 100 * time.Millisecond
-
-// A gasBacklog is a payer's jobs that lack spare gas.
-type gasBacklog struct{ seenAt, nextTurn time.Duration }
-
-func (p *Pool) takeBacklogTurn(j *job) bool {
-	payer, now := p.payerOf(j), p.clock.Now()
-	b, _ := p.gasBacklogs.Peek(payer)
-	isDue := now >= b.nextTurn
-	if b.seenAt = now; isDue {
-		b.nextTurn = now + backlogTurn
-	}
-	p.gasBacklogs.Add(payer, b)
-	return isDue
-}
-
-func (p *Pool) payForBacklogTurn(j *job, gas uint64) {
-	if perSecond := p.config.Charged(j.client.name, j.tx).GasPerSecond; perSecond > 0 {
-		now, worth := p.clock.Now(), time.Duration(gas)*time.Second/time.Duration(perSecond)
-		p.gasBacklogs.Add(p.payerOf(j), gasBacklog{now, now + max(backlogTurn, catchUpTimes*min(worth, protocol.BurstSeconds*time.Second))})
-	}
-}
-
-// sharesGasWithBacklog reports whether another client's backlog may have taken the room that the job's payer would have had.
-func (p *Pool) sharesGasWithBacklog(j *job) bool {
-	b, seen := p.gasBacklogs.Peek(p.payerOf(j))
-	return seen && p.clock.Now()-b.seenAt < protocol.BurstSeconds*time.Second
 }
 
 func (p *Pool) mayLead(j *job) bool {

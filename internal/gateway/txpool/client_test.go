@@ -87,16 +87,8 @@ func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
 
 func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) *submission {
 	n := g.n
-<<<<<<< HEAD
-	s, logEnd := &submission{n: n, sentAt: n.now}, entry.Position(len(n.log))
+	s, logEnd := &submission{n: n, gateway: g, tx: tx, sentAt: n.now}, entry.Position(len(n.log))
 	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Unread: g.unread, Done: func(result txpool.Result, err error) {
-||||||| d9dab741
-	s := &submission{n: n, sentAt: n.now}
-	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Done: func(result txpool.Result, err error) {
-=======
-	s := &submission{n: n, gateway: g, tx: tx, sentAt: n.now}
-	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Done: func(result txpool.Result, err error) {
->>>>>>> faster
 		if s.answered {
 			n.Errorf("a second answer: %v", err)
 		}

@@ -128,12 +128,6 @@ func TestADearChainLosesItsFurthestNonces(t *testing.T) { dearChainEnds(t, 1000)
 
 // Some nonces beyond protocol.MaxPending reach the lane ahead of their turn. They are refused once it has returned them.
 func TestAVeryLongDearChainEndsIn45Seconds(t *testing.T) {
-<<<<<<< HEAD
-	known.Bug(t, 288).FailsWith("are unfinished")
-||||||| d9dab741
-	known.Bug(t, 288)
-=======
->>>>>>> faster
 	dearChainEnds(t, 1500)
 }
 

@@ -24,14 +24,11 @@ func (p *Pool) KeptKeys() (count int) {
 // RequestsOf returns those that wait for a transaction.
 func (p *Pool) RequestsOf(hash common.Hash) []*Request { return slices.Clone(p.find(hash).requests) }
 
-<<<<<<< HEAD
 // HearOfTakenNonce is an answer of the log's that a transaction's nonce has had an attempt, though the sender's next has not moved.
 func (p *Pool) HearOfTakenNonce(hash common.Hash) {
 	j := p.find(hash)
 	p.raiseFree(j.sender, j.tx.Nonce+1)
 }
-||||||| d9dab741
-=======
+
 // Owner returns the index of a sender's shard.
 func (s Shards) Owner(sender common.Address) int { return s.owner(sender).index }
->>>>>>> faster

@@ -3,17 +3,11 @@ package txpool_test
 import (
 	"testing"
 	"time"
-<<<<<<< HEAD
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-||||||| d9dab741
-
-	"weft.dev/weft/lab/known"
-=======
->>>>>>> faster
 )
 
 // stutter has nodes run only for a moment after each pause, for some time.
@@ -54,12 +48,11 @@ func TestALaneThatKeepsStoppingIsReplacedUntilItIsSteady(t *testing.T) {
 
 // Its gaps are no longer than those of a lane that is idle. It has a twentieth of a core, or less.
 func TestALaneThatKeepsStoppingBrieflyIsReplacedToo(t *testing.T) {
-<<<<<<< HEAD
-	for _, pause := range []time.Duration{60 * ms, 95 * ms, 100 * ms, 130 * ms} {
+	for _, pause := range []time.Duration{60 * ms, 70 * ms, 95 * ms, 100 * ms, 130 * ms} {
 		t.Run(pause.String(), func(t *testing.T) {
 			n := startHot(t, setup{gateways: 2})
 			stop := n.stream(20*ms, hot, nil)
-			n.stutter(pause, 5*time.Second, n.lane.node)
+			n.stutter(pause, 1500*ms, n.lane.node)
 			if _, longest := stop(); n.gateways[0].Status().Lane.Node == n.lane.name {
 				t.Fatalf("it is still named, and a transaction waited for %v", longest)
 			}
@@ -82,24 +75,6 @@ func TestALaneStaysIfItOnlySharesItsCoreOrAllAreStarved(t *testing.T) {
 	n.stutter(70*ms, 5*time.Second, n.lane.node, n.gateways[0].node, n.gateways[1].node)
 	if after := n.gateways[0].Status().Lane; after != before {
 		t.Errorf("the lane was %+v, and is %+v", before, after)
-||||||| d9dab741
-	known.Bug(t, 244)
-	n := startHot(t, setup{gateways: 2})
-	stop := n.stream(20*ms, hot, nil)
-	n.stutter(130*ms, 5*time.Second, n.lane.node)
-	if _, longest := stop(); n.gateways[0].Status().Lane.Node == n.lane.name {
-		t.Errorf("it is still named, and a transaction waited for %v", longest)
-=======
-	for _, pause := range []time.Duration{70 * ms, 95 * ms, 130 * ms} {
-		t.Run(pause.String(), func(t *testing.T) {
-			n := startHot(t, setup{gateways: 2})
-			stop := n.stream(20*ms, hot, nil)
-			n.stutter(pause, 1500*ms, n.lane.node)
-			if _, longest := stop(); n.gateways[0].Status().Lane.Node == n.lane.name {
-				t.Errorf("it is still named, and a transaction waited for %v", longest)
-			}
-		})
->>>>>>> faster
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	// A client has up to shortQueue jobs waiting for their signature checks. That is far more than the cores take in one step.
 	shortQueue = 1024
 	// storedBytes is what a transaction takes in an inbox besides its bytes.
-	storedBytes = 192
+	storedBytes = 224
 	// A full inbox still takes what first arrived within the horizon of its front. So what was shed gets back in by its turn.
 	horizon = 2 * backlogAge
 )
@@ -36,6 +36,7 @@ type stored struct {
 	hash   common.Hash
 	tag    uint64
 	key    protocol.APIKeyID
+	unread time.Duration // see Request
 	client *client
 }
 
@@ -73,7 +74,7 @@ func (p *Pool) store(r *Request, c *client, tag uint64, rank time.Duration) bool
 	if len(c.inbox) == 0 {
 		all.clients = append(all.clients, c)
 	}
-	s := &stored{raw: r.Tx.Raw, hash: r.Tx.Hash, tag: tag, key: r.Key, client: c}
+	s := &stored{raw: r.Tx.Raw, hash: r.Tx.Hash, tag: tag, key: r.Key, unread: r.Unread, client: c}
 	all.byTag[tag] = s
 	heap.Push(&c.inbox, ranked{rank, s})
 	p.room.addStored(c, storedBytes+len(s.raw))
@@ -135,6 +136,7 @@ func (p *Pool) makeJob(s *stored, rank time.Duration) {
 	if j == nil {
 		j = newJob(tx, s.tag, rank, rank)
 		j.key, j.mayMissClient, j.missed, j.isAnnounced, j.nature.isCopy = s.key, s.mayMissClient, s.missed, true, p.isOrdered(s.hash, s.tag)
+		j.unread, j.wish = s.unread, s.wish
 		p.add(j, s.client)
 		p.wake(j)
 	}

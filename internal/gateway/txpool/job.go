@@ -55,30 +55,6 @@ const (
 // An ordinary one is queued, running, perhaps fetching and then running again, submitted, ordered and ended. One for
 // the lane is atLane in place of submitted and ordered. Only setState moves it on, and takes away what the next state may not hold.
 type job struct {
-<<<<<<< HEAD
-	tx       *evm.Tx // without From until its signature has been checked
-	sender   *sender // nil until then
-	client   *client
-	tag      uint64 // of its protocol.TransactionKey
-	requests []*Request
-	serial   uint64 // its place in the order of arrival
-	// mayMissClient means that a request for it has been given up or repeated. See lateResults.
-	mayMissClient bool
-	missed        func(*entry.Outcome) // see Request
-	// wasRefusedElsewhere means that another gateway has refused a copy, and no request has come since this one learnt that. See waking.
-	wasRefusedElsewhere bool
-	wantedAt            time.Duration // when its last request came, at the earliest. A refusal before that has invited it
-||||||| d9dab741
-	tx       *evm.Tx // without From until its signature has been checked
-	sender   *sender // nil until then
-	client   *client
-	tag      uint64 // of its protocol.TransactionKey
-	requests []*Request
-	serial   uint64 // its place in the order of arrival
-	// mayMissClient means that a request for it has been given up or repeated. See lateResults.
-	mayMissClient bool
-	missed        func(*entry.Outcome) // see Request
-=======
 	tx     *evm.Tx // without From until its signature has been checked
 	sender *sender // nil until then
 	client *client
@@ -88,7 +64,6 @@ type job struct {
 	serial       uint64        // its number
 	rank         time.Duration // its place in queues: when its bytes first came to a gateway, even if they were turned away then
 	isAnnounced  bool          // other gateways have been told that it is here
->>>>>>> faster
 
 	state state
 	epoch uint32            // counts changes of state, so that what was meant for an earlier one can be ignored
@@ -103,36 +78,6 @@ type job struct {
 	resubmittedBytes int
 	bill
 
-<<<<<<< HEAD
-	nature     nature
-	search     search
-	credit     *flow // whose credit it holds, or nil
-	creditedAt time.Duration
-	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
-	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
-	leftLaneAt time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
-	lateUpTo   entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
-	footprint  footprint
-	isOverdue  bool          // it was under way at backlogAge, and has yet to be given room to stay
-	rivalUntil time.Duration // see awaitsRival
-	earlierGap gap           // see unheardGaps
-	timeline   Timeline
-	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
-||||||| d9dab741
-	nature     nature
-	search     search
-	credit     *flow // whose credit it holds, or nil
-	creditedAt time.Duration
-	prepared   *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
-	offer      *protocol.Offered // while it is atLane, so that another lane can be sent it
-	leftLaneAt time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
-	lateUpTo   entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
-	footprint  footprint
-	isOverdue  bool          // it was under way at backlogAge, and has yet to be given room to stay
-	rivalUntil time.Duration // see awaitsRival
-	timeline   Timeline
-	freedAt    time.Duration // when it last stopped waiting for its sender's earlier transactions
-=======
 	nature        nature
 	search        search
 	credit        *window // whose credit it holds, or nil
@@ -150,79 +95,37 @@ type job struct {
 	rescuedIn     *rescueLine   // nil unless it counts among the open rescues
 	isOverdue     bool          // it was under way at backlogAge, and has yet to be given room to stay
 	rivalUntil    time.Duration // see awaitsRival
+	earlierGap    gap           // see unheardGaps
 	timeline      Timeline
 	freedAt       time.Duration // when it last stopped waiting for its sender's earlier transactions
->>>>>>> faster
 }
 
 // A nature is what has been learned of a transaction. It outlasts any wait.
 type nature struct {
-<<<<<<< HEAD
 	cost        time.Duration // of its last run
 	heavy       bool          // it needs more than fair.GasBudget
 	hot         bool          // it has used a hot or contended key, or been void
 	flow        uint64        // names the hot keys that it uses, once it is known to be for the lane
+	coreFlow    uint64        // see streak
 	lateFlow    uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group       entry.Group   // the last that it waited for
 	needsGroup  bool          // and that is not in doubt
 	inOutage    bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
-	lagging     entry.Group   // the last whose brake it waited for
-	passed      []*brake      // those that have let it go
+	lagging     entry.Group   // the last at whose window it waited
+	passed      []entry.Group // those at whose windows it has had its turn
 	setbacks    int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
 	outlasted   uint8         // see protocol.Returned
 	reserved    bool          // its last run writes a key that the lane has reserved
 	exact       bool          // the sequencers take only an exact attempt
 	insists     bool          // see protocol.Offered
 	isCopy      bool          // the updates had named it before its signature was checked
+	hasAsked    bool          // the log, about its authorities' nonces
 	wasStale    bool          // a witness expired on the way to the log. See staleBytes
 	funded      bool          // its sender was seen to have the value
 	dryRuns     int           // that did not confirm a refusal
 	lackedCodes int           // see lackedCode
 	failures    int           // rests so far
 	restsFor    cause         // of the last
-||||||| d9dab741
-	cost       time.Duration // of its last run
-	heavy      bool          // it needs more than fair.GasBudget
-	hot        bool          // it has used a hot or contended key, or been void
-	flow       uint64        // names the hot keys that it uses, once it is known to be for the lane
-	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
-	group      entry.Group   // the last that it waited for
-	needsGroup bool          // and that is not in doubt
-	inOutage   bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
-	lagging    entry.Group   // the last whose brake it waited for
-	passed     []*brake      // those that have let it go
-	setbacks   int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
-	outlasted  uint8         // see protocol.Returned
-	reserved   bool          // its last run writes a key that the lane has reserved
-	exact      bool          // the sequencers take only an exact attempt
-	insists    bool          // see protocol.Offered
-	isCopy     bool          // the updates had named it before its signature was checked
-	funded     bool          // its sender was seen to have the value
-	failures   int           // rests so far
-	restsFor   cause         // of the last
-=======
-	cost       time.Duration // of its last run
-	heavy      bool          // it needs more than fair.GasBudget
-	hot        bool          // it has used a hot or contended key, or been void
-	flow       uint64        // names the hot keys that it uses, once it is known to be for the lane
-	coreFlow   uint64        // see streak
-	lateFlow   uint64        // if it has waited long for a group or a nonce. See lateFlowOf
-	group      entry.Group   // the last that it waited for
-	needsGroup bool          // and that is not in doubt
-	inOutage   bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
-	lagging    entry.Group   // the last at whose window it waited
-	passed     []entry.Group // those at whose windows it has had its turn
-	setbacks   int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
-	outlasted  uint8         // see protocol.Returned
-	reserved   bool          // its last run writes a key that the lane has reserved
-	exact      bool          // the sequencers take only an exact attempt
-	insists    bool          // see protocol.Offered
-	isCopy     bool          // the updates had named it before its signature was checked
-	hasAsked   bool          // the log, about its authorities' nonces
-	funded     bool          // its sender was seen to have the value
-	failures   int           // rests so far
-	restsFor   cause         // of the last
->>>>>>> faster
 }
 
 // A Timeline says where a transaction's time went.
@@ -436,7 +339,10 @@ func (p *Pool) tryAdd(j *job, clientName string) bool {
 	if p.jobs[j.tag] != nil || !p.room.hasRoom(c) {
 		return false
 	}
-	p.room.clients[clientName] = c
+	if p.room.clients[clientName] == nil {
+		p.room.clients[clientName] = c
+		p.catchUps.enter(clientName)
+	}
 	p.add(j, c)
 	return true
 }
@@ -456,13 +362,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 		j.missed(outcome)
 	}
 	for _, r := range j.requests {
-<<<<<<< HEAD
 		p.answer(r, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true, IsNew: r.novelty == proven}, nil)
-||||||| d9dab741
-		p.answer(r, Result{j.tx, *place, outcome, true}, nil)
-=======
-		p.answer(r, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, nil)
->>>>>>> faster
 	}
 	j.requests = nil
 	if j.charge != nil && len(j.client.postponed) > 0 {
@@ -476,19 +376,6 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	p.originals.hasMoved = p.originals.hasMoved || p.clock.Now()-j.rank > backlogAge
 	if j.mayMissClient {
 		p.late.keep(Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, p.clock.Now())
-<<<<<<< HEAD
-		if p.config.Late != nil {
-			p.config.Late(j.tx.Hash)
-		}
-		j.mayMissClient = false // so that it does not count as dropped
-||||||| d9dab741
-		p.late.keep(Result{j.tx, *place, outcome, true}, p.clock.Now())
-		if p.config.Late != nil {
-			p.config.Late(j.tx.Hash)
-		}
-		j.mayMissClient = false // so that it does not count as dropped
-=======
->>>>>>> faster
 	}
 	p.sendToGroups(j, place)
 	p.noteAttempt(j)

@@ -116,12 +116,6 @@ func TestAFloodIsHeldBackAgainAfterAnOutage(t *testing.T) {
 
 // As above, but the gateway that takes the cheap ones has not seen the hosts stand still for long.
 func TestNoGatewayTakesADearBacklogForAnOverload(t *testing.T) {
-<<<<<<< HEAD:internal/gateway/txpool/brakes_test.go
-	known.Bug(t, 120).FailsWith("that is more than")
-||||||| d9dab741:internal/gateway/txpool/brakes_test.go
-	known.Bug(t, 120)
-=======
->>>>>>> faster:internal/gateway/txpool/lag_test.go
 	for name, c := range map[string]struct {
 		stall   time.Duration
 		gateway int

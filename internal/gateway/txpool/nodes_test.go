@@ -37,12 +37,8 @@ const (
 	outcomes
 	updates
 	coreWork // likewise
-<<<<<<< HEAD
 	dryRuns
-||||||| d9dab741
-=======
 	backlogs // likewise
->>>>>>> faster
 	others
 	topics
 )
@@ -297,24 +293,14 @@ type gateway struct {
 	meter   *quota.Meter // if set, it is asked too
 
 	sponsors map[common.Address]*sponsor // they are asked in its place
-<<<<<<< HEAD
 	// The quota postpones this transaction until that time, and then admits it.
 	inquiry struct {
 		tx     *evm.Tx
 		endsAt time.Duration
 	}
 	charged []*entry.Outcome
-	onTask  func(*txpool.Task) // if set, it sees each once that is done
-	onDrop  func(hash common.Hash, isShed bool)
-||||||| d9dab741
-	charged  []*entry.Outcome
-	onTask   func(*txpool.Task) // if set, it sees each once that is done
-	onDrop   func(hash common.Hash, isShed bool)
-=======
-	charged  []*entry.Outcome
-	onTask   func(*txpool.Task)      // if set, it sees each once that is done
-	onOffer  func(*protocol.Offered) // likewise, as it is sent
->>>>>>> faster
+	onTask  func(*txpool.Task)      // if set, it sees each once that is done
+	onOffer func(*protocol.Offered) // likewise, as it is sent
 }
 
 func (d *node) startGateway(waiting int) {
@@ -322,38 +308,14 @@ func (d *node) startGateway(waiting int) {
 	g.worker.Interprets = true
 	g.Pool = txpool.New(txpool.Config{
 		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
-<<<<<<< HEAD
-		Admit: g.admit, Extend: g.extend, RefusedElsewhere: g.refusedElsewhere,
-||||||| d9dab741
-		Admit: g.admit, Extend: g.extend,
-=======
-		Admit: g.admit, Extend: g.extend, Post: func(event func()) { d.n.send(0, g.isBusy, event) },
->>>>>>> faster
+		Admit: g.admit, Extend: g.extend, RefusedElsewhere: g.refusedElsewhere, Post: func(event func()) { d.n.send(0, g.isBusy, event) },
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
-<<<<<<< HEAD
 		IsInquiring: g.isInquiring,
 		HasSpareGas: func(client string, tx *evm.Tx) bool { return g.meter == nil || g.meter.HasSpareGas(client, tx) },
 		Payer:       func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
 		Charged:     func(string, *evm.Tx) protocol.Payer { return g.payer },
-		Dropped: func(hash common.Hash, isShed bool) {
-			if g.onDrop != nil {
-				g.onDrop(hash, isShed)
-			}
-		},
-||||||| d9dab741
-		Payer:   func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
-		Charged: func(string, *evm.Tx) protocol.Payer { return g.payer },
-		Dropped: func(hash common.Hash, isShed bool) {
-			if g.onDrop != nil {
-				g.onDrop(hash, isShed)
-			}
-		},
-=======
-		Payer:   func(_ string, tx *evm.Tx) string { return fmt.Sprintf("%p", g.sponsorOf(tx)) },
-		Charged: func(string, *evm.Tx) protocol.Payer { return g.payer },
->>>>>>> faster
 	}, &g.clock, g)
 	d.hearers, d.n.gateways = append(d.hearers, func(updates []byte) { g.Hear(txpool.NewsOf(updates)) }), append(d.n.gateways, g)
 	g.adoptOrphans()

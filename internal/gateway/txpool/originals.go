@@ -32,7 +32,8 @@ var errNotHeld = errors.New("this gateway does not have the transaction")
 // It waits only while the original's gateway is working off its backlog, and while its client has a backlog here too. Otherwise
 // it is likely to be served sooner here. No refusal is passed on, and any news may be lost.
 type originals struct {
-	peers []*peer // a sighting's holder counts from 1
+	peers   []*peer             // a sighting's holder counts from 1
+	waiting map[common.Hash]int // counts the resends that wait for any of them. Never 0
 
 	// For the next news to all gateways:
 	sightings []protocol.LateArrival
@@ -91,6 +92,7 @@ func (p *Pool) awaitOriginal(r *Request, seen sighting) bool {
 	p.room.addStored(c, requestBytes+r.Tx.Bytes())
 	r.holder, r.ticket = g, g.firstTicket+uint64(g.resends.Len())
 	g.resends.Push(resend{r, c, now})
+	p.originals.waiting[r.Tx.Hash]++
 	patience := keptFor
 	if r.deadline > 0 {
 		patience = min(patience, max(r.deadline-now, tickEvery))
@@ -107,6 +109,9 @@ func (p *Pool) leaveOriginal(r *Request) {
 	c := waiting.client
 	p.room.addStored(c, -requestBytes-r.Tx.Bytes())
 	*waiting, r.holder = resend{}, nil
+	if p.originals.waiting[r.Tx.Hash]--; p.originals.waiting[r.Tx.Hash] == 0 {
+		delete(p.originals.waiting, r.Tx.Hash)
+	}
 	p.deadlines.remove(r)
 	p.forgetClient(c)
 }

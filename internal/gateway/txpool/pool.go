@@ -159,25 +159,15 @@ type Pool struct {
 	fetches  []*fetch.Fetch // spare memory for findings
 	// unanswered has the transactions whose jobs have ended while a lane or a leader may still have them.
 	unanswered lru.BasicLRU[common.Hash, struct{}]
-<<<<<<< HEAD
-	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
+	// signers has the senders of transactions that were refused for now. See rememberSigner.
 	signers     lru.BasicLRU[common.Hash, common.Address]
 	unheardGaps unheardGaps
-	// catchesUpUntil goes by a client's name, since its debt of gas outlasts its last job. See catchUpTimes.
-	catchesUpUntil lru.BasicLRU[string, time.Duration]
-	gasBacklogs    lru.BasicLRU[string, gasBacklog] // by payer
+	catchUps    *catchUps // of all shards
 
 	// resubmittedBytes is the sum over the jobs that are submitted.
 	resubmittedBytes int
 	// orphans have been listed by the sequencers. See KnownOrphans.
 	orphans map[entry.Position]common.Hash
-||||||| d9dab741
-	// signers has the senders of transactions that were refused behind an earlier nonce. See rememberSigner.
-	signers lru.BasicLRU[common.Hash, common.Address]
-=======
-	// signers has the senders of transactions that were refused for now. See rememberSigner.
-	signers lru.BasicLRU[common.Hash, common.Address]
->>>>>>> faster
 
 	unchecked interests    // of the jobs that have no sender yet
 	interests interests    // of senders and writes
@@ -191,17 +181,9 @@ type Pool struct {
 	writes    writes
 	parked    parked
 	rollCall  rollCall
-<<<<<<< HEAD
 	waking    waking
-	brakes    brakes
-	flows     map[flowKey]*flow
-||||||| d9dab741
-	brakes    brakes
-	flows     map[flowKey]*flow
-=======
 	lags      lags
 	windows   map[windowKey]*window
->>>>>>> faster
 	lane      laneLink
 	rescues   rescues
 	originals originals
@@ -210,35 +192,17 @@ type Pool struct {
 
 // New returns an empty pool.
 func New(config Config, clock *step.Clock, world World) *Pool {
-<<<<<<< HEAD
-	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, jobs: map[uint64]*job{}, flows: map[flowKey]*flow{}}
-	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes, Untimed: true}, clock, world)
-||||||| d9dab741
-	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, jobs: map[uint64]*job{}, flows: map[flowKey]*flow{}}
-	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
-=======
 	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, view: config.Cache.NewView(), jobs: map[uint64]*job{}, windows: map[windowKey]*window{}}
 	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
->>>>>>> faster
 	p.log = p.finisher.Log()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark
 	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
 	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
-<<<<<<< HEAD
 	p.unheardGaps = lru.NewBasicLRU[common.Hash, gap](mostUnheardGaps)
-	p.catchesUpUntil = lru.NewBasicLRU[string, time.Duration](mostCatchingUp)
-	p.gasBacklogs = lru.NewBasicLRU[string, gasBacklog](mostCatchingUp)
-	p.deadlines.due = map[time.Duration][]*Request{}
-	p.orphans = map[entry.Position]common.Hash{}
-	p.room.init(config.Waiting)
-||||||| d9dab741
-	p.deadlines.due = map[time.Duration][]*Request{}
-	p.room.init(config.Waiting)
-=======
+	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash]int{}
 	p.deadlines.due = map[time.Duration]*tick{}
 	Join(p)
->>>>>>> faster
 	p.senders.byTag = map[uint64]*sender{}
 	p.inboxes.byTag = map[uint64]*stored{}
 	p.writes.byTag = map[uint64]*write{}
@@ -276,6 +240,7 @@ func (p *Pool) Flush() time.Duration {
 	p.startTasks()
 	p.startRescues(now)
 	p.flushHandOvers()
+	p.askAboutCopies()
 	due = min(due, p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.finisher.Flush())
 	switch {
 	case p.runnable.Len() > 0:
@@ -302,9 +267,9 @@ func (p *Pool) Pending(hash common.Hash) *evm.Tx {
 	return nil
 }
 
-// MayRun reports whether a transaction may yet reach the log through this gateway, or has just done so without its client.
-func (p *Pool) MayRun(hash common.Hash) bool {
-	return p.find(hash) != nil || p.unanswered.Contains(hash) || p.late.find(hash, p.clock.Now()) != nil
+// mayRun is Shards.MayRun for what this shard has now.
+func (p *Pool) mayRun(hash common.Hash) bool {
+	return p.waitersOf(hash) != nil || p.originals.waiting[hash] > 0 || p.unanswered.Contains(hash) || p.late.find(hash, p.clock.Now()) != nil
 }
 
 // Counts returns the totals so far.

@@ -399,19 +399,13 @@ func (p *Pool) admit(j *job, send func(*job)) {
 		p.confirmRefusal(j)
 		return
 	case j.exposure != unsent:
-<<<<<<< HEAD
-	case j.wasRefusedElsewhere:
+	case j.wish.isRefused():
 		p.end(j, ErrRefusedElsewhere)
 		return
 	case p.mayBeRefusedElsewhere(j):
 		p.rest(j, forCopies)
 		return
-	case j.client.void >= voidBytes:
-||||||| d9dab741
-	case j.client.void >= voidBytes:
-=======
 	case j.client.void >= p.room.mostVoid:
->>>>>>> faster
 		p.refuse(j, &protocol.Refusal{Message: "too many of this client's saved transactions are unfinished: try again later", Retry: true})
 		return
 	case errors.Is(result.Err, evm.ErrTooMuchCode), errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:

@@ -62,12 +62,8 @@ func (p *Pool) askNonces(asked questions, confirmed bool) {
 		for i, q := range asked {
 			if s := q.sender; err == nil {
 				p.probes.seq = max(p.probes.seq, reply.Seq)
-<<<<<<< HEAD
 				s.ended = max(s.ended, reply.FirstUnended(i))
-||||||| d9dab741
-=======
 				s.hasDelegated = s.hasDelegated || reply.Nonces[i].HasDelegated
->>>>>>> faster
 				p.raiseFree(s, reply.Nonces[i].Free)
 				p.advanceSender(s, reply.Nonces[i].Next)
 				if s.changes == q.changes { // or else the answer may be older than what has been heard since

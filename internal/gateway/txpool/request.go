@@ -32,34 +32,19 @@ type Request struct {
 	// Missed, if set, is told of an outcome that no request gets, if this was the last to be abandoned. It must not block.
 	Missed func(*entry.Outcome)
 
-<<<<<<< HEAD
-	job     *job
-	place   int  // in its job's requests
-	asked   bool // it was here when the log was asked whether its transaction may be refused
-	revoked bool // the log has turned down an attempt under its Key
-	novelty novelty
-	// Its place among the deadlines:
-	tick  time.Duration
-||||||| d9dab741
-	job     *job
-	place   int  // in its job's requests
-	asked   bool // it was here when the log was asked whether its transaction may be refused
-	revoked bool // the log has turned down an attempt under its Key
-	// Its place among the deadlines:
-	tick  time.Duration
-=======
 	// passedTo is the shard that has the request, unless that is its home. Only the shard that has it uses the other fields.
 	passedTo atomic.Pointer[Pool]
 
 	job      *job
-	stored   *stored       // in place of that
-	place    int           // among the waiters of either
-	asked    bool          // it was here when the log was asked whether its transaction may be refused
-	revoked  bool          // the log has turned down an attempt under its Key
+	stored   *stored // in place of that
+	place    int     // among the waiters of either
+	asked    bool    // it was here when the log was asked whether its transaction may be refused
+	revoked  bool    // the log has turned down an attempt under its Key
+	novelty  novelty
+	arrived  time.Duration // at its home
 	deadline time.Duration // or 0
 	// Its place among the deadlines, or nil:
 	tick  *tick
->>>>>>> faster
 	index int
 
 	// A request without a job may wait for the holder of its original. There, a request of the asker stands for it, without a Done.
@@ -73,17 +58,11 @@ type Result struct {
 	Tx      *evm.Tx
 	Place   entry.Place
 	Outcome *entry.Outcome
-<<<<<<< HEAD
 	Saved   bool // it is in the log, so it will run. Only an Outcome fixes where
 	// IsNew means that it had certainly not run when the request came. See novelty.
 	IsNew bool
-||||||| d9dab741
-	Saved   bool // it is in the log, so it will run
-=======
-	Saved   bool // it is in the log, so it will run
 	// RetryAfter goes with ErrFull. The transaction's turn will come no sooner.
 	RetryAfter time.Duration
->>>>>>> faster
 }
 
 // An Invalid is the error for bytes that can never execute.
@@ -95,20 +74,9 @@ func (i Invalid) Unwrap() error { return i.Err }
 // Receive takes a transaction to its final outcome. A duplicate joins the original, and keeps its place.
 // Of several Shards, the pool must be the transaction's home.
 func (p *Pool) Receive(r *Request) {
-<<<<<<< HEAD
 	p.letCatchUp(r.Client, r.Unread)
-	j := p.find(r.Tx.Hash)
-	if j != nil {
-		j.mayMissClient, j.wasRefusedElsewhere = true, false
-	} else if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
-||||||| d9dab741
-	j := p.find(r.Tx.Hash)
-	if j != nil {
-		j.mayMissClient = true
-	} else if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
-=======
-	if r.Patience > 0 {
-		r.deadline = p.clock.Now() + r.Patience
+	if r.arrived = p.clock.Now(); r.Patience > 0 {
+		r.deadline = r.arrived + r.Patience
 	}
 	p.route(r)
 }
@@ -139,7 +107,6 @@ func (p *Pool) receive(r *Request, tag uint64) {
 		return
 	}
 	if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
->>>>>>> faster
 		p.answer(r, late.Result, nil)
 		return
 	}
@@ -159,17 +126,6 @@ func (p *Pool) receive(r *Request, tag uint64) {
 		if rank = seen.rank; p.awaitOriginal(r, *seen) {
 			return
 		}
-<<<<<<< HEAD
-		if j.key, j.unread = r.Key, r.Unread; r.Checked {
-			p.joinSender(j)
-		} else {
-			p.recallSigner(j)
-||||||| d9dab741
-		if j.key = r.Key; r.Checked {
-			p.joinSender(j)
-		} else {
-			p.recallSigner(j)
-=======
 	}
 	p.recallSigner(r)
 	if c := p.room.clients[r.Client]; !p.accept(r, c, tag, rank) {
@@ -187,29 +143,16 @@ func (p *Pool) accept(r *Request, c *client, tag uint64, rank time.Duration) boo
 			if isCopy = p.isOrdered(r.Tx.Hash, tag); flow == 0 && !isCopy {
 				return p.store(r, c, tag, rank)
 			}
->>>>>>> faster
 		}
 	}
 	j := newJob(r.Tx, tag, rank, p.clock.Now())
-	j.key, j.nature.coreFlow, j.nature.isCopy = r.Key, flow, isCopy
+	j.key, j.unread, j.nature.coreFlow, j.nature.isCopy = r.Key, r.Unread, flow, isCopy
 	if !p.tryAdd(j, r.Client) {
 		return false
 	}
 	if p.attach(r, j); !r.Checked || p.joinSender(j) {
 		p.wake(j)
 	}
-<<<<<<< HEAD
-	j.wantedAt = max(j.wantedAt, p.clock.Now()-r.Unread)
-	r.Tx = j.tx // only one copy of its bytes is counted
-	r.job, r.place, j.requests = j, len(j.requests), append(j.requests, r)
-	if r.Patience > 0 {
-		p.deadlines.add(r, p.clock.Now())
-||||||| d9dab741
-	r.Tx = j.tx // only one copy of its bytes is counted
-	r.job, r.place, j.requests = j, len(j.requests), append(j.requests, r)
-	if r.Patience > 0 {
-		p.deadlines.add(r, p.clock.Now())
-=======
 	return true
 }
 
@@ -219,10 +162,23 @@ type waiters struct {
 	missed   func(*entry.Outcome) // see Request
 	// mayMissClient means that a request has been given up or repeated. See lateResults.
 	mayMissClient bool
+	wish          wish
+}
+
+// waitersOf returns those of a transaction that has a job or is in an inbox, or else nil.
+func (p *Pool) waitersOf(hash common.Hash) *waiters {
+	if j := p.find(hash); j != nil {
+		return &j.waiters
+	}
+	if s := p.inboxes.byTag[p.tagOf(hash)]; s != nil && s.hash == hash {
+		return &s.waiters
+	}
+	return nil
 }
 
 func (p *Pool) addWaiter(w *waiters, r *Request) {
 	r.place, w.requests = len(w.requests), append(w.requests, r)
+	w.wish.renew(r)
 	if r.deadline > 0 {
 		p.deadlines.add(r)
 	}
@@ -231,7 +187,6 @@ func (p *Pool) addWaiter(w *waiters, r *Request) {
 func (w *waiters) abandon(r *Request) {
 	if r.asker == "" {
 		w.mayMissClient, w.missed = true, r.Missed
->>>>>>> faster
 	}
 	last := len(w.requests) - 1
 	w.requests[r.place], w.requests[last].place = w.requests[last], r.place
@@ -278,7 +233,7 @@ func (p *Pool) Adopt(e *entry.Entry) {
 func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
 	voids := orphans.Void // in the order of the entries
 	for _, e := range orphans.Entries {
-		if len(p.orphans) < mostKnownOrphans {
+		if p.shards.owner(e.Sender) == p && len(p.orphans) < mostKnownOrphans/len(p.shards) {
 			p.orphans[e.Position] = e.Hash
 		}
 		if len(voids) == 0 || voids[0] != e.Position {

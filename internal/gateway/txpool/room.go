@@ -163,9 +163,9 @@ func (r *room) setSpare(j *job, bytes int) {
 }
 
 func (p *Pool) forgetClient(c *client) {
-	if c.footprint.all == 0 && c.stored == 0 && !c.takesTurn {
+	if c.footprint.all == 0 && c.stored == 0 && !c.takesTurn && p.room.clients[c.name] == c {
 		delete(p.room.clients, c.name)
-		p.noteCaughtUp(c)
+		p.catchUps.leave(c.name, p.clock.Now())
 	}
 }
 
@@ -278,16 +278,8 @@ func (p *Pool) keepOrShed(j *job) {
 	case j.state > queued: // it can't be taken back now, but may come to wait again
 		j.isOverdue = true
 		return
-<<<<<<< HEAD
 	case j.isBeyondSendersBound():
 		p.refuse(j, j.tooMany())
-||||||| d9dab741
-	case j.sender != nil && j.tx.Nonce-j.sender.first().tx.Nonce >= maxSenderJobs:
-		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
-=======
-	case j.sender != nil && len(j.sender.jobs.Between(0, j.tx.Nonce)) >= maxSenderJobs:
-		p.refuse(j, &protocol.Refusal{Message: fmt.Sprintf("too many transactions of %s are waiting: try again later", j.tx.From), Retry: true})
->>>>>>> faster
 		return
 	case r.staying.admits(c.footprint.staying):
 	case p.awaitsRival(j):
@@ -339,11 +331,11 @@ func (p *Pool) displaceBeyondSendersBound(j *job) {
 	}
 }
 
-// applySendersBound follows the check of a job's signature. It takes back room that was given while the sender was unknown.
+// applySendersBound follows the check of a job's signature. It takes back room that was given while the sender was unknown,
+// so the next look at the job refuses it.
 func (p *Pool) applySendersBound(j *job) {
 	if j.footprint.staying > 0 && j.isBeyondSendersBound() {
 		p.room.leaveBacklog(j)
-		p.lookAgainLater(j)
 	}
 }
 
@@ -369,17 +361,7 @@ func (p *Pool) displaceLaterNonces(j *job) bool {
 			return false
 		}
 		needed -= later.footprint.staying
-<<<<<<< HEAD
 		p.displace(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
-||||||| d9dab741
-		r.leaveBacklog(later)
-		p.refuse(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
-		p.lookAgainLater(later) // it goes on if the log turns out to have its nonce
-=======
-		r.leaveBacklog(later)
-		p.refuse(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
-		later.isOverdue = true // it goes on if the log turns out to have its nonce
->>>>>>> faster
 	}
 	return true
 }
@@ -387,7 +369,7 @@ func (p *Pool) displaceLaterNonces(j *job) bool {
 func (p *Pool) displace(j *job, refusal *protocol.Refusal) {
 	p.room.leaveBacklog(j)
 	p.refuse(j, refusal)
-	p.lookAgainLater(j) // it goes on if the log turns out to have its nonce
+	j.isOverdue = true // it goes on if the log turns out to have its nonce
 }
 
 // furthestBehind returns the last job of the same client that waits in the backlog for this one's nonce and can be refused, or nil.

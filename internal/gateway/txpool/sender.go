@@ -128,6 +128,7 @@ func (p *Pool) joinSender(j *job) bool {
 	*p.unchecked.of(j.tag)--
 	s.jobs.Add(j.tx.Nonce, j)
 	p.recallGap(j)
+	p.applySendersBound(j)
 	if s.fast && !wasFast {
 		p.wakeFirstEarly(s)
 	}

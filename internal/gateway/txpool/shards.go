@@ -3,6 +3,7 @@ package txpool
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -16,9 +17,9 @@ type Shards []*Pool
 
 // Join makes new pools the shards of one gateway, in order.
 func Join(pools ...*Pool) Shards {
-	all := &backlogs{byClient: map[uint64]int{}}
+	all, catchUps := &backlogs{byClient: map[uint64]int{}}, newCatchUps()
 	for i, p := range pools {
-		p.shards, p.index, p.leaving = pools, i, make([][]handOver, len(pools))
+		p.shards, p.index, p.leaving, p.catchUps = pools, i, make([][]handOver, len(pools)), catchUps
 		p.room.init(p.config.Waiting, len(pools), all)
 		p.late.mostBytes, p.seen.size = keptBytes/len(pools), sightingsPerJob*p.config.Waiting/len(pools)
 	}
@@ -52,6 +53,39 @@ func (s Shards) homeOf(id uint64) int { return int(uint16(id)) % len(s) }
 
 func (s Shards) owner(sender common.Address) *Pool {
 	return s[int(binary.LittleEndian.Uint16(sender[common.AddressLength-2:]))%len(s)]
+}
+
+// MayRun finds out which transactions may yet reach the log through this gateway, or have just done so without their clients.
+// Any goroutine may call it, and a shard's loop calls done.
+//
+// A transaction may be on its way from its home to its owner, and then neither has it. So each shard is asked
+// twice: whatever had left one shard when that was first asked reaches the other before the second question does.
+func (s Shards) MayRun(hashes []common.Hash, done func(mayRun []bool)) {
+	var mu sync.Mutex
+	mayRun := make([]bool, len(hashes))
+	ask := func(p *Pool) {
+		p.flushHandOvers()
+		for i, hash := range hashes {
+			if p.mayRun(hash) {
+				mu.Lock()
+				mayRun[i] = true
+				mu.Unlock()
+			}
+		}
+	}
+	s.visit(ask, func() { s.visit(ask, func() { done(mayRun) }) })
+}
+
+// visit has each shard's loop call each, and the last of them call then.
+func (s Shards) visit(each func(*Pool), then func()) {
+	var visited atomic.Int32
+	for _, p := range s {
+		p.config.Post(func() {
+			if each(p); int(visited.Add(1)) == len(s) {
+				then()
+			}
+		})
+	}
 }
 
 // passOn has another shard receive a request.

@@ -19,43 +19,89 @@ type RefusedCopy struct {
 	Ago  time.Duration
 }
 
-// waking is what a pool knows of its own pauses. In one of over CopiesWait, others may have refused copies of its jobs.
-type waking struct {
-	ranAt  time.Duration // when it last looked for a pause
-	wokeAt time.Duration // from the last pause that it has asked about
-	asking int           // how many such questions are open
+// A wish says whether a client still means a transaction to run. It goes with the transaction, from an inbox to a job, and from shard to shard.
+type wish struct {
+	madeAt    time.Duration // when its last request was sent, at the earliest. A refusal before that has invited it
+	checkedAt time.Duration // when that came, or when other gateways were last asked about it. Only a pause after this can hide a refusal
+	// refusedAt is when another gateway last refused a copy, if wasRefused.
+	refusedAt  time.Duration
+	wasRefused bool
 }
 
-// noticePause asks the other gateways about the unsent jobs, if the pool has just woken. With jobs, it otherwise runs at every tick.
+// renew takes a request. One that stands for a resend at another gateway does not count: that gateway may have refused the resend since.
+func (w *wish) renew(r *Request) {
+	if r.asker == "" {
+		w.madeAt, w.checkedAt = max(w.madeAt, r.arrived-r.Unread), max(w.checkedAt, r.arrived)
+	}
+}
+
+func (w *wish) isRefused() bool { return w.wasRefused && w.madeAt <= w.refusedAt }
+
+// waking is what a pool knows of its own pauses. In one of over CopiesWait, others may have refused copies of its transactions.
+type waking struct {
+	ranAt  time.Duration // when it last looked for a pause
+	wokeAt time.Duration // from the last pause
+
+	asking  map[common.Hash]bool // those of the open questions, and of the next
+	unasked []common.Hash        // the next question
+}
+
+// hasSleptOn reports whether a transaction has lain through the last pause, and no answer about its copies has come since.
+func (w *waking) hasSleptOn(of *wish) bool { return w.wokeAt-of.checkedAt > CopiesWait }
+
+func (w *waking) ask(hash common.Hash) {
+	if !w.asking[hash] {
+		w.asking[hash], w.unasked = true, append(w.unasked, hash)
+	}
+}
+
+// noticePause has the other gateways asked about all that is unsent, if the pool has just woken. While it has any, it otherwise runs at every tick.
 func (p *Pool) noticePause() {
 	w, now := &p.waking, p.clock.Now()
 	pause := now - w.ranAt
 	if w.ranAt = now; pause <= CopiesWait || p.config.RefusedElsewhere == nil {
 		return
 	}
-	var hashes []common.Hash
+	w.wokeAt = now
 	for _, j := range p.jobs {
-		if j.exposure == unsent && p.age(j) > CopiesWait {
-			hashes = append(hashes, j.tx.Hash)
+		if j.exposure == unsent && w.hasSleptOn(&j.wish) {
+			w.ask(j.tx.Hash)
 		}
 	}
-	if hashes == nil {
+	for _, s := range p.inboxes.byTag {
+		if w.hasSleptOn(&s.wish) {
+			w.ask(s.hash)
+		}
+	}
+}
+
+// mayBeRefusedElsewhere reports whether a job has to wait for the other gateways' word on its copies. If it
+// was not here when the pool woke, as when it was on its way from another shard, they are asked now.
+func (p *Pool) mayBeRefusedElsewhere(j *job) bool {
+	p.noticePause() // a job can get this far before the step's Flush
+	if !p.waking.hasSleptOn(&j.wish) {
+		return false
+	}
+	p.waking.ask(j.tx.Hash)
+	return true
+}
+
+func (p *Pool) askAboutCopies() {
+	hashes, askedAt := p.waking.unasked, p.clock.Now()
+	if p.waking.unasked = nil; hashes == nil {
 		return
 	}
-	w.wokeAt = now
-	w.asking++
 	p.config.RefusedElsewhere(hashes, func(refused []RefusedCopy) {
-		w.asking--
 		for _, r := range refused {
-			if j := p.find(r.Hash); j != nil && j.timeline.Arrived < now && j.wantedAt <= p.clock.Now()-r.Ago {
-				j.wasRefusedElsewhere = true
+			if w := p.waitersOf(r.Hash); w != nil {
+				w.wish.wasRefused, w.wish.refusedAt = true, p.clock.Now()-r.Ago
+			}
+		}
+		for _, hash := range hashes {
+			delete(p.waking.asking, hash)
+			if w := p.waitersOf(hash); w != nil {
+				w.wish.checkedAt = max(w.wish.checkedAt, askedAt)
 			}
 		}
 	})
-}
-
-// mayBeRefusedElsewhere reports whether a job has lain through a pause, and the other gateways have yet to say what became of its copies.
-func (p *Pool) mayBeRefusedElsewhere(j *job) bool {
-	p.noticePause() // a job can get this far before the step's Flush
-	return p.waking.asking > 0 && j.timeline.Arrived < p.waking.wokeAt
 }
