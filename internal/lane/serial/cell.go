@@ -58,7 +58,6 @@ type cell struct {
 	doubted bool
 	// reserved means that only the job that has the reservation may add a write of it to the chain.
 	reserved bool
-	locked   bool // likewise, for the job that has the heavy hold
 
 	witness entry.Witness
 	base    common.Hash
@@ -240,7 +239,7 @@ func (l *Lane) sweepCells() {
 			l.table.keep(s.cell)
 		}
 	}
-	for _, c := range slices.Concat(l.reserved.cells, l.heavy.cells) {
+	for _, c := range l.reserved.cells {
 		l.table.keep(c)
 	}
 	l.table.rotate()

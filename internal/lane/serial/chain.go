@@ -141,147 +141,6 @@ func (c *chain) aimAt(now time.Duration) time.Duration {
 	return c.aim
 }
 
-<<<<<<< HEAD
-// predict appends the attempt of a job whose witnesses have been absorbed, if it can, and returns the time that this took.
-// It runs the job, unless p has a run that was made ahead, and that still stands.
-func (l *Lane) predict(j *job, p prediction) time.Duration {
-	c := &l.chain
-	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
-	isHeld, stands := l.isHeld(j), p.Run != nil && p.stands()
-	var gas uint64 // that the loop has run
-	var cost time.Duration
-	if p.Run != nil && !isHeld {
-		l.Counts.RunsAhead++
-		cost, j.took = p.Cost(p.took), p.took
-	}
-	if isHeld {
-		if !stands {
-			l.aimHeld(j)
-		}
-		a.aim = j.aim
-	}
-	if !stands {
-		p = l.run(a)
-		gas = p.Gas
-	} else if !isHeld {
-		l.Counts.Stood++
-	}
-	l.addToChain(a, p)
-	lap := l.world.Lap(gas)
-	took := p.Cost(lap)
-	if !stands {
-		j.took = lap
-	}
-	if isHeld && !l.isHeld(j) { // the clock has not moved, so the hold's end did not count its run
-		j.client.owe(l.clock.Now(), took)
-	}
-	if isHeld && stands {
-		l.queue.Charge(j.client.id, int64(took))
-		return took
-	}
-	if l.chargeRun(j, cost+took); !isHeld {
-		l.pace(j)
-	}
-	return took
-}
-
-// chargeRun has a job's client pay for its last run, in place of the estimate.
-func (l *Lane) chargeRun(j *job, cost time.Duration) {
-	j.client.cost += (cost - j.client.cost) / 32
-	l.queue.Charge(j.client.id, int64(cost-j.cost))
-	j.cost = cost
-}
-
-// addToChain appends an attempt with a run, or else sets its job aside or returns it.
-func (l *Lane) addToChain(a *attempt, p prediction) {
-	c, j := &l.chain, a.job
-	if l.isHeld(j) && p.IsWhole() {
-		p = j.keep(p)
-	}
-	if l.reserved.job == j {
-		l.reserve(p)
-	}
-	l.noteStructure(j, p.cells)
-	j.Keys, j.cells = nil, nil
-
-	mayGuess := (!l.isHeld(j) || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
-	if l.adopt(a, p, mayGuess) {
-		j.stage, j.attempt, j.kept = chained, a, prediction{}
-		j.sender.unfinished++
-		j.sender.movedAt = l.clock.Now()
-		c.unsent = append(c.unsent, a)
-		c.unfinished++
-		if !j.client.isDistrusted(l.clock.Now()) && !j.isHeldUntilSent() {
-			l.endHold(j)
-		}
-		l.wake(j.sender.at(j.Tx.Nonce + 1))
-	}
-||||||| d9dab741
-// predict appends the attempt of a job whose witnesses have been absorbed, if it can, and returns the time that this took.
-// It runs the job, unless p has a run that was made ahead, and that still stands.
-func (l *Lane) predict(j *job, p prediction) time.Duration {
-	c := &l.chain
-	a := &attempt{job: j, aim: c.aimAt(l.clock.Now()), previous: j.previous()}
-	isHeld, stands := l.hold.job == j, p.Run != nil && p.stands()
-	var gas uint64 // that the loop has run
-	var cost time.Duration
-	if p.Run != nil && !isHeld {
-		l.Counts.RunsAhead++
-		cost, j.took = p.Cost(p.took), p.took
-	}
-	if isHeld {
-		if !stands {
-			l.aimHeld(j)
-		}
-		a.aim = j.aim
-	}
-	if !stands {
-		p = l.run(a)
-		gas = p.Gas
-	} else if !isHeld {
-		l.Counts.Stood++
-	}
-	if isHeld && p.IsWhole() {
-		p = j.keep(p)
-	}
-	if l.reserved.job == j {
-		l.reserve(p)
-	}
-	l.noteStructure(j, p.cells)
-	j.Keys, j.cells = nil, nil
-
-	mayGuess := (l.hold.job != j || j.mayGuessInHold(l.clock.Now())) && j.client.guessing < j.client.guessWindow
-	if l.adopt(a, p, mayGuess) {
-		j.stage, j.attempt, j.kept = chained, a, prediction{}
-		j.sender.unfinished++
-		j.sender.movedAt = l.clock.Now()
-		c.unsent = append(c.unsent, a)
-		c.unfinished++
-		if !j.client.isDistrusted(l.clock.Now()) && !j.isHeldUntilSent() {
-			l.endHold(j)
-		}
-		l.wake(j.sender.at(j.Tx.Nonce + 1))
-	}
-	lap := l.world.Lap(gas)
-	took := p.Cost(lap)
-	if !stands {
-		j.took = lap
-	}
-	if isHeld && l.hold.job != j { // the clock has not moved, so the hold's end did not count its run
-		j.client.owe(l.clock.Now(), took)
-	}
-	if isHeld && stands {
-		l.queue.Charge(j.client.id, int64(took))
-		return took
-	}
-	cost += took
-	j.client.cost += (cost - j.client.cost) / 32
-	l.queue.Charge(j.client.id, int64(cost-j.cost))
-	if j.cost = cost; !isHeld {
-		l.pace(j)
-	}
-	return took
-=======
 // predict has the loop itself run a job whose witnesses have been absorbed, and returns the time that this took.
 func (l *Lane) predict(j *job) time.Duration {
 	aim := l.chain.aimAt(l.clock.Now())
@@ -292,7 +151,6 @@ func (l *Lane) predict(j *job) time.Duration {
 	l.notePrediction(j, &p)
 	l.pace(j)
 	return j.cost
->>>>>>> faster
 }
 
 // run runs a job on the loop, for the block of an aim.
@@ -350,7 +208,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 	j.freeOfBlock(p)
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
-		l.holdOf(j).hasRenewed = true
+		l.hold.hasRenewed = true
 	}
 	switch {
 	case group == absent && fetches == nil:
@@ -364,7 +222,6 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 		l.loadPages(j, cells)
 		l.awaitOrRetry(j, fetches)
 		return false
-<<<<<<< HEAD
 	case run.Result.Crashed() && fetches != nil: // perhaps only on a wrong guess
 		j.rounds++
 		l.stepAside(j, fetches)
@@ -372,12 +229,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 	case run.Result.Crashed():
 		l.giveBack(j, protocol.TryAgain, nil)
 		return false
-	case j.Exact && l.holdOf(j).awaitWriters(cells), l.awaitBlock(j, run):
-||||||| d9dab741
-	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run):
-=======
 	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run), l.awaitsOwnWrites(j, run):
->>>>>>> faster
 		return false
 	case !l.isAdmitted(j, p, fetches):
 		return false
@@ -458,7 +310,7 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 		after := l.log.Usable
 		if j.Exact && c.last == nil && c.witness.AsOf != entry.Forever {
 			after = max(after, j.mustReach[c.key])
-			if !l.holdOf(j).hasRenewed {
+			if !l.hold.hasRenewed {
 				after = max(after, c.baseAt)
 			}
 			if !l.hold.hasRenewed && l.isLoose(c) {
@@ -488,9 +340,6 @@ func (l *Lane) isAbsent(c *cell) bool {
 
 // giveBackForGroup tells the gateway which group that is, since it may be only this lane that can't reach it.
 func (l *Lane) giveBackForGroup(j *job, address common.Address) {
-	if j.Replaces != 0 && j.holds > 0 {
-		l.holdsHad.Add(j.Hash, j.holds)
-	}
 	l.giveBack(j, protocol.GroupAbsent, nil)
 	returned := j.gateway.report.Returned
 	returned[len(returned)-1].Absent = address
@@ -531,9 +380,9 @@ func (l *Lane) awaitOrRetry(j *job, fetches []*fetch.Fetch) {
 }
 
 // awaitWriters has the hold for an exact attempt wait, if the chain writes any of its keys.
-func (h *hold) awaitWriters(cells []*cell) bool {
-	h.writer = lastWriter(cells)
-	return h.writer != nil
+func (l *Lane) awaitWriters(cells []*cell) bool {
+	l.hold.writer = lastWriter(cells)
+	return l.hold.writer != nil
 }
 
 // lastWriter returns an attempt that is the last in the chain to write one of the cells, or nil.

@@ -93,13 +93,7 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 	l.remove(a)
 
 	switch status {
-<<<<<<< HEAD
-	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode, protocol.BlockFull: // a client can arrange these
-||||||| d9dab741
-	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode: // a client can arrange these
-=======
-	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode, protocol.OtherDelegations, protocol.NonceHeld: // a client can arrange these
->>>>>>> faster
+	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode, protocol.OtherDelegations, protocol.NonceHeld, protocol.BlockFull: // a client can arrange these
 		if isOwnFault {
 			l.chain.blame(j, false)
 		}

@@ -89,22 +89,6 @@ func (l *Lane) prepare(o *Offer) {
 type stage uint8
 
 const (
-<<<<<<< HEAD
-	atHand      stage = iota // nothing: it is being dealt with, or the lane holds for it
-	early                    // the nonce before its own
-	queued                   // the lane's core
-	fetching                 // witnesses or code, outside the chain
-	deferred                 // the end of a rest between holds, or of a reservation, or its own reservation or block
-	behindHeavy              // the end of the heavy hold
-	chained                  // the end of its attempt
-||||||| d9dab741
-	atHand   stage = iota // nothing: it is being dealt with, or the lane holds for it
-	early                 // the nonce before its own
-	queued                // the lane's core
-	fetching              // witnesses or code, outside the chain
-	deferred              // the end of a rest between holds, or of a reservation, or its own reservation or block
-	chained               // the end of its attempt
-=======
 	atHand   stage = iota // nothing: it is being dealt with, or the lane holds for it
 	early                 // the nonce before its own
 	queued                // its turn, in the queue or a strand's backlog
@@ -112,7 +96,6 @@ const (
 	fetching              // witnesses or code, outside the chain
 	deferred              // the end of a rest between holds, or of a reservation, or of another's train, or its own reservation or block
 	chained               // the end of its attempt
->>>>>>> faster
 )
 
 // A job is an offer that the lane has yet to finish or return.
@@ -153,14 +136,7 @@ type job struct {
 	// While it goes alone, its runs have an aim of their own. It stays out of the chain until that is the chain's too.
 	aim, ahead time.Duration // and how far ahead that was when it was chosen
 	block      uint64        // the number that they have read there, or 0
-<<<<<<< HEAD
-	kept       prediction    // its last run, which may yet stand
-	lastRead   []*cell       // by its last run, if it is heavy. They may have been dropped
-||||||| d9dab741
-	kept       prediction    // its last run, which may yet stand
-=======
 	kept       *prediction   // its last run, which may yet stand
->>>>>>> faster
 	blockAt    time.Duration // when the chain will aim at the block of that run, or 0 if it does not wait for that
 
 	furthest int // the most keys that it has had witnesses of in its reservations, before its first guess
@@ -185,10 +161,6 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 		}
 		j := &job{Offer: offer, gateway: g, client: l.clients.join(offer.Client), sender: s, credited: true, offeredAt: now}
 		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, j.client.cost, j
-		if offer.Replaces != 0 {
-			j.holds, _ = l.holdsHad.Peek(offer.Hash)
-			l.holdsHad.Remove(offer.Hash)
-		}
 		l.jobs++
 		s.add(j, now)
 		l.advanceSender(s, offer.Next)
@@ -198,17 +170,11 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 
 // takeTwin takes an offer whose nonce a job has already.
 func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
-<<<<<<< HEAD
-	isOlder := twin.attempt != nil && !protocol.IsSameOffer(twin.Ticket, offer.Ticket)         // see protocol.Finished
-	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer && !isOlder { // its gateway has lost patience, and forgotten the old ticket
-||||||| d9dab741
-	if twin.gateway == g && twin.Hash == offer.Hash { // its gateway has lost patience, and forgotten the old ticket
-=======
 	if twin.Hash == offer.Hash { // an adopter's copy may have come first, and knows nothing of earlier reservations
 		twin.Outlasted = max(twin.Outlasted, offer.Outlasted)
 	}
-	if twin.gateway == g && twin.Hash == offer.Hash { // its gateway has lost patience, and forgotten the old ticket
->>>>>>> faster
+	isOlder := twin.attempt != nil && !protocol.IsSameOffer(twin.Ticket, offer.Ticket)         // see protocol.Finished
+	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer && !isOlder { // its gateway has lost patience, and forgotten the old ticket
 		l.Counts.Repeated++
 		twin.Ticket, twin.Term, twin.credited = offer.Ticket, offer.Term, true
 		l.returnCredit(twin)
@@ -265,8 +231,8 @@ func (j *job) leaveQueue() {
 // stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.
 func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
 	l.Counts.StepsAside++
-	if l.isHeld(j) && l.reserved.job != j {
-		l.holdOf(j).fetches = fetches
+	if l.hold.job == j && l.reserved.job != j {
+		l.hold.fetches = fetches
 		return
 	}
 	l.endHold(j)

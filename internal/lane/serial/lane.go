@@ -14,7 +14,6 @@
 //
 // No job stops the others for long. One that must go alone gets short holds (hold.go), and if it is saved and those
 // are not enough, a reservation, which stops only the writers of its keys (reserve.go). It then finds those in a round trip each (scout.go).
-// The loop makes no heavy run itself (heavy.go).
 //
 // Nothing here can make an answer wrong: the lane only chooses claims. It stores nothing, and two may run at once.
 //
@@ -29,9 +28,6 @@ import (
 	"reflect"
 	"sync/atomic"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
@@ -49,8 +45,6 @@ const (
 	sliceFor = time.Millisecond
 	// sweepEvery is the grain of everything that is periodic.
 	sweepEvery = 10 * time.Millisecond
-	// mostReturned bounds Lane.holdsHad.
-	mostReturned = 1 << 14
 )
 
 // A World is the rest of the network. No method blocks or calls back before it returns.
@@ -63,8 +57,6 @@ type World interface {
 	Report(gateway string, report *protocol.ReportRequest)
 	// Lap returns how long the lane's core has worked since the last call. It has run so much gas meanwhile.
 	Lap(gas uint64) time.Duration
-	// Aside has another core do some work, which returns the gas that it has run.
-	Aside(work func() (gas uint64), done func(took time.Duration))
 }
 
 // A Config describes one lane.
@@ -85,33 +77,6 @@ type Config struct {
 type Counts struct {
 	Offers, Finished, Returned, Repeated uint64 // Repeated ones are of jobs that it had already
 
-<<<<<<< HEAD
-	Runs             uint64 // on the loop, or heavy
-	RunsAhead, Stood uint64 // in batches, and those of them that were of use
-	Guesses          uint64 // attempts that entered the chain before their witnesses had come
-	Walks            uint64
-	Reruns           uint64 // of the runs, those made in walks
-	StepsAside       uint64 // waits outside the chain, for witnesses or code
-	Holds            uint64 // times that the lane served one transaction alone
-	Reservations     uint64 // times that it kept the keys of one transaction still
-	Scouts           uint64 // runs that waited for each witness
-	TurnedDown       uint64
-	Late             uint64 // predictions that missed their block
-	Voids            uint64
-||||||| d9dab741
-	Runs             uint64 // on the loop
-	RunsAhead, Stood uint64 // in batches, and those of them that were of use
-	Guesses          uint64 // attempts that entered the chain before their witnesses had come
-	Walks            uint64
-	Reruns           uint64 // of the runs, those made in walks
-	StepsAside       uint64 // waits outside the chain, for witnesses or code
-	Holds            uint64 // times that the lane served one transaction alone
-	Reservations     uint64 // times that it kept the keys of one transaction still
-	Scouts           uint64 // runs that waited for each witness
-	TurnedDown       uint64
-	Late             uint64 // predictions that missed their block
-	Voids            uint64
-=======
 	Runs              uint64 // on the loop
 	RunsAhead, Stood  uint64 // on workers, and those of them that were of use
 	Short, ShortVoids uint64 // attempts that took the short path, and those of them that were void
@@ -134,7 +99,6 @@ func (c *Counts) Add(other Counts) {
 	for i := range to.NumField() {
 		to.Field(i).SetUint(to.Field(i).Uint() + from.Field(i).Uint())
 	}
->>>>>>> faster
 }
 
 // A Lane is not safe for concurrent use, but for Decode and Sift.
@@ -152,16 +116,9 @@ type Lane struct {
 	clients  clients
 	jobs     int
 	hold     hold
-	heavy    heavyHold
 	reserved reservations
 	gateways []*gateway
-<<<<<<< HEAD
-	// holdsHad counts those of the saved jobs that have been returned for a group. Otherwise one whose group pauses now and then would never get to its reservation.
-	holdsHad lru.BasicLRU[common.Hash, int]
-||||||| d9dab741
-=======
 	barred   map[deployer]bool // from deploying, as the log last said. It bars only teams that exist, which bounds this
->>>>>>> faster
 
 	short    shortPath
 	shapes   shapes
@@ -191,24 +148,13 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
 	l.fetcher.OnWitness = l.witnessArrived
 	l.senders.byTag, l.clients.byName = map[uint64]*sender{}, map[string]*client{}
-<<<<<<< HEAD
-	l.table.cache, l.holdsHad = config.Cache, lru.NewBasicLRU[common.Hash, int](mostReturned)
-||||||| d9dab741
-	l.table.cache = config.Cache
-=======
 	l.steering, l.seconds = new(steering), new(seconds)
 	l.table.cache, l.table.steering = config.Cache, l.steering
 	l.shapes.byID, l.shapes.penalty = map[uint64]*shape{}, cmp.Or(config.Penalty, usualPenalty)
 	l.steering.penalty = int64(l.shapes.penalty)
->>>>>>> faster
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
-<<<<<<< HEAD
-	l.heavy.runner = l.newCore().runner
-||||||| d9dab741
-=======
 	l.startStrands()
 	l.short.cores = time.Duration(max(len(l.strands.all), 1))
->>>>>>> faster
 	return l
 }
 
@@ -241,146 +187,34 @@ func (l *Lane) Flush() time.Duration {
 	if l.jobs > 0 {
 		due = min(due, now+sweepEvery)
 	}
-<<<<<<< HEAD
-	due = min(due, l.hold.due(now), l.heavy.due(now))
-	if j := l.reserved.job; j != nil && j.blockAt > now {
-		due = min(due, j.blockAt)
-	}
-	return min(due, l.fetcher.Flush(), l.flushReports())
-||||||| d9dab741
-	if l.hold.job != nil {
-		due = min(due, l.hold.until)
-		if at := l.hold.job.blockAt; at > now {
-			due = min(due, at)
-		}
-	}
-	if j := l.reserved.job; j != nil && j.blockAt > now {
-		due = min(due, j.blockAt)
-	}
-	return min(due, l.fetcher.Flush(), l.flushReports())
-=======
 	return min(due, l.aloneDue(), l.fetcher.Flush(), l.flushReports())
->>>>>>> faster
 }
 
 // work commits the workers' runs and predicts jobs, for one slice of time, and gives the workers more. It reports whether another step is due at once.
 func (l *Lane) work() bool {
 	var spent time.Duration
 	for spent < sliceFor {
-<<<<<<< HEAD
-		j := l.continueHold(&l.heavy.hold)
-		if j == nil {
-			if took := l.workOnBatch(); took > 0 {
-				spent += took
-				continue
-			}
-			j = l.nextJob()
-		}
-		if j == nil {
-||||||| d9dab741
-		if took := l.workOnBatch(); took > 0 {
-			spent += took
-			continue
-		}
-		j := l.nextJob()
-		if j == nil {
-=======
 		took := l.workOnce(spent)
 		if took == 0 {
->>>>>>> faster
 			break
 		}
-<<<<<<< HEAD
-		spent += max(l.serve(j), time.Microsecond)
-||||||| d9dab741
-		l.absorb(j)
-		if l.takesScout(j) {
-			spent += max(l.sendScout(j), time.Microsecond)
-			continue
-		}
-		spent += max(l.predict(j, l.keptRun(j)), time.Microsecond)
-=======
 		spent += took
->>>>>>> faster
 	}
 	return l.dispatch(spent) || spent > 0
 }
 
-<<<<<<< HEAD
-// serve predicts a job, or has another core begin to. It returns the time that this took.
-func (l *Lane) serve(j *job) time.Duration {
-	if l.absorb(j); l.takesScout(j) {
-		l.sendScout(j)
-	} else if kept := l.keptRun(j); !j.Heavy || kept.Run != nil && kept.stands() {
-		return l.predict(j, kept)
-	} else {
-		l.beginHeavyRun(j)
-	}
-	return l.world.Lap(0)
-}
-
-// nextJob returns the one to predict now, or nil.
-func (l *Lane) nextJob() *job {
-||||||| d9dab741
-// nextJob returns the one to predict now, or nil.
-func (l *Lane) nextJob() *job {
-=======
 // workOnce does the next thing that the loop can't leave to a worker, and returns the time that this took, or 0 if there is none.
 func (l *Lane) workOnce(spent time.Duration) time.Duration {
 	if l.strands.returned.Len() > 0 {
 		return max(l.commitTrain(l.strands.returned.Pop()), time.Microsecond)
 	}
->>>>>>> faster
 	l.repair()
-<<<<<<< HEAD
-	if j := l.continueHold(&l.hold); l.hold.job != nil {
-		return j
-||||||| d9dab741
-	if l.hold.job != nil {
-		if j, isHeld := l.continueHold(); isHeld {
-			return j
-		}
-=======
 	if took := l.workAlone(); took > 0 || l.isHolding() || l.isCongested() || !l.queue.Ready() || l.needsWorkers(spent) {
 		return took
->>>>>>> faster
 	}
-<<<<<<< HEAD
-	for !l.isCongested() {
-		j := l.reserved.due(l.clock.Now())
-		if j == nil && !l.queue.Ready() {
-			break
-		} else if j == nil {
-			j = l.dequeue(false)
-		}
-		needsHold := j.needsHold(l.clock.Now())
-		if !l.takeTurn(j) || needsHold && !l.takeHold(j) {
-			continue
-		}
-		l.returnCredit(j)
-		return j
-||||||| d9dab741
-	for !l.isCongested() {
-		j := l.reserved.due(l.clock.Now())
-		if j == nil && !l.queue.Ready() {
-			break
-		} else if j == nil {
-			j = l.dequeue(false)
-		}
-		needsHold := j.needsHold(l.clock.Now())
-		if !l.takeTurn(j) || needsHold && !l.takeHold(j) {
-			continue
-		}
-		l.returnCredit(j)
-		if l.awaitsChain() {
-			return nil
-		}
-		return j
-=======
 	j := l.dequeue(false)
 	if l.awaitsHold(j) || l.joinsShortPath(j) || !l.takeTurn(j) || l.awaitsWrite(j) {
 		return time.Nanosecond
->>>>>>> faster
 	}
 	l.returnCredit(j)
 	l.absorb(j)

@@ -190,9 +190,6 @@ func (l *Lane) noteOverwritten(u *use) {
 func (a *attempt) hasNoPlace() bool { return a.phase == spoiled || a.phase == over && a.position == 0 }
 
 func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
-	if a.job.Heavy && !doomed { // too long for the loop, so its old outputs stand in until it has its outcome
-		return 0
-	}
 	l.Counts.Runs++
 	l.Counts.Reruns++
 	j, env := a.job, &a.run.Env

@@ -45,8 +45,8 @@ type reservations struct {
 	job          *job // nil if there is none
 	since, until time.Duration
 	cells        []*cell
-	furthest     int  // see job.furthest
-	scoutIsDue   bool // one is to follow the job's last run
+	furthest     int    // see job.furthest
+	scoutGas     uint64 // of the job's last run, if a scout is to follow that
 	announcedAt  time.Duration
 	writers      []*job        // wait for its end
 	stoppedAt    time.Duration // when the first of them that is another client's came, or 0
@@ -74,7 +74,7 @@ func (l *Lane) beginReservation() {
 		}
 		l.Counts.Reservations++
 		r.job, r.since, r.until, r.furthest, j.aim = j, now, now+length, 0, 0
-		r.isOpen, r.aim, r.stalls, r.stoppedAt, r.scoutIsDue = isLong && !j.followsWrites, 0, 0, 0, false
+		r.isOpen, r.aim, r.stalls, r.stoppedAt, r.scoutGas = isLong && !j.followsWrites, 0, 0, 0, 0
 		l.admit(j)
 		return
 	}
@@ -128,7 +128,7 @@ func (l *Lane) reserve(p *prediction) {
 	r.furthest = max(r.furthest, found)
 	r.isOpen = r.isOpen && l.staysOpen(p, found)
 	if found >= 0 && r.job.Outlasted > 0 && (!r.isOpen || r.stalls == 0) {
-		r.scoutIsDue = true
+		r.scoutGas = p.Gas
 	}
 	var added []*cell
 	for _, c := range p.cells {
@@ -202,26 +202,13 @@ func (l *Lane) writesReserved(j *job, p *prediction) bool {
 	if owner == nil || owner == j || j.sender == owner.sender && j.Tx.Nonce < owner.Tx.Nonce { // which it has to wait for
 		return false
 	}
-<<<<<<< HEAD
-	return l.writesAny(p, func(c *cell) bool { return c.reserved })
-}
-
-// writesAny reports whether a run writes a cell that passes a test.
-func (l *Lane) writesAny(p prediction, test func(*cell) bool) bool {
-	for i := range p.Result.Accesses {
-		if test(p.cells[i]) && predict.Writes(&p.Result.Accesses[i]) {
-||||||| d9dab741
-	for i := range p.Result.Accesses {
-		if p.cells[i].reserved && predict.Writes(&p.Result.Accesses[i]) {
-=======
 	for i := range p.uses {
 		if u := &p.uses[i]; u.write && u.cell.reserved {
->>>>>>> faster
 			return true
 		}
 	}
 	for i := range p.Extra {
-		if claim := &p.Extra[i]; claim.Write && test(l.table.cellOf(&claim.Key, nil)) {
+		if claim := &p.Extra[i]; claim.Write && l.table.cellOf(&claim.Key, nil).reserved {
 			return true
 		}
 	}
@@ -272,41 +259,24 @@ func (l *Lane) awaitOtherLane(j *job, k *entry.Key) {
 	})
 }
 
-<<<<<<< HEAD
-// makesWay reports true, and has a job wait, if its run writes a key that is reserved or locked for another.
-func (l *Lane) makesWay(j *job, p prediction) bool {
-||||||| d9dab741
-// makesWay reports true, and has a job wait, if its run writes a key that is reserved for another.
-func (l *Lane) makesWay(j *job, p prediction) bool {
-=======
 // makesWay reports true, and has a job wait, if its run writes a key that is reserved for another.
 func (l *Lane) makesWay(j *job, p *prediction) bool {
->>>>>>> faster
 	r, elsewhere := &l.reserved, l.reservedElsewhere(p)
 	switch {
 	case elsewhere != nil:
-		j.stage = deferred
 		l.awaitOtherLane(j, elsewhere)
 	case l.writesReserved(j, p):
 		if r.stoppedAt == 0 && j.client != r.job.client {
 			r.stoppedAt = l.clock.Now()
 		}
-		j.stage, r.writers = deferred, append(r.writers, j)
-	case l.writesLocked(j, p):
-		l.heavy.await(j)
+		r.writers = append(r.writers, j)
 	default:
 		return false
 	}
-	if l.isHeld(j) {
+	if l.hold.job == j {
 		j.holds-- // it has had no chance
 	}
 	l.endHold(j)
-<<<<<<< HEAD
-	j.attempt, j.kept = nil, prediction{}
-||||||| d9dab741
-	j.stage, j.attempt, j.kept = deferred, nil, prediction{}
-=======
 	j.stage, j.attempt, j.kept = deferred, nil, nil
->>>>>>> faster
 	return true
 }

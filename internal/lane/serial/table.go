@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
@@ -72,23 +70,9 @@ func (s *tableShard) mayHave(tag uint64) bool {
 //
 // The cache hears each update before the table is searched for it. So a new cell either begins with an update, or is found for it.
 func (t *table) cellOf(k *entry.Key, guesser *predict.Runner) *cell {
-	c, _, _ := t.lookUp(k, guesser)
-	return c
-}
-
-// lookUp is cellOf. If the cell is new, it also returns the value that this begins with.
-func (t *table) lookUp(k *entry.Key, guesser *predict.Runner) (c *cell, first common.Hash, isNew bool) {
 	tag := t.cache.Tag(k)
 	s := t.lock(tag)
 	defer s.Unlock()
-<<<<<<< HEAD
-	if c = s.young[tag]; c != nil && c.key == *k {
-		return c, first, false
-||||||| d9dab741
-	c := s.young[tag]
-	if c != nil && c.key == *k {
-		return c
-=======
 	return t.cellIn(s, k, tag, guesser)
 }
 
@@ -110,7 +94,6 @@ func (t *table) cellIn(s *tableShard, k *entry.Key, tag uint64, guesser *predict
 	c := s.young[tag]
 	if c != nil && c.key == *k {
 		return c
->>>>>>> faster
 	}
 	if c = s.old[tag]; c == nil || c.key != *k {
 		if !t.inUse.Load() { // a store would make the cores share a line of memory
@@ -118,10 +101,9 @@ func (t *table) cellIn(s *tableShard, k *entry.Key, tag uint64, guesser *predict
 		}
 		s.mark(tag) // before the cache is asked
 		c = newCell(k, tag, t.cache.Look(k, tag), guesser)
-		first, isNew = c.value, true
 	}
 	s.add(c)
-	return c, first, isNew
+	return c
 }
 
 // find returns the cell with a tag, or nil.

@@ -4,17 +4,17 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/step"
 )
 
 // Otherwise the log's word on the old payer, such as that its key is revoked, would be reported as one on the new payer.
 func TestAnOfferWithAnotherPayerDoesNotTakeItsTwinOver(t *testing.T) {
-	l := New(Config{ChainID: 1, Cache: cache.New(1, lru.NewSizeConstrainedCache[common.Hash, []byte](1<<20))}, new(step.Clock), nil)
+	l := New(Config{ChainID: 1, Cache: cache.New(1, codecache.New(1<<20))}, new(step.Clock), nil)
 	raw, _ := types.NewTx(&types.LegacyTx{To: &common.Address{1}, Gas: 21_000}).MarshalBinary()
 	teams := []string{"old", "new"}
 	for ticket, team := range teams {
@@ -33,7 +33,7 @@ func TestAnOfferWithAnotherPayerDoesNotTakeItsTwinOver(t *testing.T) {
 func TestOnlyARepeatOfItsOfferTakesAnAttemptOver(t *testing.T) {
 	const first = 7
 	for ticket, isTakenOver := range map[uint64]bool{protocol.RepeatTicket(first): true, protocol.NextTicket(first): false} {
-		l := New(Config{ChainID: 1, Cache: cache.New(1, lru.NewSizeConstrainedCache[common.Hash, []byte](1<<20))}, new(step.Clock), nil)
+		l := New(Config{ChainID: 1, Cache: cache.New(1, codecache.New(1<<20))}, new(step.Clock), nil)
 		raw, _ := types.NewTx(&types.LegacyTx{To: &common.Address{1}, Gas: 21_000}).MarshalBinary()
 		take := func(ticket uint64) {
 			offer, err := l.Decode(&protocol.Offered{Ticket: ticket, Raw: raw})
