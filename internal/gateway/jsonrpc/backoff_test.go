@@ -10,9 +10,13 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestHeldAnswersTakeNoneOfTheirClientsSends(t *testing.T) {
+	if clocktest.Run(t, TestHeldAnswersTakeNoneOfTheirClientsSends) {
+		return
+	}
 	const sends = 8
 	shed := make(chan struct{})
 	server := newServer(t, cluster.Limits{Sends: sends}, map[string]Send{"send": func(_ context.Context, params []gjson.Result, done func(Result, error)) {
@@ -45,5 +49,37 @@ func TestHeldAnswersTakeNoneOfTheirClientsSends(t *testing.T) {
 	}
 	if free := server.backoffs.Free(); free != 2*sends {
 		t.Errorf("only %d places are free again", free)
+	}
+}
+
+// The client sends again as soon as it is answered, and the pool sheds it each time.
+func TestWhatIsShedComesBackNoFasterOverHTTPOrInBatches(t *testing.T) {
+	if clocktest.Run(t, TestWhatIsShedComesBackNoFasterOverHTTPOrInBatches) {
+		return
+	}
+	const backoff, tries = time.Second, 10
+	server := newServer(t, cluster.Limits{}, map[string]Send{"send": func(_ context.Context, _ []gjson.Result, done func(Result, error)) {
+		done(nil, &Error{Code: Unknown, Data: "its hash", Backoff: backoff})
+	}})
+	conn := dial(t, server)
+	overHTTP := func(body string) gjson.Result {
+		_, reply := post(server, "/", body)
+		return gjson.Parse(reply)
+	}
+	for way, ask := range map[string]func(body string) gjson.Result{
+		"HTTP":            overHTTP,
+		"HTTP batch":      func(body string) gjson.Result { return overHTTP("[" + body + "]").Get("0") },
+		"WebSocket":       func(body string) gjson.Result { return exchangeOn(t, conn, body) },
+		"WebSocket batch": func(body string) gjson.Result { return exchangeOn(t, conn, "["+body+"]").Get("0") },
+	} {
+		began := time.Now()
+		for id := range tries {
+			if got, want := ask(request(id, "send", "1")).Get("[id,error.code,error.data]").Raw, fmt.Sprintf(`[%d,%d,"its hash"]`, id, Unknown); got != want {
+				t.Fatalf("%s: got %s, want %s", way, got, want)
+			}
+		}
+		if took := time.Since(began); took < tries*backoff || server.backoffs.Free() != 2*server.limits.Sends {
+			t.Errorf("%s: %d tries took %v, or some answers still count as held", way, tries, took)
+		}
 	}
 }

@@ -202,6 +202,27 @@ func TestASendersBoundHoldsThoughItsSignaturesAreCheckedLate(t *testing.T) {
 	}
 }
 
+func TestASendersBoundHoldsForWhatOtherShardsHaveChecked(t *testing.T) {
+	n := start(t, setup{gateways: 2, areShards: true})
+	a := n.newAccount()
+	n.down[1], n.perGas = true, 0
+	for _, g := range n.gateways {
+		g.holdAnswers[coreWork] = true
+	}
+	for nonce := range uint64(txpool.MaxSenderJobs + 100) {
+		tx := a.call(nonce, addressIn(1, "idle"), nil)
+		n.gateways[n.shards.Home(tx.Hash)].take(tx)
+	}
+	n.pass(shedWithin)
+	for _, g := range n.gateways {
+		g.holdAnswers[coreWork] = false
+	}
+	n.pass(shedWithin)
+	if waiting := n.gateways[0].Status().Jobs + n.gateways[1].Status().Jobs; waiting != txpool.MaxSenderJobs {
+		t.Errorf("%d wait, not %d", waiting, txpool.MaxSenderJobs)
+	}
+}
+
 func TestASendersBoundHoldsThoughItsFurthestNoncesComeFirst(t *testing.T) {
 	const half = txpool.MaxSenderJobs/2 + 50
 	n := start(t, setup{})

@@ -18,7 +18,7 @@ var unconfirmed = &protocol.Refusal{Message: "what this transaction would do kee
 // confirmRefusal is the only way to a refusal for what a transaction would do: for its funds, its codes, a deployment or the state that it adds.
 //
 // A prediction may have used old values, or have come before its sender's earlier nonces. So it decides nothing. The job waits until
-// the log says that all those nonces have ended, and is then judged by a dry run on the state at the log's end.
+// the log says that all those nonces have ended, and is then judged by a dry run on the state at the log's end, with the log's delegations.
 func (p *Pool) confirmRefusal(j *job) {
 	s := j.sender
 	if s.known && !s.isNext(j) {
@@ -37,12 +37,23 @@ func (p *Pool) confirmRefusal(j *job) {
 		case s.ended < j.tx.Nonce:
 			p.restForSender(j)
 		default:
-			p.world.DryRun(j.client.name, j.tx, func(run DryRun, err error) {
-				if ref.job() != nil {
-					p.judgeDryRun(j, run, err)
-				}
-			})
+			p.dryRun(j)
 		}
+	})
+}
+
+func (p *Pool) dryRun(j *job) {
+	ref := j.ref()
+	p.checkDelegations(j, true, func(err error) {
+		if err != nil {
+			p.end(j, err)
+			return
+		}
+		p.world.DryRun(j.client.name, j.tx, func(run DryRun, err error) {
+			if ref.job() != nil {
+				p.judgeDryRun(j, run, err)
+			}
+		})
 	})
 }
 

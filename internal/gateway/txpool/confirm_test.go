@@ -158,3 +158,14 @@ func TestASenderIsNotRefusedForStateThatAnotherOfItsTeamAdds(t *testing.T) {
 	first.runs(2 * time.Second)
 	second.runs(2 * time.Second)
 }
+
+// The gateway has not heard that the wallet has used its nonce, so its prediction runs the factory's code in the wallet.
+func TestACallIsNotRefusedForWhatItsStaleAuthorizationWouldDo(t *testing.T) {
+	factory := addressIn(0, "factory")
+	n := start(t, setup{gateways: 2, contracts: map[common.Address]cluster.Account{factory: {Code: createOnce(), Nonce: 1}}})
+	g, stale, fresh := n.gateways[0], n.newAccount(), n.newAccount()
+	g.meter, g.holdAnswers[updates] = quota.NewMeter(mayNotDeploy), true
+	n.gateways[1].take(stale.into(0, 0)).runs(promptly)
+	g.takeFrom(keyless, stale.delegating(factory, 0, stale.address())).runs(time.Second)
+	g.takeFrom(keyless, fresh.delegating(factory, 0, fresh.address())).isRefused(time.Second, "may not deploy")
+}

@@ -76,6 +76,7 @@ func saveFatalCall(t *testing.T) *submission {
 	g.holdsAttempts = true
 	n.until("it is submitted", time.Second, func() bool { return g.Status().InState["log"] == 1 })
 	n.gateways[1].take(n.newAccount().call(0, counter, nil)).runs(time.Second)
+	n.pass(promptly) // until that is settled, the log would turn this one down
 	defer func() {
 		if crash := recover(); crash != nil {
 			t.Fatalf("a saved entry's run panics: %v", crash)

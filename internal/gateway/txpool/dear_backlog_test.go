@@ -89,7 +89,7 @@ func TestShardsKeepNoMoreOfADearBacklogThanOnePool(t *testing.T) {
 }
 
 func TestAFewCallsOfASecondEachEndIn45Seconds(t *testing.T) {
-	known.Bug(t, 288)
+	known.Bug(t, 288).FailsWith("are unfinished")
 	n := startDear(t, 1)
 	n.perGas *= 40
 	n.endIn45Seconds(n.burst("client", 60, dearMint, nil), 1)

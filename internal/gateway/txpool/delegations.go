@@ -36,12 +36,29 @@ func (p *Pool) askAuthorities(j *job) {
 	p.counts.RoundTrips++
 	p.setState(j, fetching)
 	j.nature.hasAsked = true
+	p.checkDelegations(j, false, func(error) { p.wake(j) })
+}
+
+// checkDelegations has a job predicted again if the log would give it other delegations than it has assumed.
+// Otherwise it calls then, unless the job has moved on. It goes by what is known of the sender, and asks the log about the authorities.
+func (p *Pool) checkDelegations(j *job, confirmed bool, then func(error)) {
 	ref, list := j.ref(), j.tx.Delegations.Authorizations()
+	compare := func(err error) {
+		if d := entry.NewDelegations(j.tx.Delegations.SenderHasDelegated() || j.sender.hasDelegated, list); d != j.tx.Delegations {
+			p.takeDelegations(j, d)
+		} else {
+			then(err)
+		}
+	}
+	if len(list) == 0 {
+		compare(nil)
+		return
+	}
 	accounts := make([]common.Address, len(list))
 	for i := range list {
 		accounts[i] = list[i].Authority
 	}
-	p.world.Nonces(accounts, false, func(reply *protocol.NoncesReply, err error) {
+	p.world.Nonces(accounts, confirmed, func(reply *protocol.NoncesReply, err error) {
 		if ref.job() == nil {
 			return
 		}
@@ -50,11 +67,7 @@ func (p *Pool) askAuthorities(j *job) {
 				return reply.Nonces[slices.Index(accounts, first.Authority)].Free
 			})
 		}
-		if d := entry.NewDelegations(j.tx.Delegations.SenderHasDelegated() || j.sender.hasDelegated, list); d != j.tx.Delegations {
-			p.takeDelegations(j, d)
-		} else {
-			p.wake(j)
-		}
+		compare(err)
 	})
 }
 

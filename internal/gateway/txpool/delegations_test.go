@@ -17,8 +17,12 @@ import (
 
 // sponsored returns a new account's call, which carries a wallet's authorization.
 func (wallet account) sponsored(nonce uint64, to common.Address) *evm.Tx {
+	return wallet.delegating(hot, nonce, to)
+}
+
+func (wallet account) delegating(code common.Address, nonce uint64, to common.Address) *evm.Tx {
 	sponsor := wallet.n.newAccount()
-	authorization, _ := types.SignSetCode(wallet.key, types.SetCodeAuthorization{Address: hot, Nonce: nonce})
+	authorization, _ := types.SignSetCode(wallet.key, types.SetCodeAuthorization{Address: code, Nonce: nonce})
 	fields := &types.SetCodeTx{To: to, Gas: 1_000_000, AuthList: []types.SetCodeAuthorization{authorization}}
 	raw, _ := types.MustSignNewTx(sponsor.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
 	return &evm.Tx{Message: evm.Message{From: sponsor.address(), To: &to}, Hash: crypto.Keccak256Hash(raw), Raw: raw}

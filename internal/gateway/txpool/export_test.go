@@ -6,7 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-const MaxSenderJobs = maxSenderJobs
+const MaxSenderJobs, ShortQueue = maxSenderJobs, shortQueue
 
 // KeptKeys returns how many keys the jobs keep, in their runs and offers.
 func (p *Pool) KeptKeys() (count int) {
@@ -29,6 +29,12 @@ func (p *Pool) HearOfTakenNonce(hash common.Hash) {
 	j := p.find(hash)
 	p.raiseFree(j.sender, j.tx.Nonce+1)
 }
+
+// IsInInbox reports whether a transaction has yet to become a job.
+func (p *Pool) IsInInbox(hash common.Hash) bool { return p.inboxes.byTag[p.tagOf(hash)] != nil }
+
+// Shards returns those of which the pool is one.
+func (p *Pool) Shards() Shards { return p.shards }
 
 // Owner returns the index of a sender's shard.
 func (s Shards) Owner(sender common.Address) int { return s.owner(sender).index }

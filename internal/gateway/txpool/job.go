@@ -2,6 +2,7 @@ package txpool
 
 import (
 	"errors"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -121,6 +122,7 @@ type nature struct {
 	isCopy      bool          // the updates had named it before its signature was checked
 	hasAsked    bool          // the log, about its authorities' nonces
 	wasStale    bool          // a witness expired on the way to the log. See staleBytes
+	price       *big.Int      // nil until it has met a rival
 	funded      bool          // its sender was seen to have the value
 	dryRuns     int           // that did not confirm a refusal
 	lackedCodes int           // see lackedCode
@@ -286,6 +288,8 @@ func (p *Pool) advance(j *job) {
 		p.refuseUnprotected(j)
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		p.awaitNonce(j)
+	case p.isReplaced(j):
+		p.rest(j, forRival)
 	case j.lacksDelegation():
 		p.takeDelegations(j, ofDelegatedSender(j.tx.Delegations))
 	case j.prepared != nil:

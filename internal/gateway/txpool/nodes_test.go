@@ -347,7 +347,7 @@ func (g *gateway) extend(client string, tx *evm.Tx, more protocol.Addition) (pro
 
 func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]txpool.RefusedCopy)) {
 	g.ask(nonces, nil, func() func() {
-		told := slices.DeleteFunc(hashes, func(hash common.Hash) bool { return !slices.Contains(g.n.toldRefused, hash) })
+		told := slices.DeleteFunc(slices.Clone(hashes), func(hash common.Hash) bool { return !slices.Contains(g.n.toldRefused, hash) })
 		return func() {
 			var refused []txpool.RefusedCopy
 			for _, hash := range told { // a refusal comes before its client has it
@@ -356,6 +356,14 @@ func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]txpool.Refu
 			done(refused)
 		}
 	})
+}
+
+// mayRun is what another gateway would be told.
+func (g *gateway) mayRun(hash common.Hash) bool {
+	var answer []bool
+	g.Shards().MayRun([]common.Hash{hash}, func(mayRun []bool) { answer = mayRun })
+	g.n.until("the shards have answered", promptly, func() bool { return answer != nil })
+	return answer[0]
 }
 
 func (g *gateway) flush() { g.settle(g.Flush) }

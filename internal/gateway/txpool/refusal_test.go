@@ -255,7 +255,7 @@ func TestAPoolOwnsUpToACopyThatHasJustRunWithoutItsClient(t *testing.T) {
 	s := g.take(tx)
 	n.step()
 	g.Abandon(&s.request, context.DeadlineExceeded)
-	if n.pass(time.Second); len(s.attempts()) != 1 || g.Status().Jobs > 0 || !g.MayRun(tx.Hash) {
-		t.Errorf("after %d attempts, the pool knows of it: %v", len(s.attempts()), g.MayRun(tx.Hash))
+	if n.pass(time.Second); len(s.attempts()) != 1 || g.Status().Jobs > 0 || !g.mayRun(tx.Hash) {
+		t.Errorf("after %d attempts, the pool knows of it: %v", len(s.attempts()), g.mayRun(tx.Hash))
 	}
 }

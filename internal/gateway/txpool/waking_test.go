@@ -63,3 +63,82 @@ func TestAResendAfterARefusalRunsThoughItsGatewayThenPauses(t *testing.T) {
 	g.paused, g.holdAnswers[others] = false, false
 	again.runs(time.Second)
 }
+
+// fillQueue holds the cores, and has a client's next transactions go to its inbox.
+func (g *gateway) fillQueue() {
+	g.holdAnswers[coreWork] = true
+	for range txpool.ShortQueue + 100*cores {
+		g.take(g.n.newAccount().into(0, 0))
+		g.flush()
+	}
+}
+
+func TestAGatewayThatWakesSubmitsNothingFromItsInboxThatAnotherHasRefused(t *testing.T) {
+	for name, isSentAgain := range map[string]bool{"it is dropped": false, "unless its client sends it again": true} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, setup{gateways: 2})
+			g := n.gateways[0]
+			g.fillQueue()
+			s := g.take(n.newAccount().into(0, 0))
+			if isHeld := g.mayRun(s.tx.Hash); !g.IsInInbox(s.tx.Hash) || !isHeld {
+				t.Fatalf("it is in the inbox: %v, and the gateway owns up to it: %v", g.IsInInbox(s.tx.Hash), isHeld)
+			}
+			n.refuseInPause(s)
+			n.pass(promptly)
+			if g.holdAnswers[coreWork] = false; isSentAgain {
+				g.take(s.tx).runs(time.Second)
+			} else if s.await(time.Second); !errors.Is(s.err, txpool.ErrRefusedElsewhere) || len(s.attempts()) > 0 {
+				t.Fatalf("it got %v, and has %d attempts", s.err, len(s.attempts()))
+			}
+		})
+	}
+}
+
+// startHandOver returns a transaction that has left its home, and the shard that has yet to take it.
+func startHandOver(t *testing.T) (n *network, s *submission, owner *gateway) {
+	n = start(t, setup{gateways: 2, areShards: true})
+	a := n.newAccount()
+	owner, home := n.gateways[n.shards.Owner(a.address())], n.gateways[1-n.shards.Owner(a.address())]
+	owner.paused = true
+	s = home.take(a.into(0, 0))
+	if n.pass(promptly); home.Status().Jobs+owner.Status().Jobs > 0 {
+		t.Fatal("it is not between the shards")
+	}
+	return n, s, owner
+}
+
+func TestAGatewayThatWakesSubmitsNothingFromAHandOverThatAnotherHasRefused(t *testing.T) {
+	n, s, owner := startHandOver(t)
+	n.pass(time.Second)
+	n.toldRefused, n.lastRefusals[s.tx.Hash] = append(n.toldRefused, s.tx.Hash), n.now
+	owner.clock.Advance(n.now)
+	owner.Flush() // it finds that it was paused before it takes the job
+	owner.paused = false
+	if s.await(time.Second); !errors.Is(s.err, txpool.ErrRefusedElsewhere) || len(s.attempts()) > 0 {
+		t.Fatalf("it got %v, and has %d attempts", s.err, len(s.attempts()))
+	}
+}
+
+// Each shard is asked at the worst moment: the owner before the transaction has come, and its home after it has left.
+func TestAGatewayOwnsUpToACopyThatIsBetweenItsShards(t *testing.T) {
+	n := start(t, setup{gateways: 2, areShards: true})
+	a := n.newAccount()
+	home := n.gateways[1-n.shards.Owner(a.address())]
+	home.holdAnswers[coreWork], n.stalled = true, true
+	s := home.take(a.into(0, 0))
+	n.pass(promptly)
+	home.paused, home.holdAnswers[coreWork] = true, false
+	n.send(4*hop, nil, func() { home.paused = false })
+	if !home.mayRun(s.tx.Hash) {
+		t.Error("no shard knows of it")
+	}
+}
+
+func TestAGatewayOwnsUpToAResendThatWaitsForItsOriginal(t *testing.T) {
+	n, _, last := startBacklogs(t)
+	second := n.gateways[1]
+	resend := second.take(last.tx)
+	if !second.mayRun(last.tx.Hash) || resend.answered || second.Pending(last.tx.Hash) != nil {
+		t.Error("the resend has no job, but would get one if its original were refused")
+	}
+}
