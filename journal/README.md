@@ -18,6 +18,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Changing nodes, and telling logs apart](nodes.md)
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
 - [Freezing version 1](freezing-version-1.md), so that formats may change and what was stored still opens.
+- [Asking the operator](asking-the-operator.md), where a node can't tell an honest case from one that loses data.
 - [The log's time](time.md), when clocks are wrong.
 - [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.

@@ -61,3 +61,16 @@ Take a machine with a network's only sequencer, a host and a gateway, and copy a
 Its files, its memory and all that it hears are the same in both. Its clock differs only by the length of an outage, and over an hour of that already needs the operator. So it leads in both stories or in neither, and both releases promise that it does in the first.
 
 Two more ways were worked through. To wait for most listed nodes that keep data is built, for bug 96, and helps whenever those are on other machines. To retire the founder's name as the network grows tells only those who hear of it, which this machine does not.
+
+## A lone voter asks
+**Fixed.** The option that was rejected above is now taken: see [asking the operator](asking-the-operator.md). The two stories are still the same to the machine, so it leads in neither until it is told (`sequencer/lone.go`).
+
+It asks in its survey, and not as a leader. There it has begun no term, so a sequencer that was added can still call it, and it follows with no answer and no wipe.
+Its memo says whether a survey has ended since the machine started. The mere presence of a memo would not do: a process that has only asked may leave one.
+
+The lists in `founding/NAME.nodes` and the 3 s of listening are gone. The note stays, to void a token. The lists also covered an old disk on a machine that had not restarted.
+There the memo's proof shows a newer list of nodes than the disk's, so the sequencer knows, and waits without asking.
+
+**Tests.** `TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog` has lost its mark. `TestALoneSequencerAsksOnceAfterEachRestartOfItsMachine` and `TestAFirstSequencerWhoseMachineRemembersGrowthWaitsForTheAddedOnes` are new.
+
+**Cost.** A network with one sequencer needs a person after each reboot, and after each start of a container that does not share `/dev/shm` with the last. `weft init` takes no new flag for that, which would only break scripts.

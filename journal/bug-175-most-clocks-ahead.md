@@ -129,3 +129,17 @@ Memos come last because one may be of any age. One that is behind the log's last
 
 **Why the rest has no fix.** Every monotonic clock that the leader can reach and trust is now asked. If all of those have begun anew, the two stories above are again the same in every disk, memory and clock.
 Gateways and lanes stay out, because clients reach them. To wait for a machine that may have kept running would stop the log for a group that is down.
+
+## The kernel knows
+**Fixed.** "Only a source of time outside the network could tell them apart": most machines have one, and the kernel says whether it is heard. Nothing had asked it.
+
+If nothing has measured an outage, the log now jumps only as far as most synchronised sequencers' clocks say, and no further than a majority of all. With none it [asks](asking-the-operator.md), unless the jump is within the 5 s that a running log takes too.
+It keeps asking the other sequencers meanwhile, since NTP may come later than they do. The limit of an hour stays.
+
+- **The test is `adjtimex`'s bound on the error,** which is 16 s until a time service lowers it. The flag `STA_UNSYNC` was the first thought, but chrony clears that only under `rtcsync`. Neither was tried on a machine with NTP.
+- **One synchronised clock is enough.** To demand a majority would add waits, and the jump is bounded by the majority's clocks anyway.
+- **The time travels in the canvass,** together with the fact that it is synchronised. The clocks in Raft's messages are a tuple, which can't grow amid an upgrade.
+
+**Tests.** `TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped` has lost its mark, and now says that the wrong clocks are not synchronised. `TestAfterAPowerLossTheLogAsksUntilAClockIsSynchronised` and the scenario `doubtful-blackouts` are new.
+
+**What stays.** A time server that is wrong by under an hour is believed, and a new log takes any time. A machine without NTP needs the operator after a loss of power.

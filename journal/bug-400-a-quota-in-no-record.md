@@ -1,6 +1,6 @@
 # Bug 400: the anonymous quota was in no record
 
-**Fixed, except in a young log of an earlier release.** A tester of the operator's work found it.
+**Fixed.** A tester of the operator's work found it.
 
 ## How it showed
 A network was killed in its first 20 s, and started with `anonymous.deploy` turned off. A deployment's receipt went from success to failure, under the same block hash. More often the log stopped as forked.
@@ -74,3 +74,11 @@ So it mends one node, in the 20 s before that node's snapshot, and not the nodes
 The client got the right receipt in both runs.
 
 A whole fix would have a follower give out no batch, and make no snapshot, until some hash has shown the quota. A log that has no transaction without a key never shows it before rules 3. That was not built.
+
+## The operator is asked
+**Fixed.** The trials of both quotas are gone. A sequencer whose log has no snapshot, and begins with a record of rules 2 that does not set the quota, [asks](asking-the-operator.md) whether the file is unchanged, before it derives anything.
+The question shows the file's quota. It comes at each start until the first snapshot, and a later release's log never has it.
+
+`TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord` takes the place of the marked test, which no rule could pass. `TestFaultsAsTheSecondReleaseIsLeft` has that release's binary.
+
+**Cost.** `weft recover` goes by the cluster file for such a log. After an edit it fails at the first hash that differs, where it used to try the other quota, and as before nothing checks the very last batch.

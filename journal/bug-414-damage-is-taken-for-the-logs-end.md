@@ -91,3 +91,14 @@ Without that exception, a write that was torn just before its end would stop a l
 
 **Why the rest has no fix.** The only evidence is a checksum of 32 bits. Two wrong bytes at any places explain one torn record in 13 at 100 bytes, and most from 400 bytes on, by reckoning.
 Four bytes in a row explain every one. So a wider search soon calls ordinary crashes damage, and a lost sector is the very bytes of one.
+
+## A log without a watermark is in doubt
+**Fixed.** The search for a wrong bit or byte is gone. A log that is found without a true `end` gets the file `end-in-doubt`, which stays until the log has grown, so a restart does not end the doubt.
+A leader with such a log opens it only if all other voters have answered, of which there must be some; or every node that keeps data has; or on [the operator's word](asking-the-operator.md).
+
+To treat the disk as one that has forgotten was considered. Then no disk of an upgraded network would count in giving up a sequencer, until all had met.
+
+**Tests.** `TestAnEarlierReleasesLogIsInDoubtUntilItIsTrusted` takes the place of the marked test, and of those of the search. `TestALogWithoutAWatermarkNeedsAnotherLogOrEveryNodeThatKeepsData` has the leader's side.
+
+**Cost.** The search could show one wrong byte in a last record that no other node had seen, also to `weft recover`. That now passes for a torn write once the evidence above is in, as a lost sector always did.
+A crash just as a segment begins raises the doubt too, which matters only with one sequencer, or with one missing.

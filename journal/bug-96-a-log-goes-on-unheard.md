@@ -101,3 +101,22 @@ An old or empty disk does not set it back. The next transaction of a log that ha
 
 **Why the rest has no fix.** If every node that answers the canvass has rebooted with an old disk, or never saw the lost records, then each disk and memory in reach is that of a healthy network after a loss of power, with a few nodes down.
 P5 demands that such a network goes on. A node that starts only after the canvass is too late: the positions are given out by then, and its memo is not shown.
+
+## History must answer
+A reviewer noted that the log opened once half of the nodes had answered, and never waited for history, which has all but the last moments and is no group.
+
+**Fix** (`sequencer/keepers.go`). The leader now needs half of the history nodes as well as half of all. Or only one kind of node is missing, and some other has answered. Otherwise it [asks](asking-the-operator.md).
+
+| Rule | |
+|---|---|
+| History's answer alone is enough | Weaker than before where history's disks go back with the sequencers', and the hosts start later |
+| History, or else every node that keeps data | Stops for a network's only history node, and with no history for any group that is down |
+| History and half of all, or all but one kind | **Chosen** |
+
+A network's only group is now waited for, since no other could work meanwhile.
+
+**Tests.** `TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued` has lost its mark. So has `TestANodeWithAnOldDiskEndsNoWaitForTheOthers`, but it had one sequencer, which now asks anyway, and no history.
+It now has three, and history is among the absent. `TestAPowerLossOfUnderAnHourNeedsNoPerson` has the cases that must not ask.
+
+**What no rule can reach.** If history's disks have gone back too, and only one group or only history is absent, all in reach is a healthy network with that one fault, which must go on by itself.
+`TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued` is expected to fail, and `TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns` has what is kept.

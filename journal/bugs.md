@@ -9,7 +9,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [1](bug-01-copies-spread-damage.md) | A rebuild copied its source's damage | fixed |
 | [2](bug-02-ready-before-the-log.md) | A sequencer was ready before its relay had the log | fixed |
 | [3](bug-03-a-stopping-sequencer-drops-values.md) | A stopping sequencer dropped values at random, and went on with later ones | fixed |
-| [4](bug-04-an-old-disk-leads-a-second-log.md) | One old disk, from before sequencers were added, led a second log | fixed, but for a whole machine that goes back: [known issue](../docs/known-issues.md) |
+| [4](bug-04-an-old-disk-leads-a-second-log.md) | One old disk, from before sequencers were added, led a second log | fixed |
 | [5](bug-05-an-empty-disk-founds-a-second-log.md) | One empty disk founded a second log | fixed |
 | [6](bug-06-a-log-that-has-gone-back-is-continued.md) | A log that had gone back was continued | fixed |
 | [7](bug-07-a-survey-adds-up-stale-reports.md) | The survey added up stale reports, and a committed record was overwritten | fixed |
@@ -179,7 +179,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [172](bug-172-a-large-record-on-slow-links.md) | Over slow links a large record was never saved, and deposed one leader after another | fixed |
 | [173](bug-173-a-cut-off-node-keeps-revoked-keys.md) | A node that is cut off keeps revoked keys and the old list of nodes | fixed |
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | closed without a change of code: rolling restarts replace the authority |
-| [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed, but for a stop of all nodes: [known issue](../docs/known-issues.md) |
+| [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
 | [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | open |
 | [178](bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
@@ -360,7 +360,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [353](bug-353-a-catalogs-marker.md) | A loss of power during a start could leave a database that does not open | fixed |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
 | [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied a wrong result, and the two outvoted the right one | fixed |
-| [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed, but for an earlier release's first 20 s: [known issue](../docs/known-issues.md) |
+| [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
 | [401](bug-401-a-drop-outran-the-ledger.md) | A drop that the manual allowed left nothing to recover, because the ledger was older than the snapshots | fixed |
 | [402](bug-402-a-backup-stopped-at-128-mib.md) | `weft backup` exited with 0, but lacked transactions that had receipts | fixed |
 | [403](bug-403-a-damaged-label-joins-another-log.md) | A folder from before a recovery joined the new log if its label was damaged | fixed |
@@ -374,7 +374,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |
 | [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
-| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed, but for the end of an earlier release's file: [known issue](../docs/known-issues.md) |
+| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
 | [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed, but for earlier releases' stores: [known issue](../docs/known-issues.md) |
 | [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |

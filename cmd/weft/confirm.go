@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,13 +17,15 @@ import (
 	"weft.dev/weft/internal/platform/node"
 )
 
+const answerTime = 10 * time.Second
+
 func confirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "confirm [QUESTION...]",
 		Short: "List what the nodes ask the operator, or answer questions with yes",
 		Long: "A node that can't tell whether it is safe to go on stops, and asks. With no argument, this lists the open\n" +
 			"questions. Given their IDs, it answers them with yes. An answer counts only for that very question, and\n" +
-			"needs no leader. If the answer is no, do what the question offers instead.",
+			"needs no leader, though without one it needs certs/ca.key. If the answer is no, do what the question offers instead.",
 	}
 	var target checkedNetwork
 	target.addFlags(cmd)
@@ -32,11 +35,9 @@ func confirmCommand() *cobra.Command {
 			return err
 		}
 		defer n.Close()
-		ctx, stop := context.WithTimeout(cmd.Context(), confirm.Patience)
-		defer stop()
 		asked, silent := health.Questions(n.Members())
 		if _, err := confirm.Find(asked, ids); err != nil || len(ids) == 0 {
-			listing, cancel := context.WithTimeout(ctx, listTime)
+			listing, cancel := context.WithTimeout(cmd.Context(), listTime)
 			defer cancel()
 			if n.UpdateNodes(listing) == nil { // the file may be from before a change of nodes, but is all there is without a leader
 				asked, silent = health.Questions(n.Members())
@@ -54,7 +55,9 @@ func confirmCommand() *cobra.Command {
 			return err
 		}
 		for _, q := range found {
-			if err := confirm.Answer(ctx, n, q); err != nil {
+			ctx, cancel := context.WithTimeout(cmd.Context(), answerTime)
+			err := confirm.Answer(ctx, n, q)
+			if cancel(); err != nil {
 				return fmt.Errorf("question %s: %w", q.ID, err)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s has taken your answer to question %s.\n", q.Node, q.ID)
@@ -66,7 +69,7 @@ func confirmCommand() *cobra.Command {
 
 func printQuestions(w io.Writer, asked []health.Question, silent []string) {
 	for _, q := range asked {
-		fmt.Fprintf(w, "%s (%s): %s can't tell %s.\n  If so, run: weft confirm %[1]s\n  If that is wrong, %[5]s.\n  Or else %s.\n\n",
+		fmt.Fprintf(w, "%s (%s): %s can't tell %s.\n  To say yes, run: weft confirm %[1]s\n  If that is wrong, %[5]s.\n  Or else %s.\n\n",
 			q.ID, q.Topic, q.Node, q.Unknown, q.Risk, q.Instead)
 	}
 	if len(asked) == 0 {

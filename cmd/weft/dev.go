@@ -16,8 +16,8 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/ops/timeadmin"
 	"weft.dev/weft/lab/demo"
 )
 
@@ -112,7 +112,7 @@ func runDev(ctx context.Context, config devnet.Config, withDemo bool) error {
 		return err
 	}
 	defer n.Stop()
-	go timeadmin.Follow(ctx, devnet.ClusterFile(config.Dir))
+	go confirm.Follow(ctx, devnet.ClusterFile(config.Dir), confirm.DevTopics...)
 	fmt.Printf("Starting %v in %s\n", n.File.Shape(), config.Dir)
 	if n.Overruled(config.Shape) {
 		fmt.Println(`Those are the nodes as "weft node" has left them, whatever the flags say. Only it can change them now`)

@@ -171,7 +171,7 @@ func printRecovery(r *backup.Recovery, from, out string) {
 	fmt.Printf(`
 Keep %[1]s safe: it holds every key. Copy %[1]s/machines/MACHINE to /etc/weft on each machine, and there run
   weft restore --cluster /etc/weft/cluster.json --from %[2]s --machine MACHINE --dir /var/lib/weft
-before you start its nodes. If that is over an hour after the last block, run "weft time confirm" once the
-sequencers are up. docs/recovery.md has every step.
+before you start its nodes. Once they are up, "weft confirm" shows whether the sequencers have a question,
+as they do over an hour after the last block. docs/recovery.md has every step.
 `, out, from)
 }

@@ -1,73 +1,63 @@
 package sequencer
 
 import (
-	"errors"
-	"slices"
+	"context"
+	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/consensus"
-	"weft.dev/weft/internal/sequencer/table"
 )
 
-// fileAsBegun returns the cluster file to derive a stored log's batches with.
-//
-// Earlier releases put the anonymous quota in no record, so until its first snapshot such a log goes by the file. Whether that quota
-// allows deployments is stamped on entries. If the hashes that the log once gave fit only the other answer, the file has been edited since.
-// If those fit both, askOthers is called for more, unless it is nil.
-func fileAsBegun(file *cluster.File, nonces *table.Table, stored consensus.Stored, askOthers func() []protocol.Proof, gave ...protocol.Proof) *cluster.File {
-	if len(stored.Snapshot.GetData()) > 0 || len(stored.Entries) == 0 {
-		return file
+// confirmAnonymous waits for the operator's word, if the stored log's batches depend on the cluster file, which may have been edited.
+func confirmAnonymous(ctx context.Context, env *node.Env, stored consensus.Stored) error {
+	if !goesByFile(stored) {
+		return nil
 	}
-	quota, other := file.AnonymousQuota(), *file
-	quota.Deploy, other.Anonymous = !quota.Deploy, &quota
-	otherHash, err := rehearse(&other, nonces, stored.Entries, gave)
-	if err != nil {
-		return file
+	quota := env.Cluster.AnonymousQuota()
+	env.SetNotReady(`waiting for the operator, in case "anonymous" in the cluster file has been edited; see "weft confirm"`)
+	defer env.Withdraw(protocol.TopicAnonymous)
+	select {
+	case <-env.Ask(node.Question{
+		Topic:   protocol.TopicAnonymous,
+		Unknown: fmt.Sprintf(`whether "anonymous" in its cluster file is as it was when the second release began this log, which has no record of that. It now has %+v`, quota),
+		Risk:    "receipts change, or the log forks",
+		Instead: `undo the edit, restart this sequencer, and confirm then. Change that quota later, with "weft team set anonymous"`,
+	}):
+		env.SetNotReady("starting")
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	hash, err := rehearse(file, nonces, stored.Entries, gave)
-	if err == nil && hash != otherHash && askOthers != nil {
-		return fileAsBegun(file, nonces, stored, nil, askOthers()...)
-	}
-	if errors.Is(err, entry.ErrFork) {
-		return &other
-	}
-	return file
 }
 
-// keepersProofs returns what the hosts, relays and history nodes that answer have seen.
-func (s *sequencer) keepersProofs() (proofs []protocol.Proof) {
-	for _, a := range s.canvass(slices.Concat(s.keepers())) {
-		proofs = append(proofs, a.Proof, a.Recalled)
+// goesByFile reports whether a log takes the anonymous quota from the cluster file. That is so until the first snapshot of one that the
+// second release began. Later ones put the quota in their first record: see order.Machine.Opening. The first release's entries do not show it.
+func goesByFile(stored consensus.Stored) bool {
+	if len(stored.Snapshot.GetData()) > 0 {
+		return false
 	}
-	return slices.DeleteFunc(proofs, func(p protocol.Proof) bool { return !s.concerns(&p) })
-}
-
-// rehearse derives the batches of earlier releases' records, from the genesis on, and returns the last one's hash.
-// Each record has the hash of some batch before it.
-func rehearse(file *cluster.File, nonces *table.Table, records []*pb.Entry, gave []protocol.Proof) (hash uint64, err error) {
-	defer table.Recover(&err)
-	d := &deriver{file: file, table: nonces}
-	if _, err := d.load(nil); err != nil {
-		return 0, err
-	}
-	for _, e := range records {
+	for _, e := range stored.Entries {
 		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
 			continue
 		}
-		_, batch, _, err := d.derive(consensus.Record{Data: e.Data}, nil)
-		if err != nil || batch.Rules >= compat.Version3 {
-			return hash, err
+		if rules, _ := protocol.RulesOf(e.Data); rules != compat.Version2 {
+			return false
 		}
-		own := protocol.ProofOf(batch)
-		if slices.ContainsFunc(gave, func(p protocol.Proof) bool { return fromOneRecord(own, p) && own.Hash != p.Hash }) {
-			return 0, entry.ErrFork
-		}
-		hash = batch.Hash
+		first, err := proposalOf(consensus.Record{Data: e.Data}, nil) // the applier will report an error
+		return err == nil && !setsAnonymousQuota(first)
 	}
-	return hash, nil
+	return false
+}
+
+func setsAnonymousQuota(p *protocol.Proposal) bool {
+	if len(p.Requests) == 0 {
+		return false
+	}
+	change := p.Requests[0].Team
+	return change != nil && change.Name == cluster.Anonymous && change.GasPerSecond != nil && change.StateBytes != nil && change.Deploy != nil
 }

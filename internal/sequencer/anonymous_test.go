@@ -1,8 +1,9 @@
 package sequencer
 
 import (
-	"context"
 	"errors"
+	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,11 +15,11 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/consensus"
-	"weft.dev/weft/internal/sequencer/table"
+	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftlog"
 )
 
 // Sequencers that have no snapshot yet derive every batch again at a start.
@@ -64,80 +65,70 @@ func TestASequencerThatDerivesARecordInAnotherWayThanBeforeStops(t *testing.T) {
 	}
 }
 
-// A sequencer without a snapshot derives its batches again at each start. An earlier release put the anonymous quota in no record.
-func TestAnEarlierReleasesQuotaIsToldByItsHashes(t *testing.T) {
-	nonces, err := table.Open(vfs.NewMem(), "/table")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer nonces.Close()
-	fileWith := func(deploy bool) *cluster.File {
-		return &cluster.File{Groups: 1, Anonymous: &cluster.Quota{Deploy: deploy}}
-	}
-	for _, deploy := range []bool{false, true} {
-		d := &deriver{file: fileWith(deploy), table: nonces}
-		_, err := d.load(nil)
-		first := keylessRecord(0, protocol.Checkpoint{})
-		_, batch, _, errDerive := d.derive(consensus.Record{Data: first.Data}, nil)
-		if err := errors.Join(err, errDerive); err != nil {
-			t.Fatal(err)
-		}
-		second := keylessRecord(1, protocol.Checkpoint{Seq: batch.Seq, Hash: batch.Hash})
-		for _, now := range []*cluster.File{fileWith(deploy), fileWith(!deploy)} {
-			byRecord := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first, second}}, nil)
-			byProof := fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{first}}, nil, protocol.ProofOf(batch))
-			if byRecord.Anonymous.Deploy != deploy || byProof.Anonymous.Deploy != deploy {
-				t.Errorf("the log began with %t, but the next record shows %t, and a proof %t", deploy, byRecord.Anonymous.Deploy, byProof.Anonymous.Deploy)
-			}
-		}
-	}
-}
-
-// The sequencer's own files fit both quotas.
-func TestAnEarlierReleasesQuotaIsToldByAHostsProof(t *testing.T) {
-	if clocktest.Run(t, TestAnEarlierReleasesQuotaIsToldByAHostsProof) {
+// A sequencer without a snapshot derives its batches again at each start. The second release put the anonymous quota in no record.
+func TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord(t *testing.T) {
+	if clocktest.Run(t, TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord) {
 		return
 	}
-	nonces, err := table.Open(vfs.NewMem(), "/table")
+	const name = "sequencer-0"
+	g := newGroup(t, cluster.Shape{Sequencers: 1}, RunUncompacted)
+	g.submit(1)
+	g.Stop(name)
+	folder := nodetest.Dir + "/" + raftFolder
+	stored, err := raftlog.Peek(g.FS(name), folder)
+	if err != nil || goesByFile(stored) {
+		t.Fatalf("this release's young log goes by the file, or can't be read: %v", err)
+	}
+
+	stored.Entries = stored.Entries[:slices.IndexFunc(stored.Entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) > 0 })]
+	last := stored.Entries[len(stored.Entries)-1]
+	keyless := protocol.Submission{Attempt: *attempt(0), Payer: protocol.Payer{Team: cluster.Anonymous}}
+	stored.Entries = append(stored.Entries, &pb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: secondReleasesRecord(&protocol.SubmitRequest{Submissions: []protocol.Submission{keyless}})})
+	stored.State.Commit = last.Index
+	disk := vfs.NewCrashableMem()
+	log, _, err := raftlog.Open(disk, folder, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer nonces.Close()
-	c := nodetest.New(t, cluster.Shape{})
-	idle := func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
-	host, s := c.Start("host-0-0", idle), &sequencer{ctx: t.Context(), env: c.Start("sequencer-0", idle)}
-	for _, env := range []*node.Env{host, s.env} {
-		roster, _ := env.Roster()
-		if roster.Log = 7; env.Learn(&roster) != nil {
-			t.Fatal("the node follows no log")
-		}
-	}
-	d, only := &deriver{file: c.File, table: nonces}, keylessRecord(0, protocol.Checkpoint{})
-	_, err = d.load(nil)
-	_, batch, _, errDerive := d.derive(consensus.Record{Data: only.Data}, nil)
-	if err := errors.Join(err, errDerive); err != nil {
+	if err := log.Write([]*consensus.Write{{Stored: stored}, {CaughtUp: true}}); err != nil {
 		t.Fatal(err)
 	}
-	host.Network.Reach(protocol.ProofOf(batch))
-	askUntilHeard := func() (proofs []protocol.Proof) {
-		for began := time.Now(); len(proofs) == 0 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
-			proofs = s.keepersProofs()
-		}
-		return proofs
+	log.Close()
+	if err := vfs.CopyAcrossFS(g.FS(name), nodetest.Dir+"/"+notesFile, disk, nodetest.Dir+"/"+notesFile); err != nil {
+		t.Fatal(err)
 	}
-	edited := *c.File
-	edited.Anonymous = &cluster.Quota{Deploy: false}
-	for _, now := range []*cluster.File{c.File, &edited} {
-		if !fileAsBegun(now, nonces, consensus.Stored{Entries: []*pb.Entry{only}}, askUntilHeard).AnonymousQuota().Deploy {
-			t.Error("the sequencer would derive another batch than the host has seen")
-		}
+	g.restart(name, disk)
+	if err := g.try(5 * time.Second); err == nil {
+		t.Fatal("the log goes on by a file that may have been edited")
 	}
+	if err := g.confirm(protocol.TopicAnonymous); err != nil {
+		t.Fatal(err)
+	}
+	g.submit(1)
+	g.check(name)
 }
 
-func keylessRecord(nonce uint64, derived protocol.Checkpoint) *pb.Entry {
-	keyless := protocol.Submission{Attempt: entry.Attempt{Nonce: nonce}, Payer: protocol.Payer{Team: cluster.Anonymous}}
-	data, _ := (&protocol.Proposal{
-		Rules: compat.Version2, WallMs: 1.8e12, Derived: derived, Requests: []*protocol.SubmitRequest{{Submissions: []protocol.Submission{keyless}}},
-	}).MarshalMsg(nil)
-	return &pb.Entry{Data: data}
+func secondReleasesRecord(requests ...*protocol.SubmitRequest) []byte {
+	data, _ := (&protocol.Proposal{Rules: compat.Version2, WallMs: time.Now().UnixMilli(), Requests: requests}).MarshalMsg(nil)
+	return data
+}
+
+func TestOnlyALogThatHasNoRecordOfTheQuotaGoesByTheFile(t *testing.T) {
+	opening := order.New(new(cluster.File)).Opening()
+	oneLimit := &protocol.SubmitRequest{Team: &protocol.TeamChange{Name: cluster.Anonymous, Deploy: new(true)}}
+	bare := []*pb.Entry{{}, {Data: secondReleasesRecord()}, {Data: secondReleasesRecord(opening)}}
+	for what, c := range map[string]struct {
+		stored consensus.Stored
+		goes   bool
+	}{
+		"an empty one":                   {consensus.Stored{}, false},
+		"one that a later release began": {consensus.Stored{Entries: bare[2:]}, false},
+		"one that it went on with":       {consensus.Stored{Entries: bare}, true},
+		"one that first changes a limit": {consensus.Stored{Entries: []*pb.Entry{{Data: secondReleasesRecord(oneLimit)}}}, true},
+		"one with a snapshot":            {consensus.Stored{Entries: bare, Snapshot: &pb.Snapshot{Data: []byte{1}}}, false},
+	} {
+		if goesByFile(c.stored) != c.goes {
+			t.Errorf("%s goes by the file: %t", what, !c.goes)
+		}
+	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Once most sequencers' machines have restarted, only the other nodes can tell whether their disks have gone back.
-// So the log then waits while most of the keepers are silent or empty: the hosts, relays and history nodes that have followed it.
+// So the log then waits until enough keepers have answered: the hosts, relays and history nodes that have followed it. Or else it asks the operator.
 
 const seekKeepersEvery = time.Second
 
@@ -82,39 +82,78 @@ func (s *sequencer) awaitedKeepers(answers []answer, end protocol.Proof) []*peer
 	for _, a := range answers {
 		said[a.from.Name], remembers[idOf(a.from.Name)] = a.Testimony, a.SawGrowth
 	}
-	voters := s.status.Members.Voters
-	if unbroken := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !remembers[id] }); len(unbroken) > len(voters)/2 {
-		return nil
+	voters, heard := s.status.Members.Voters, map[uint64]bool{s.raft.ID: true}
+	for _, a := range answers {
+		heard[idOf(a.from.Name)] = true
 	}
 	known, _ := s.keepers()
-	return awaited(known, said, s.standstill.givenUp, end)
+	roll := callRoll(known, said, s.standstill.givenUp, end)
+	// Nothing tells damage from a torn write at such an end, but the logs of all other voters, or all the keepers.
+	if isCompared := len(voters) > 1 && count(voters, heard) == len(voters); s.log.EndIsInDoubt() && !isCompared {
+		return roll.silent
+	}
+	if count(voters, remembers) > len(voters)/2 || roll.vouchesForEnd() {
+		return nil
+	}
+	return roll.silent
 }
 
-// awaited returns the silent keepers, if those that have spoken are too few to vouch for the log's end.
-func awaited(known []*peers.Member, said map[string]*protocol.Testimony, givenUp map[string]bool, end protocol.Proof) (silent []*peers.Member) {
-	type kind struct {
-		role  cluster.Role
-		group entry.Group
+func count(ids []uint64, among map[uint64]bool) (n int) {
+	for _, id := range ids {
+		if among[id] {
+			n++
+		}
 	}
-	vouchers, kinds, vouched := 0, map[kind]bool{}, map[kind]bool{}
+	return n
+}
+
+// A kind of keeper is history, the relays, or one group.
+type kind struct {
+	role  cluster.Role
+	group entry.Group
+}
+
+// A turnout counts some keepers. Those that are neither silent nor vouchers have lost their disks.
+type turnout struct{ all, vouchers, silent int }
+
+func (t turnout) halfVouch() bool { return t.vouchers > 0 && 2*t.vouchers >= t.all }
+
+// A roll says which keepers have answered a canvass.
+type roll struct {
+	total  turnout
+	kinds  map[kind]turnout
+	silent []*peers.Member
+}
+
+func callRoll(known []*peers.Member, said map[string]*protocol.Testimony, givenUp map[string]bool, end protocol.Proof) roll {
+	r := roll{kinds: map[kind]turnout{}}
 	for _, m := range known {
+		k := kind{m.Role, m.Group}
+		own := r.kinds[k]
+		own.all, r.total.all = own.all+1, r.total.all+1
 		if t := said[m.Name]; givenUp[m.Name] || t != nil && !isBlank(t, end) {
-			vouchers++
-			vouched[kind{m.Role, m.Group}] = true
+			own.vouchers, r.total.vouchers = own.vouchers+1, r.total.vouchers+1
 		} else if t == nil {
-			silent = append(silent, m)
+			own.silent, r.silent = own.silent+1, append(r.silent, m)
+		}
+		r.kinds[k] = own
+	}
+	return r
+}
+
+// vouchesForEnd reports whether the log may go on without the silent keepers.
+//
+// History must have spoken, and half of all. But one group that is down must stop no other, however small the network,
+// and nor must history or the relays. So one kind may be missing if the rest vouch, and that is enough where there is no history.
+func (r roll) vouchesForEnd() bool {
+	missing := 0
+	for _, t := range r.kinds {
+		if t.silent > 0 || t.vouchers == 0 {
+			missing++
 		}
 	}
-	for _, m := range known {
-		if k := (kind{m.Role, m.Group}); !vouched[k] || slices.Contains(silent, m) {
-			kinds[k] = true
-		}
-	}
-	// One group that is down must stop no other, however small the network. The same goes for history, and for the relays.
-	if len(known)-vouchers > len(known)/2 && len(kinds) > 1 {
-		return silent
-	}
-	return nil
+	onlyOneIsMissing := missing <= 1 && r.total.vouchers > 0
+	return onlyOneIsMissing || r.kinds[kind{role: cluster.History}].halfVouch() && r.total.halfVouch()
 }
 
 // isBlank reports whether a node has lost its disk. The second release does not say, but shows it until it has copied a batch.
@@ -122,8 +161,17 @@ func isBlank(t *protocol.Testimony, end protocol.Proof) bool {
 	return t.Blank || t.Proof.Seq == 0 && end.Position > 0
 }
 
+func logEndQuestion(end protocol.Proof) node.Question {
+	return node.Question{
+		Topic:   protocol.TopicLogEnd,
+		Unknown: fmt.Sprintf("whether the sequencers' disks have all that was saved, with none put back from a copy. Their log ends at position %d", end.Position),
+		Risk:    "saved transactions are lost, and their positions are given out again",
+		Instead: "start the history nodes, hosts and relays that are down, which know how far the log went",
+	}
+}
+
 func waitingForKeepers(silent []*peers.Member) string {
 	const named = 10
 	return fmt.Sprintf("waiting for %d nodes that keep data, such as %v, in case the sequencers' disks have forgotten what those have seen; "+
-		"see \"When sequencers wait\" in docs/nodes.md", len(silent), namesOf(silent[:min(len(silent), named)]))
+		"if they can't be started, see \"weft confirm\"", len(silent), namesOf(silent[:min(len(silent), named)]))
 }

@@ -18,22 +18,31 @@ func TestOnlyKeepersThatHaveTheirDisksVouchForTheLog(t *testing.T) {
 		'l': {Proof: protocol.Proof{Log: 7, Seq: 10, Block: 10, Position: 5}}, // it lost power long before the sequencers did
 		'e': {Proof: end, Blank: true},                                        // empty
 		'b': {Proof: protocol.Proof{Log: 7}},                                  // empty, under an earlier release
-	} // the others are silent, and g is given up
-	for groups, waits := range map[string]bool{
-		"w -": false, "l -": false, "e -": true, "b -": true, "ll- ll-": false, "- -": true,
-		"e e": false, "e b": false, "e g": false, "wee ---": false, "eee ---": true, "w e - -": true, "w w e -": false,
+	} // the others are silent, and g is given up. Each word is a group, or after an H the history nodes
+	for kinds, waits := range map[string]bool{
+		"w -": false, "l -": false, "e -": true, "b -": true, "- -": true, "-": true,
+		"e e": false, "e b": false, "e g": false, "wee ---": false, "eee ---": true, "w e - -": true,
+		"ll- ll-": true, "w w e -": true, // as history does not vouch
+		"ll- ll- Hw": false, "w w e - Hw": false,
+		"www --- Hwww": false, "www www Hww-": false, "www www H-": false, "www --- Hww-": false,
+		"www ww- H-": true, "www --- He": true, "www www --- Hw--": true, "--- --- Hwww": true,
 	} {
 		var known []*peers.Member
 		said, givenUp := map[string]*protocol.Testimony{}, map[string]bool{}
-		for group, hosts := range strings.Fields(groups) {
-			for _, disk := range hosts {
-				name := fmt.Sprint(len(known))
-				known = append(known, &peers.Member{Node: cluster.Node{Name: name, Role: cluster.Host, Group: entry.Group(group)}})
-				said[name], givenUp[name] = answers[disk], disk == 'g'
+		for group, word := range strings.Fields(kinds) {
+			n := cluster.Node{Role: cluster.Host, Group: entry.Group(group)}
+			disks, isHistory := strings.CutPrefix(word, "H")
+			if isHistory {
+				n = cluster.Node{Role: cluster.History}
+			}
+			for _, disk := range disks {
+				n.Name = fmt.Sprint(len(known))
+				known = append(known, &peers.Member{Node: n})
+				said[n.Name], givenUp[n.Name] = answers[disk], disk == 'g'
 			}
 		}
-		if silent := awaited(known, said, givenUp, end); (silent != nil) != waits {
-			t.Errorf("with the groups %q, it waits for %v", groups, namesOf(silent))
+		if roll := callRoll(known, said, givenUp, end); (roll.silent != nil && !roll.vouchesForEnd()) != waits {
+			t.Errorf("with %q, of which %v are silent, it waits: %t", kinds, namesOf(roll.silent), !waits)
 		}
 	}
 }

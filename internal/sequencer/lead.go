@@ -319,6 +319,9 @@ func (s *sequencer) prepare() {
 				if filed := s.env.Cluster.AnonymousQuota(); filed != anonymous {
 					s.env.Log.Info(`the anonymous quota is the log's, and not the cluster file's: change it with "weft team set anonymous"`, "file", filed, "log", anonymous)
 				}
+			case s.gap != nil:
+				l.checking = true
+				go s.canvassClocks(l)
 			}
 		})
 	}}})
@@ -328,6 +331,7 @@ func (s *sequencer) stepDown() {
 	s.inbox.close()
 	s.metrics.leader.Set(0)
 	s.clock.Follow()
+	s.env.Withdraw(protocol.TopicLogEnd)
 	for _, r := range s.lead.rounds {
 		s.inbox.fail(r, errDeposed)
 	}

@@ -16,6 +16,7 @@ type memo struct {
 	Log       uint64
 	SawGrowth bool          // see witness
 	Reckoning time.Duration `json:",omitempty"` // see clock.Reckoning
+	Rebooted  bool          `json:",omitempty"` // see standstill
 	*consensus.Memo
 }
 
@@ -23,8 +24,10 @@ type memo struct {
 func (s *sequencer) recall() *consensus.Memo {
 	var last memo
 	if !s.memo.Load(&last) || last.Log != s.env.Server.Log.Load() {
+		s.standstill.rebooted = true
 		return nil
 	}
+	s.standstill.rebooted = last.Rebooted
 	s.witness.sawGrowth.Store(last.SawGrowth)
 	s.recalledReckoning = last.Reckoning
 	return last.Memo
@@ -34,7 +37,7 @@ func (s *sequencer) recall() *consensus.Memo {
 func (s *sequencer) output() consensus.Output {
 	out := s.raft.Output()
 	if out.Memo != nil && s.memoFailure == nil {
-		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), s.witness.sawGrowth.Load(), cmp.Or(s.clock.Reckoning(), s.recalledReckoning), out.Memo})
+		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), s.witness.sawGrowth.Load(), cmp.Or(s.clock.Reckoning(), s.recalledReckoning), s.standstill.rebooted, out.Memo})
 	}
 	if s.memoFailure != nil {
 		s.env.Stop(s.memoFailure)

@@ -50,6 +50,7 @@ func (s *sequencer) serveProofs() {
 		t := s.env.Testify(question, s.reached())
 		t.Recalled, t.SawGrowth = *s.witness.proof.Load(), s.witness.sawGrowth.Load()
 		t.ReckonedMs = s.recalledTime(machine.Now()).Milliseconds()
+		t.SynchronisedMs = s.synchronisedTime().Milliseconds()
 		return t, nil
 	})
 	protocol.ShowProof.Handle(s.env.Server, s.hearTestimony)

@@ -74,7 +74,7 @@ func readRemains(ctx context.Context, env *node.Env, atCommit func(*deriver)) (r
 	if stored.Snapshot == nil {
 		return new(Remains).withLoss(log), nil
 	}
-	d, meta := &deriver{file: fileAsBegun(env.Cluster, nonces, stored, nil), table: nonces}, stored.Snapshot.Metadata
+	d, meta := &deriver{file: env.Cluster, table: nonces}, stored.Snapshot.Metadata
 	if _, err := d.load(stored.Snapshot.Data); err != nil {
 		return nil, err
 	}

@@ -112,6 +112,9 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	if err := cmp.Or(s.notes.open(env, stored.Snapshot == nil), s.checkOutvoted()); err != nil {
 		return err
 	}
+	if err := confirmAnonymous(ctx, env, stored); err != nil {
+		return err
+	}
 	workers, ctx := errgroup.WithContext(ctx)
 	s.ctx = ctx
 	s.beginStandstill()
@@ -120,7 +123,6 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.witness.open(env)
 	defer s.witness.memo.Close()
 	memo := s.recall()
-	s.standstill.rebooted = memo == nil
 	lost, forgot := log.Lost()
 	s.raft, err = consensus.New(consensus.Config{
 		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: memo, MayBegin: s.mayBegin,
@@ -136,7 +138,6 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.status, s.relayedSeq = s.raft.Status(), embedded.Durable()
 	s.clock = clock.New(s.moment())
 	s.applier = newApplier(s, embedded, c)
-	s.applier.file = fileAsBegun(env.Cluster, table, stored, s.keepersProofs, *s.witness.proof.Load(), embedded.Reached())
 	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
 	env.ReadyUnless(s.lag.NotReady)
@@ -153,7 +154,6 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveDetours()
 	s.serveLinks()
 	s.serveOperator()
-	s.serveTime()
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
 	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.seekNotaries, s.watchLinks, embedded.Wait} {
 		workers.Go(work)
@@ -206,7 +206,9 @@ func (s *sequencer) tick() {
 		s.env.Stop(fmt.Errorf("%w: this sequencer counts fewer voters than another does. It was founded with another cluster file, or %s. Start it on an empty folder", entry.ErrFork, wentBack))
 	}
 	if !s.status.Recovered {
-		s.raft.Seeds = s.seeds()
+		if s.raft.Seeds = s.seeds(); len(s.raft.Seeds) > 1 {
+			s.endLoneWait()
+		}
 	}
 	if !s.status.Recovered || s.status.Leader != 0 {
 		s.standstill.ledAt = time.Now()
@@ -221,6 +223,7 @@ func (s *sequencer) tick() {
 	default:
 		s.prepare()
 	}
+	s.askAboutTime()
 	s.judgeFitness()
 	s.report()
 }
@@ -271,6 +274,10 @@ func (s *sequencer) followStatus() {
 	if s.status.Forgot && !status.Forgot {
 		put(s.ctx, s.writes, []*consensus.Write{{CaughtUp: true}})
 	}
+	if status.Recovered && !s.status.Recovered {
+		s.standstill.rebooted = false
+		s.endLoneWait()
+	}
 	if status.Owed > s.status.Owed {
 		s.notes.change(func(n *notes) { n.Committed = max(n.Committed, status.Owed) })
 	}
@@ -298,6 +305,8 @@ func (s *sequencer) report() {
 		s.env.SetNotReady(wentBack + ". Start it on an empty folder")
 	case s.lead != nil && s.lead.waitsFor != "":
 		s.env.SetNotReady(s.lead.waitsFor)
+	case s.standstill.aloneFor != "":
+		s.env.SetNotReady(s.standstill.aloneFor)
 	case s.gap != nil:
 		s.env.SetNotReady(waitingForWord(s.gap))
 	case s.status.Members.Index == 0 && s.raft.Dissenter() != 0:
@@ -341,6 +350,11 @@ func (s *sequencer) write() error {
 			s.progress.writingSince.Store(int64(uptime()))
 			if err := s.log.Write(writes); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
+			}
+			if s.standstill.grown.Load() {
+				if err := s.log.TrustEnd(); err != nil {
+					return fmt.Errorf("write the Raft log: %w", err)
+				}
 			}
 			s.progress.writingSince.Store(0)
 			s.metrics.noteWrite(writes, time.Since(start))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -21,9 +22,6 @@ const (
 	canvassTime = time.Second
 	// listenTime is how long a sequencer leaves, after its start, for sequencers that it does not know of to call it.
 	listenTime = 300 * time.Millisecond
-	// loneListenTime is that for a lone voter whose machine has restarted, since nothing else may tell it that it has gone back.
-	// It outlasts a call that was dialled while the machine was off, and the round trips of the next.
-	loneListenTime = 3 * time.Second
 	// A sequencer that has had no leader for strandedAfter is not about to begin a term among those that it knows.
 	strandedAfter = 3 * time.Second
 )
@@ -35,7 +33,8 @@ const (
 // And before a leader takes calls, it compares everybody's proof with its log.
 type standstill struct {
 	startedAt time.Time
-	rebooted  bool      // there was no memo at the start
+	rebooted  bool      // no survey has ended since the machine started, so its memo says nothing of the disk
+	aloneFor  string    // why the survey of a lone voter may not end, for the operator
 	ledAt     time.Time // when this one last had a leader, or had not yet recovered
 	learning  int       // rosters that are being saved
 	asking    bool
@@ -46,6 +45,7 @@ type standstill struct {
 	// Records are lost only if a majority restarts before the log has grown again. These are the ones that have.
 	restarted map[uint64]bool
 	givenUp   map[string]bool // the nodes that the operator has said not to wait for, until then
+	grown     atomic.Bool     // the log has grown in this life. The writer reads this too
 	lives     map[uint64]uint64
 	toldAt    map[uint64]time.Time // when each peer was last told of the roster
 }
@@ -78,11 +78,8 @@ func (s *sequencer) mayBegin(founding bool) bool {
 		st.asking = true
 		go s.canvassForSurvey()
 	}
-	listen := listenTime
-	if st.rebooted && len(s.seeds()) == 1 {
-		listen = loneListenTime
-	}
-	return st.waitsFor == "" && st.learning == 0 && !st.askedAt.IsZero() && (founding || time.Since(st.startedAt) > listen)
+	hasListened := st.learning == 0 && !st.askedAt.IsZero() && (founding || time.Since(st.startedAt) > listenTime)
+	return st.waitsFor == "" && hasListened && (founding || s.mayLeadAlone())
 }
 
 func (s *sequencer) canvassForSurvey() {
@@ -191,12 +188,19 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 	}
 	end := s.reached()
 	s.post(func() {
-		if silent := s.awaitedKeepers(answers, end); silent != nil {
+		if s.lead != l {
+			return
+		}
+		if silent := s.awaitedKeepers(answers, end); silent != nil && !s.env.Confirmed(logEndQuestion(end)) {
 			l.waitsFor = waitingForKeepers(silent)
 			time.AfterFunc(listenTime, func() { s.post(func() { l.checking = false }) })
 			return
 		}
 		s.hearReckonings(answers, end)
+		s.hearSynchronised(answers)
+		if err == nil {
+			s.env.Withdraw(protocol.TopicLogEnd)
+		}
 		l.checking, l.canvassed, l.waitsFor = false, err == nil, ""
 	})
 }
@@ -230,6 +234,7 @@ func (s *sequencer) noteGrowth(r *consensus.Record) {
 		clear(s.standstill.restarted)
 		clear(s.standstill.givenUp)
 		s.witness.sawGrowth.Store(true)
+		s.standstill.grown.Store(true)
 	}
 }
 

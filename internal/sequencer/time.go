@@ -11,8 +11,10 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	machine "weft.dev/weft/internal/platform/uptime"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/order"
 )
@@ -109,13 +111,62 @@ func (s *sequencer) leadClock(stamps clock.Stamps) bool {
 }
 
 func waitingForWord(gap *clock.Gap) string {
-	return fmt.Sprintf(`waiting for the operator: %v, and no sequencer has kept running to confirm that. If the clocks are right, run "weft time confirm"; if not, set them right`, gap)
+	return fmt.Sprintf(`waiting for the operator: %v, and no node has kept running to confirm that. A synchronised clock is believed for up to an hour. `+
+		`If the clocks are right, run "weft time confirm"; if not, set them right`, gap)
 }
 
-func (s *sequencer) serveTime() {
-	protocol.ConfirmTime.Handle(s.env.Server, func(ctx context.Context, word *protocol.TimeConfirmation) (*protocol.None, error) {
-		return onLoop(ctx, s, func() (*protocol.None, error) { return new(protocol.None), s.confirmTime(milliseconds(word.WallMs)) })
+// synchronisedTime returns the time on this machine's clock, or 0 if that is not synchronised.
+func (s *sequencer) synchronisedTime() time.Duration {
+	if !s.env.ClockIsSynchronised() { // first, since a clock is set before it is called so
+		return 0
+	}
+	return s.env.Wall(time.Now())
+}
+
+func (s *sequencer) hearSynchronised(answers []answer) {
+	var clocks []clock.Moment
+	if wall := s.synchronisedTime(); wall != 0 {
+		clocks = append(clocks, clock.Moment{Uptime: machine.Now(), Wall: wall})
+	}
+	for _, a := range answers {
+		if a.from.Role == cluster.Sequencer && a.SynchronisedMs != 0 {
+			clocks = append(clocks, clock.Moment{Uptime: a.at, Wall: milliseconds(a.SynchronisedMs)})
+		}
+	}
+	s.clock.HearSynchronised(clocks)
+}
+
+// canvassClocks is for a leader that waits at a gap. After a loss of power, NTP may come later than the sequencers.
+func (s *sequencer) canvassClocks(l *leadership) {
+	wait.For(s.ctx, listenTime)
+	answers := s.canvass(s.env.Network.WithRole(cluster.Sequencer))
+	s.post(func() {
+		s.hearSynchronised(answers)
+		l.checking = false
 	})
+}
+
+// askAboutTime has the leader ask for as long as the log's time may not follow the clocks.
+func (s *sequencer) askAboutTime() {
+	question := node.Question{
+		Topic: protocol.TopicTime,
+		Risk:  "block.timestamp moves ahead, and can never be taken back",
+		Accept: func(ctx context.Context, answer *protocol.Answer) error {
+			_, err := onLoop(ctx, s, func() (*protocol.None, error) { return nil, s.confirmTime(milliseconds(answer.WallMs)) })
+			return err
+		},
+	}
+	switch {
+	case s.lead != nil && s.gap != nil:
+		question.Unknown = "whether the sequencers' clocks are right, since nothing has measured how long the log has stood still"
+		question.Instead = "set them right, and have NTP synchronise them, which is enough after an outage of up to an hour"
+	case s.lead != nil && s.lead.open && s.clock.IsBehind(s.moment(), s.voters()):
+		question.Unknown = "whether the sequencers' clocks are right, which have jumped ahead of block.timestamp"
+		question.Instead = "set them right"
+	}
+	if question.Unknown == "" || s.env.Confirmed(question) { // an answer has done its work by then, and the next jump needs another
+		s.env.Withdraw(protocol.TopicTime)
+	}
 }
 
 func (s *sequencer) confirmTime(operators time.Duration) error {
@@ -128,5 +179,6 @@ func (s *sequencer) confirmTime(operators time.Duration) error {
 	case err != nil:
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
+	s.gap = nil
 	return nil
 }

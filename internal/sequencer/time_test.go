@@ -11,10 +11,11 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -73,9 +74,15 @@ func (g *group) awaitsWord() {
 	})
 }
 
-func (g *group) confirmTime() error {
-	_, _, err := peers.AskLeader(g.t.Context(), g.operator, protocol.ConfirmTime, &protocol.TimeConfirmation{WallMs: time.Now().UnixMilli()})
-	return err
+// confirm answers the question on a topic, once a sequencer asks one.
+func (g *group) confirm(topic protocol.Topic) error {
+	g.t.Helper()
+	var asked []health.Question
+	g.eventually("a sequencer asks about "+string(topic), func() bool {
+		asked, _ = health.Questions(g.operator.WithRole(cluster.Sequencer))
+		return len(asked) == 1 && asked[0].Topic == topic
+	})
+	return confirm.Answer(g.t.Context(), g.operator, asked[0])
 }
 
 func TestTheLogsTimeReturnsOnceEveryClockIsRightAgain(t *testing.T) {
@@ -86,7 +93,7 @@ func TestTheLogsTimeReturnsOnceEveryClockIsRightAgain(t *testing.T) {
 	g.submit(1)
 	g.restartWithClocks(func(string) time.Duration { return year })
 	g.awaitsWord()
-	if err := g.confirmTime(); rpc.CodeOf(err) != rpc.Invalid {
+	if err := g.confirm(protocol.TopicTime); rpc.CodeOf(err) != rpc.Invalid {
 		t.Errorf("an operator whose clock is right is told: %v", err)
 	}
 	g.restartWithClocks(nil)
@@ -103,11 +110,39 @@ func TestTheLogGoesOnAtTheOperatorsWordAfterALongOutage(t *testing.T) {
 	g.submit(1)
 	g.restartWithClocks(nil)
 	g.awaitsWord()
-	if err := g.confirmTime(); err != nil {
+	if err := g.confirm(protocol.TopicTime); err != nil {
 		t.Fatal(err)
 	}
 	g.submit(1)
 	g.expectTrueTime()
+}
+
+func TestEachJumpOfARunningLogsClocksNeedsAnAnswerOfItsOwn(t *testing.T) {
+	if clocktest.Run(t, TestEachJumpOfARunningLogsClocksNeedsAnAnswerOfItsOwn) {
+		return
+	}
+	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 1})
+	var ahead atomic.Int64
+	ahead.Store(int64(-time.Hour))
+	c.ClockError = func(string) time.Duration { return time.Duration(ahead.Load()) }
+	g := startGroup(t, c, Run)
+	g.submit(1)
+	ahead.Store(0)
+	if err := g.confirm(protocol.TopicTime); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Second)
+	g.expectTrueTime()
+	ahead.Store(int64(time.Hour))
+	if err := g.confirm(protocol.TopicTime); rpc.CodeOf(err) != rpc.Invalid {
+		t.Errorf("an operator whose clock is right is told: %v", err)
+	}
+	g.expectTrueTime()
+	ahead.Store(0)
+	g.eventually("the question has gone", func() bool {
+		asked, _ := health.Questions(g.operator.WithRole(cluster.Sequencer))
+		return asked == nil
+	})
 }
 
 func TestALeaderWithAWrongClockIsOutvoted(t *testing.T) {
@@ -148,9 +183,9 @@ func TestATimeThatStandsStillIsReportedAndRemembered(t *testing.T) {
 		return g.envs["sequencer-0"].LoadNote(notesFile, &saved) == nil && saved.StoodAt != 0
 	})
 	g.submit(1)
-	health, err := protocol.Health.Call(t.Context(), g.operator.Member("sequencer-0").Peer, new(protocol.None))
-	if err != nil || milliseconds(health.Log.ClockErrorMs) > -time.Hour/2 {
-		t.Errorf("block.timestamp is an hour ahead, and the sequencer reports %+v, %v", health, err)
+	said, err := protocol.Health.Call(t.Context(), g.operator.Member("sequencer-0").Peer, new(protocol.None))
+	if err != nil || milliseconds(said.Log.ClockErrorMs) > -time.Hour/2 {
+		t.Errorf("block.timestamp is an hour ahead, and the sequencer reports %+v, %v", said, err)
 	}
 }
 

@@ -32,8 +32,9 @@ const (
 
 // A Condition is what is wrong with a node's machine.
 type Condition struct {
-	ClockError time.Duration
-	DiskFull   bool
+	ClockError     time.Duration
+	Unsynchronised bool // what the kernel says of the clock
+	DiskFull       bool
 	// While WritesHang, no change of the disk returns, and no sync. While ReadsHang, no read of a file does.
 	WritesHang, ReadsHang bool
 	SyncsHang             bool // the page cache still takes writes and serves reads
@@ -59,6 +60,7 @@ func Attach(c *node.Config) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", Variable, err)
 	}
+	c.ClockSynchronised = func() bool { return !m.disk.condition.Load().Unsynchronised }
 	c.FS, c.ClockError, c.Sockets = m.disk, m.ClockError, sockets.WithDial(sockets.TCP, m.Dial)
 	return nil
 }

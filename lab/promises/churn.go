@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/confirm"
 )
 
 // keepOn calls do until so many seconds have passed.
@@ -65,6 +67,7 @@ func thin(r *rand.Rand) cluster.Shape {
 
 // thinFaults leaves a node nobody to copy from, so each has to come back from its own disk.
 func thinFaults(s *stage) {
+	go confirm.Follow(s.ctx, s.network.ClusterFile, protocol.TopicLone) // as an operator would, who knows that no disk was put back
 	s.keepOn(60, func() {
 		var strikes []func()
 		for _, name := range s.some(1+s.r.IntN(5), without(s.names(nil), s.role(cluster.Gateway)[0])) {

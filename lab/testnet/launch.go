@@ -22,7 +22,10 @@ import (
 	"weft.dev/weft/lab/fault"
 )
 
-func init() { node.KeepReleasedPorts() }
+func init() {
+	node.KeepReleasedPorts()
+	os.Setenv(node.SynchronisedVariable, "true") // so that no test depends on whether this machine runs NTP
+}
 
 // Launch starts a dev network without waiting for it. Unless links is nil, the nodes take their faults from that switchboard.
 func Launch(config devnet.Config, links *Links) (*devnet.Network, error) {

@@ -23,6 +23,8 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
@@ -43,10 +45,11 @@ type Net struct {
 	Links    *Links         // nil without WithLinks
 	Crashes  atomic.Int64   // how often a node has ended by itself
 
-	Binary   func() string // the path of weft, which is built at the first call
-	nodes    string        // the program that the nodes run
-	mayExit  func(launch.Process) bool
-	machines map[string]*launch.Control // only in a network from Init
+	Binary     func() string // the path of weft, which is built at the first call
+	nodes      string        // the program that the nodes run
+	mayExit    func(launch.Process) bool
+	machines   map[string]*launch.Control // only in a network from Init
+	unattended bool
 }
 
 // An Option is a way in which a network differs from that of weft dev.
@@ -69,6 +72,9 @@ func Distant(name string, delay time.Duration) Option {
 		n.Links.Delay(name, delay)
 	}
 }
+
+// Unattended leaves the question of a lone sequencer whose machine has restarted to the test. Otherwise that gets a yes, as under weft dev.
+func Unattended(n *Net) { n.unattended = true }
 
 // NodesMayExit is for tests that damage nodes or give them cause to stop. Otherwise a node that ends by itself fails the test.
 func NodesMayExit(n *Net) { n.mayExit = func(launch.Process) bool { return true } }
@@ -130,6 +136,9 @@ func (n *Net) Launch(config devnet.Config) {
 		_, _ = network.Do(context.Background(), launch.Kill, launch.All) // a node whose disk hangs would not stop gently
 		network.Stop()
 	})
+	if !n.unattended && len(network.File.WithRole(cluster.Sequencer)) == 1 {
+		go confirm.Follow(n.T.Context(), network.ClusterFile, protocol.TopicLone)
+	}
 	n.Network, n.Dir = network, config.Dir
 	n.Operator = n.Dial()
 }

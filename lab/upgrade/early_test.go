@@ -5,6 +5,7 @@ package upgrade
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,9 +16,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/lab/testnet"
@@ -65,20 +69,31 @@ func editAYoungLogsQuota(t *testing.T, old string) {
 	if r.Must(err); len(stored.Snapshot.GetData()) > 0 || len(stored.Entries) == 0 {
 		t.Fatal("the log is not young")
 	}
-	r.EditFile(func(f *cluster.File) {
-		f.Anonymous = new(f.AnonymousQuota())
-		f.Anonymous.Deploy = false
-	})
-	for _, n := range r.File.Nodes {
-		r.run(r.new, n.Name)
-	}
-	r.Until("the sequencer is ready, or has stopped", func() bool {
-		why := r.NotReady("sequencer-0")
-		if strings.Contains(why, "fork") {
-			t.Fatal(why)
+	// The question shows the file's quota, so the operator sees the edit, and undoes it.
+	var question health.Question
+	for _, deploy := range []bool{false, true} {
+		r.EditFile(func(f *cluster.File) {
+			f.Anonymous = new(f.AnonymousQuota())
+			f.Anonymous.Deploy = deploy
+		})
+		for _, n := range r.File.Nodes {
+			r.run(r.new, n.Name)
 		}
-		return why == ""
-	})
+		r.Until("the sequencer asks", func() bool {
+			if why := r.NotReady("sequencer-0"); why == "" || strings.Contains(why, "fork") {
+				t.Fatalf("the sequencer has gone by the file, and says %q", why)
+			}
+			asked, _ := health.Questions(r.Operator.WithRole(cluster.Sequencer))
+			if len(asked) > 0 {
+				question = asked[0]
+			}
+			return len(asked) > 0
+		})
+		if question.Topic != protocol.TopicAnonymous || !strings.Contains(question.Unknown, fmt.Sprint("Deploy:", deploy)) {
+			t.Fatalf("it asks %+v", question)
+		}
+	}
+	r.Must(confirm.Answer(t.Context(), r.Operator, question))
 	r.AwaitReady(launch.All)
 	if after := r.Client(0).Call("eth_getTransactionReceipt", before.Get("transactionHash").Str); after.Get("status").Str != "0x1" {
 		t.Errorf("the receipt was %s, and is %s", before, after)
@@ -88,6 +103,7 @@ func editAYoungLogsQuota(t *testing.T, old string) {
 func rebootBesideAnEmptyRelay(t *testing.T, old string) {
 	const sequencer, empty = "sequencer-0", "relay-0"
 	r := startSmall(t, old, 2)
+	go confirm.Follow(t.Context(), r.ClusterFile, protocol.TopicAnonymous) // the log is young, and the file unedited
 	r.run(r.new, sequencer)
 	r.AwaitReady(launch.All)
 	r.Client(0).MustSend(testnet.Call(common.Address{1}, nil))

@@ -18,9 +18,9 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/ops/timeadmin"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/testnet"
 	"weft.dev/weft/lab/upgrade/sample"
@@ -141,7 +141,7 @@ type resumed struct {
 
 func resume(t *testing.T, stored *sample.Network, dir string) *resumed {
 	if stored.NeedsTime {
-		go timeadmin.Follow(t.Context(), devnet.ClusterFile(dir)) // as "weft dev" does
+		go confirm.Follow(t.Context(), devnet.ClusterFile(dir), protocol.TopicTime) // as "weft dev" does
 	}
 	n := &resumed{Net: testnet.Start(t, devnet.Config{Dir: dir}), stored: stored}
 	n.client = n.Client(0)

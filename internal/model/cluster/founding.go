@@ -43,7 +43,7 @@ func AllowFounding(dir string, nodes []Node) error {
 
 const noteSuffix = ".nodes"
 
-// HomeNote returns the path at which a sequencer keeps the name of its log, and the list of nodes.
+// HomeNote returns the path at which a sequencer notes that it has had a log.
 // It is beside the token, since that is the one place apart from its disk where it may write.
 func HomeNote(dir, sequencer string) string { return FoundingToken(dir, sequencer) + noteSuffix }
 

@@ -52,6 +52,8 @@ type Testimony struct {
 	ReckonedMs int64 `msg:",omitempty"`
 	// RecalledMs stands in for a ReckonedMs of 0, in other roles. It is by the machine's memory of an earlier process.
 	RecalledMs int64 `msg:",omitempty"`
+	// SynchronisedMs is the time on a sequencer's clock, if its kernel calls that synchronised, and otherwise 0.
+	SynchronisedMs int64 `msg:",omitempty"`
 	// Blank says that no leader has answered the node since its disk was empty. Any Proof is then only a copy, of a log that stands still.
 	Blank bool `msg:",omitempty"`
 }

@@ -18500,8 +18500,8 @@ func (z TeamsRequest) Msgsize() (s int) {
 func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.SawGrowth == false {
 		zb0001Len--
@@ -18515,9 +18515,13 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Blank == false {
+	if z.SynchronisedMs == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Blank == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -18568,6 +18572,11 @@ func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.RecalledMs)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "SynchronisedMs"
+			o = append(o, 0xae, 0x53, 0x79, 0x6e, 0x63, 0x68, 0x72, 0x6f, 0x6e, 0x69, 0x73, 0x65, 0x64, 0x4d, 0x73)
+			o = msgp.AppendInt64(o, z.SynchronisedMs)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Blank"
 			o = append(o, 0xa5, 0x42, 0x6c, 0x61, 0x6e, 0x6b)
 			o = msgp.AppendBool(o, z.Blank)
@@ -18647,6 +18656,12 @@ func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RecalledMs")
 				return
 			}
+		case "SynchronisedMs":
+			z.SynchronisedMs, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SynchronisedMs")
+				return
+			}
 		case "Blank":
 			z.Blank, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -18673,43 +18688,7 @@ func (z *Testimony) Msgsize() (s int) {
 	} else {
 		s += z.Roster.Msgsize()
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 6 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z TimeConfirmation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendInt64(o, z.WallMs)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *TimeConfirmation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	z.WallMs, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WallMs")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z TimeConfirmation) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size
+	s += 8 + msgp.StringPrefixSize + len(z.Witness) + 9 + z.Recalled.Msgsize() + 10 + msgp.BoolSize + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 15 + msgp.Int64Size + 6 + msgp.BoolSize
 	return
 }
 

@@ -14,8 +14,10 @@ var Confirm = rpc.Define[Answer, AnswerReply](119, "Confirm", operator)
 type Topic string
 
 const (
-	TopicTime   Topic = "time"    // are the sequencers' clocks right?
-	TopicLogEnd Topic = "log-end" // do the sequencers' disks have all that was saved?
+	TopicTime      Topic = "time"           // are the sequencers' clocks right?
+	TopicLogEnd    Topic = "log-end"        // do the sequencers' disks have all that was saved?
+	TopicLone      Topic = "lone-sequencer" // has the only sequencer the disk that it last ran on?
+	TopicAnonymous Topic = "anonymous"      // is the cluster file's anonymous quota the one that the log began with?
 )
 
 // A Question is what a node can't tell, and will not guess. The only answer is "yes": otherwise the operator mends the cause.
@@ -29,7 +31,7 @@ type Question struct {
 }
 
 func (q Question) String() string {
-	return fmt.Sprintf(`can't tell %s. If so, run "weft confirm %s". If that is wrong, %s. Or else %s`, q.Unknown, q.ID, q.Risk, q.Instead)
+	return fmt.Sprintf(`can't tell %s. To say yes, run "weft confirm %s". If that is wrong, %s. Or else %s`, q.Unknown, q.ID, q.Risk, q.Instead)
 }
 
 // An Answer is "yes" to one question.

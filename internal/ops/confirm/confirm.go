@@ -19,7 +19,7 @@ const (
 	// Each try tells the time anew, so it must be short.
 	tryFor     = 2 * time.Second
 	retryAfter = 500 * time.Millisecond
-	// Patience is enough for any answer. A sequencer believes its clock only 30 s after that was set.
+	// Patience is enough for Time. A sequencer believes its clock only 30 s after that was set.
 	Patience = time.Minute
 )
 

@@ -286,16 +286,7 @@ func TestALogThatGoesBackWithItsClockIsNotTakenForAFork(t *testing.T) {
 }
 
 // withMemos starts three sequencers, and no other node.
-func withMemos(t *testing.T) *lineage {
-	l := newLineage(t, cluster.Shape{Sequencers: 3})
-	l.Memos = true
-	l.start(l.sequencers...)
-	l.save()
-	if _, err := os.Stat(l.memoPath("sequencer-0")); err != nil {
-		t.Skipf("this machine has no place for a memo: %v", err)
-	}
-	return l
-}
+func withMemos(t *testing.T) *lineage { return withMemosOf(t, cluster.Shape{Sequencers: 3}) }
 
 func (l *lineage) memoPath(name string) string { return node.MemoPath(certs.Beside(l.Path), name) }
 
@@ -468,6 +459,7 @@ func grown(t *testing.T) (l *lineage, first *cluster.File, old map[string]vfs.FS
 	l.show("host-0-0")
 	old = l.stop("sequencer-0", "host-0-0")
 	l.start("sequencer-0")
+	l.answer(protocol.TopicLogEnd) // the host must hear nothing of the growth
 	for _, n := range added {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -484,12 +476,7 @@ func grown(t *testing.T) (l *lineage, first *cluster.File, old map[string]vfs.FS
 	return l, first, old
 }
 
-// dropHomeNote has the folder of the first machine's cluster file go back too.
-func (l *lineage) dropHomeNote() {
-	l.must(os.Remove(cluster.HomeNote(filepath.Dir(l.Path), "sequencer-0")))
-}
-
-// While the others are down, nobody can tell the first machine that it has gone back. When they return, it must give way.
+// While the others are down, the operator wrongly tells the first machine that it has not gone back. When they return, it must give way.
 func TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn(t *testing.T) {
 	if clocktest.Run(t, TestAnOutvotedSequencerStopsAndTheTrueLogGoesOn) {
 		return
@@ -503,7 +490,6 @@ func leadApart(t *testing.T, lasts uint64) {
 	whole, want := l.File, l.save().Position+1
 	l.stop(l.sequencers...)
 	l.File = first
-	l.dropHomeNote()
 	l.putBack(old)
 	l.says("", "sequencer-0")
 	l.outgrow(l.show("host-0-0") + lasts)
@@ -528,8 +514,8 @@ func TestTheMemoOfAnOutvotedSequencerDoesNotStopTheTrueLog(t *testing.T) {
 	whole, last := l.File, l.save()
 	l.stop(l.sequencers...)
 	l.File, l.Memos = first, true
-	l.dropHomeNote()
 	l.putBack(map[string]vfs.FS{"sequencer-0": old["sequencer-0"]})
+	l.answer(protocol.TopicLogEnd)
 	l.outgrow(last.Seq + 3*entry.BlocksPerSecond)
 	astray := l.save()
 

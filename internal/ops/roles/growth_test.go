@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/lab/known"
 )
 
 // The first machine's disks go back, and it still has its first cluster file. Nobody that knows better runs.
@@ -25,12 +24,13 @@ func TestAFirstMachineOnOldDisksWaitsForTheAddedSequencers(t *testing.T) {
 	l, first, old := grown(t)
 	whole, want := l.File, l.save().Position+1
 	l.stop(l.sequencers...)
-	l.File = first
+	l.File, l.Unattended = first, true
 	l.putBack(old)
-	l.staysClosed("sequencer-0", "waiting to hear from")
+	l.staysClosed("sequencer-0", "weft confirm")
 	l.File = whole
 	l.start(l.sequencers[1:]...)
 	l.says("", l.sequencers...)
+	l.asksNothing()
 	if got := l.save().Position; got != want {
 		t.Errorf("the log went on at position %d, not %d", got, want)
 	}
@@ -38,18 +38,18 @@ func TestAFirstMachineOnOldDisksWaitsForTheAddedSequencers(t *testing.T) {
 
 // The folder of its cluster file goes back too, so the machine is just as if the network had never grown.
 func TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog(t *testing.T) {
-	known.Bug(t, 4).FailsWith("given out a second time")
 	if clocktest.Run(t, TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog) {
 		return
 	}
 	l, first, old := grown(t)
 	l.stop(l.sequencers...)
-	l.File = first
-	l.dropHomeNote()
+	l.File, l.Unattended = first, true
+	l.must(os.Remove(cluster.HomeNote(filepath.Dir(l.Path), "sequencer-0")))
 	l.putBack(old)
 	if head, err := l.try(time.Minute); err == nil {
 		t.Errorf("position %d was given out a second time", head.Position)
 	}
+	l.question(protocol.TopicLone)
 }
 
 // The operator's copy of a machine's files keeps its token, and may be copied to the machine again.

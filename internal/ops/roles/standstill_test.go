@@ -120,9 +120,8 @@ func TestACommitIsOwedThoughItsLogWasConfirmedOnlyLater(t *testing.T) {
 	l.staysClosed(wiped, "no sequencer that has it leads")
 }
 
-// Nothing that the sequencer hears differs from a healthy network in which one group is down.
+// That group is the only one, so no other waits for it.
 func TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued(t *testing.T) {
-	known.Bug(t, 96).FailsWith("given out a second time")
 	if clocktest.Run(t, TestALogThatOnlyAnAbsentGroupHasSeenIsNotContinued) {
 		return
 	}
@@ -204,15 +203,26 @@ func TestMachinesThatKeptRunningMeasureAnOutageOfAllProcesses(t *testing.T) {
 }
 
 func TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped(t *testing.T) {
-	known.Bug(t, 175).FailsWith("the log.s time is .* ahead")
 	if clocktest.Run(t, TestClocksThatAreAheadMoveNoTimeAfterEveryNodeHasStopped) {
 		return
 	}
 	l := newLineage(t, cluster.Shape{Sequencers: 3})
 	l.store(l.sequencers...)
-	if ahead := l.restartWithClocks(30 * time.Minute); ahead > 5*time.Minute {
-		t.Errorf("the log's time is %v ahead", ahead)
+	disks := l.stop(l.sequencers...)
+	l.ClockError, l.Unsynchronised = func(string) time.Duration { return 30 * time.Minute }, func(string) bool { return true }
+	l.putBack(disks)
+	if head, err := l.try(time.Minute); err == nil {
+		t.Fatalf("the log's time is %v ahead", time.Until(time.Unix(int64(head.Time), 0)))
 	}
+	l.question(protocol.TopicTime)
+
+	// One clock that is synchronised bounds the jump.
+	l.ClockError = func(name string) time.Duration {
+		return map[bool]time.Duration{true: 30 * time.Minute}[name != "sequencer-1"]
+	}
+	l.Unsynchronised = func(name string) bool { return name != "sequencer-1" }
+	l.putBack(l.stop(l.sequencers...))
+	l.expectTrueTime()
 }
 
 // Most nodes that keep data would be silent, but for one that answers from a disk which knows nothing of the lost records.
@@ -268,19 +278,44 @@ func TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty(t *testing.T) {
 }
 
 func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {
-	known.Bug(t, 96).FailsWith("given out a second time")
 	if clocktest.Run(t, TestANodeWithAnOldDiskEndsNoWaitForTheOthers) {
 		return
 	}
-	const holder, stale = "host-0-0", "host-1-0"
-	l := newLineage(t, cluster.Shape{Groups: 2})
+	const holder, history = "host-0-0", "history-0"
+	stale := []string{"host-1-0", "host-2-0"} // which are half of the nodes that keep data
+	l := newLineage(t, cluster.Shape{Sequencers: 3, Groups: 3, History: 1})
 	l.start(l.sequencers...)
-	l.meet(holder, stale)
+	l.meet(append(stale, holder, history)...)
 	l.save()
-	old := l.stop("sequencer-0", stale)
+	old := l.stop(slices.Concat(l.sequencers, stale)...)
+	l.start(l.sequencers...)
+	l.show(history)
+	l.stop(append(l.sequencers, holder, history)...)
+	l.putBack(old)
+	if head, err := l.try(time.Minute); err == nil {
+		t.Fatalf("position %d was given out a second time", head.Position)
+	}
+	l.question(protocol.TopicLogEnd)
+	l.start(history)
+	l.mustBeStopped()
+	l.asksNothing()
+}
+
+// Nothing that the sequencers hear differs from a healthy network in which one group is down, which must go on by itself.
+func TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued(t *testing.T) {
+	known.Bug(t, 96).FailsWith("given out a second time")
+	if clocktest.Run(t, TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued) {
+		return
+	}
+	const holder = "host-0-0"
+	l := newLineage(t, cluster.Shape{Sequencers: 3, Groups: 2, History: 1})
+	l.start(l.sequencers...)
+	l.meet(holder, "host-1-0", "history-0")
+	l.save()
+	old := l.stop(append(l.sequencers, "host-1-0", "history-0")...)
 	l.start(l.sequencers...)
 	l.show(holder)
-	l.stop(holder, "sequencer-0")
+	l.stop(append(l.sequencers, holder)...)
 	l.putBack(old)
 	if head, err := l.try(time.Minute); err == nil {
 		t.Errorf("position %d was given out a second time", head.Position)

@@ -58,6 +58,8 @@ type Env struct {
 	drain      func(context.Context)
 	private    privateMetrics
 
+	clockSynchronised func() bool // see Config
+
 	hashGenesis sync.Once
 	genesis     string
 }

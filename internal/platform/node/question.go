@@ -26,6 +26,8 @@ type Question struct {
 // Invariants: a topic has one question at most. An ID names one asking of one text, in one life of the node.
 // So an answer never counts for a question that the operator has not been shown.
 type questions struct {
+	answered []protocol.Topic // see Config.Confirms
+
 	mu      sync.Mutex
 	byTopic map[protocol.Topic]*asked
 }
@@ -60,6 +62,10 @@ func (e *Env) Ask(q Question) <-chan struct{} {
 	}
 	e.questions.byTopic[q.Topic] = a
 	e.Log.Warn("this node "+text.String(), "topic", q.Topic)
+	if slices.Contains(e.questions.answered, q.Topic) {
+		a.confirmed = true
+		close(a.yes)
+	}
 	return a.yes
 }
 

@@ -93,7 +93,7 @@ func (e *Env) learn(r *protocol.Roster, firstHand bool) error {
 	if err := e.remember(next, corrects || needed); err != nil {
 		return err
 	}
-	e.noteAtHome(&next)
+	e.noteAtHome(next.Log)
 	if e.useRoster(next); corrects {
 		e.Network.SetNodes(next.Nodes)
 		return e.checkVersion()

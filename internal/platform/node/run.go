@@ -50,6 +50,10 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 			return Config{}, fmt.Errorf("WEFT_LOG: %w", err)
 		}
 	}
+	synchronised, err := synchronisedSource()
+	if err != nil {
+		return Config{}, err
+	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
 	growDescriptorTable()
@@ -61,7 +65,7 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	go shrinkWhenQuiet(ctx)
 	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
 	keys := certs.Beside(clusterFile)
-	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Sockets: sockets.TCP, Dir: dir, Log: log, Memo: MemoPath(keys, name), Hurry: interrupted}, nil
+	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Sockets: sockets.TCP, Dir: dir, Log: log, Memo: MemoPath(keys, name), ClockSynchronised: synchronised, Hurry: interrupted}, nil
 }
 
 // A Config is what Serve makes an Env from.
@@ -82,6 +86,10 @@ type Config struct {
 	Memo string
 	// ClockError, if set, is added to the wall clock.
 	ClockError func() time.Duration
+	// ClockSynchronised gives the answer of Env.ClockIsSynchronised. Without it, that is no.
+	ClockSynchronised func() bool
+	// Confirms is for tests. Questions on these topics count as answered at once.
+	Confirms []protocol.Topic
 	// Hurry cuts the task of Env.BeforeStop short when it ends. If it is nil, there is no such task.
 	// Prepare has it end on SIGINT, so only SIGTERM drains a node.
 	Hurry context.Context
@@ -133,6 +141,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 		Network: peers.New(c.Cluster, c.Self.Name, identity).Over(c.Sockets),
 		Metrics: promauto.With(registry), private: privateMetrics{token, prometheus.NewRegistry()}, authority: certs.HashAuthority(c.Certs),
 	}
+	env.clockSynchronised, env.questions.answered = c.ClockSynchronised, c.Confirms
 	defer env.Network.Close()
 	if err := certs.CheckGroup(identity, c.Self); err != nil {
 		env.wrongGroup = fmt.Errorf("this node's cluster file may be damaged: %w", err)
@@ -205,7 +214,7 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 	if err != nil {
 		return err
 	}
-	e.recallGrowth(&roster, log)
+	e.noteAtHome(roster.Log)
 	e.follow(log) // though the label may be lost, so that the roster has yet to name it
 	var servers sync.WaitGroup
 	defer servers.Wait()

@@ -6,7 +6,8 @@
 //     corrected only if a majority of the voters says that they are behind, or that they are ahead.
 //  3. The stamps jump forward only if the monotonic clocks of most sequencers that kept running confirm that so much time has passed.
 //     If none kept running, other nodes that did take their place, or else the sequencers' machines.
-//     Without those, a gap of up to longestGap is believed. Any other jump needs the operator's word.
+//     Without those, a gap of up to longestGap is believed, but only of clocks that their kernels call synchronised.
+//     Any other jump needs the operator's word.
 //  4. Stamps that are ahead step back. Blocks then go on at their usual pace, and block.timestamp stands still until it is right.
 //
 // The package reads no clock itself, and none of this is among the log's rules: followers take the stamps as they are.
@@ -29,7 +30,7 @@ const (
 	forgetAfter = 10 * time.Second
 	// smallStep is how far the stamps may jump beyond what is confirmed. It covers a change of leader among clocks that agree.
 	smallStep = 5 * time.Second
-	// longestGap is the longest outage of all sequencers after which the log goes on by itself.
+	// longestGap is the longest outage of all nodes after which the log goes on by itself, if a clock is synchronised.
 	longestGap = time.Hour
 	// Stamps that are ahead lose one part in slew. They step back once they have been over the tolerance for aheadLasts,
 	// and not at once, because late messages also make the others' clocks seem behind.
@@ -77,9 +78,10 @@ type Clock struct {
 	reckoned *time.Duration
 	lowSince *time.Duration // the uptime since which every stamp has been behind that
 	// former is the highest that reckoned was before a step back. It confirms only clocks that return to just that time.
-	former *time.Duration
-	others *time.Duration // what the nodes that are no sequencers have reckoned, if any
-	peers  map[uint64]peer
+	former       *time.Duration
+	others       *time.Duration // what the nodes that are no sequencers have reckoned, if any
+	synchronised *time.Duration // what the sequencers' synchronised clocks show, if any
+	peers        map[uint64]peer
 
 	leads    bool          // from Lead until Follow. The rest counts only then
 	log      offset        // of the last stamp
@@ -144,14 +146,20 @@ func (c *Clock) Hear(now Moment, from uint64, theirs Reading) {
 }
 
 // HearOthers takes the times that other nodes have reckoned from the log's, each as the Wall of the moment at which it was heard.
-func (c *Clock) HearOthers(reckonings []Moment) {
+func (c *Clock) HearOthers(reckonings []Moment) { c.others = offsetOfMost(reckonings) }
+
+// HearSynchronised is HearOthers for the sequencers' wall clocks that their kernels call synchronised, this one's among them.
+func (c *Clock) HearSynchronised(clocks []Moment) { c.synchronised = offsetOfMost(clocks) }
+
+func offsetOfMost(moments []Moment) *time.Duration {
+	if len(moments) == 0 {
+		return nil
+	}
 	var offsets []time.Duration
-	for _, r := range reckonings {
-		offsets = append(offsets, r.Wall-r.Uptime)
+	for _, m := range moments {
+		offsets = append(offsets, m.Wall-m.Uptime)
 	}
-	if c.others = nil; offsets != nil {
-		c.others = new(reachedByMost(offsets))
-	}
+	return new(reachedByMost(offsets))
 }
 
 func (c *Clock) reckonFrom(stamp time.Duration) {
@@ -196,7 +204,7 @@ func date(t time.Duration) string {
 type Stamps struct{ Last, Highest time.Duration }
 
 // Lead goes on from the log's stamps. After an error, which is ErrUnheard or a *Gap, the leader must
-// stamp nothing. It tries again: the clocks may be mended, or Confirm may be called.
+// stamp nothing. It tries again: the clocks may be mended or synchronised, or Confirm may be called.
 func (c *Clock) Lead(now Moment, voters Voters, log Stamps) error {
 	reached, _, heard := c.bounds(now, voters)
 	if !heard {
@@ -208,10 +216,14 @@ func (c *Clock) Lead(now Moment, voters Voters, log Stamps) error {
 	case c.others != nil:
 		start = max(start, min(*c.others, reached))
 	default:
-		if gap := (Gap{From: log.Highest, To: now.Uptime + reached}); gap.From != 0 && gap.To-gap.From > longestGap {
-			return &gap
+		believed, longest := reached, smallStep
+		if c.synchronised != nil {
+			believed, longest = min(*c.synchronised, reached), longestGap
 		}
-		start = max(start, reached)
+		if log.Highest != 0 && now.Uptime+believed-log.Highest > longest {
+			return &Gap{From: log.Highest, To: now.Uptime + reached}
+		}
+		start = max(start, believed)
 	}
 	c.leads, c.log, c.notAhead = true, offset{start, now.Uptime}, now.Uptime
 	c.Stamp(now, voters)
@@ -245,6 +257,13 @@ func (c *Clock) Stamp(now Moment, voters Voters) time.Duration {
 	c.log = offset{by, now.Uptime}
 	c.noteStamp(now, by)
 	return now.Uptime + by
+}
+
+// IsBehind reports whether the leader's stamps stay behind most clocks until Confirm is called.
+func (c *Clock) IsBehind(now Moment, voters Voters) bool {
+	stamp := c.Stamp(now, voters)
+	reached, _, heard := c.bounds(now, voters)
+	return heard && now.Uptime+reached > stamp+smallStep
 }
 
 // Confirm takes the operator's word that the sequencers' clocks are right, with the time on the operator's own.

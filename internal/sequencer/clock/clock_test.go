@@ -16,13 +16,14 @@ const (
 
 // A group is sequencers whose first leads. errors says how wrong each one's wall clock is.
 type group struct {
-	t       *testing.T
-	elapsed time.Duration
-	errors  []time.Duration
-	clocks  []*Clock // of those that are heard
-	voters  Voters
-	stamp   time.Duration // the last
-	highest time.Duration // which is block.timestamp
+	t              *testing.T
+	elapsed        time.Duration
+	errors         []time.Duration
+	clocks         []*Clock // of those that are heard
+	voters         Voters
+	stamp          time.Duration // the last
+	highest        time.Duration // which is block.timestamp
+	unsynchronised bool          // otherwise the kernels vouch for their clocks, right or wrong
 }
 
 // newGroup starts sequencers on a log that is this far ahead of the true time.
@@ -69,6 +70,11 @@ func (g *group) talk() {
 func (g *group) lead() error {
 	g.clocks[0].Follow()
 	g.talk()
+	var synchronised []Moment
+	for i := 0; i < len(g.clocks) && !g.unsynchronised; i++ {
+		synchronised = append(synchronised, Moment{g.now(0).Uptime, g.now(i).Wall})
+	}
+	g.clocks[0].HearSynchronised(synchronised)
 	return g.clocks[0].Lead(g.now(0), g.voters, Stamps{g.stamp, g.highest})
 }
 
@@ -185,6 +191,16 @@ func TestOneMonotonicClockConfirmsNothingAgainstTheOthers(t *testing.T) {
 
 func TestALogCatchesUpByItselfAfterAShortOutageOfAll(t *testing.T) {
 	newGroup(t, -longestGap, 0, 0, 0).run(step, 0)
+}
+
+func TestClocksThatAreNotSynchronisedMeasureOnlyAFewSeconds(t *testing.T) {
+	g := stoppedGroup(t, -smallStep-time.Second, 0, 0, 0)
+	g.unsynchronised = true
+	g.mustWait()
+	g = stoppedGroup(t, -smallStep, 0, 0, 0)
+	g.unsynchronised = true
+	g.mustLead()
+	g.run(step, 0)
 }
 
 func TestANewLogTakesAnyTime(t *testing.T) { newGroup(t, -epoch, 0, 0, 0).run(step, 0) }

@@ -8,7 +8,6 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
-	"weft.dev/weft/lab/known"
 )
 
 // fill gives every field a value that is not zero.
@@ -54,19 +53,5 @@ func TestNoSettingButTheGenesisDecidesABatch(t *testing.T) {
 		if leader.Head() != follower.Head() || !reflect.DeepEqual(leader.Teams(all), follower.Teams(all)) {
 			t.Errorf("the leader has %+v and %+v, and the follower %+v and %+v", leader.Head(), leader.Teams(all), follower.Head(), follower.Teams(all))
 		}
-	}
-}
-
-// A sequencer without a snapshot derives its batches again at each start. An earlier release put the anonymous quota in no record.
-func TestAnEditOfTheAnonymousQuotaChangesNoBatchOfAnEarlierRelease(t *testing.T) {
-	known.Bug(t, 400).FailsWith("the edit has changed the batch")
-	mayDeploy := func(inFile bool) bool {
-		keyless := &protocol.SubmitRequest{Submissions: []protocol.Submission{{Payer: protocol.Payer{Team: cluster.Anonymous}}}}
-		m := order.New(&cluster.File{ChainID: 7, Groups: 1, Anonymous: &cluster.Quota{Deploy: inFile}})
-		batch, _ := m.Apply(&protocol.Proposal{Rules: compat.Version2, Requests: []*protocol.SubmitRequest{keyless}})
-		return !batch.Entries[0].NoDeploy
-	}
-	if mayDeploy(true) != mayDeploy(false) {
-		t.Error("the edit has changed the batch")
 	}
 }

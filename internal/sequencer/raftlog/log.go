@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,6 +47,8 @@ type Log struct {
 	// What Open has found: see Lost.
 	forgot bool
 	lost   protocol.LogEnd
+
+	endInDoubt atomic.Bool
 
 	watermark, spareWatermark vfs.File
 

@@ -23,6 +23,8 @@ const (
 	// forgotFormat names an empty file, which is there from when the disk is found to lack records until the node has caught up.
 	// The name has the term and index of the last entry that is known to be lost.
 	forgotFormat = "forgot-%016x-%016x"
+	// endInDoubtFile is empty too. It is there from when the log is found without a true watermark until TrustEnd.
+	endInDoubtFile = "end-in-doubt"
 )
 
 // A watermark says how far the log has been synced. It is synced after the log, and before anything is acknowledged.
@@ -128,9 +130,23 @@ func parseForgot(name string) (lost protocol.LogEnd, ok bool) {
 	return lost, err == nil
 }
 
-// markForgot must come before any change after which the folder would look whole.
-func (l *Log) markForgot() error {
-	f, err := l.fs.Create(l.path(fmt.Sprintf(forgotFormat, l.lost.Term, l.lost.Index)), vfs.WriteCategoryUnspecified)
+// EndIsInDoubt reports whether the log was found without a true watermark, at this start or an earlier one, as the first two releases leave it.
+// Damage to its last records then looks just like a torn write.
+func (l *Log) EndIsInDoubt() bool { return l.endInDoubt.Load() }
+
+// TrustEnd ends that doubt, if there is one. It is for the goroutine that writes.
+func (l *Log) TrustEnd() error {
+	if !l.endInDoubt.Swap(false) {
+		return nil
+	}
+	return errors.Join(l.fs.Remove(l.path(endInDoubtFile)), l.folder.Sync())
+}
+
+func (l *Log) markForgot() error { return l.mark(fmt.Sprintf(forgotFormat, l.lost.Term, l.lost.Index)) }
+
+// mark must come before any change after which the folder would look whole.
+func (l *Log) mark(name string) error {
+	f, err := l.fs.Create(l.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

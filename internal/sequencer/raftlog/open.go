@@ -55,6 +55,11 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 			return stored, err
 		}
 	}
+	if l.EndIsInDoubt() {
+		if err := l.mark(endInDoubtFile); err != nil {
+			return stored, err
+		}
+	}
 	if len(damaged) > 0 {
 		log.Warn("part of the Raft log is damaged or unfinished; the other sequencers will supply it", "files", damaged, "movedTo", l.path(damagedFolder))
 		if err := l.setAside(damaged); err != nil {
@@ -108,6 +113,7 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 	if isLast {
 		l.needed = synced.needed
 	}
+	l.endInDoubt.Store(!isLast && len(l.segments) > 0 || slices.Contains(names, endInDoubtFile))
 	segments := l.segments[l.spares():]
 	if l.covered > 0 {
 		if stored.Snapshot, err = l.loadSnapshot(l.covered); err == nil {
@@ -120,7 +126,7 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 		l.segments, l.covered, l.newest, stored.Snapshot = nil, 0, nil, nil
 		err = nil
 	case err == nil:
-		damaged, err = l.replay(&stored, synced, isLast)
+		damaged, err = l.replay(&stored, synced)
 	}
 	if synced.isBeyond(l.reached()) {
 		l.noteLost(synced.last)
@@ -167,7 +173,7 @@ func (l *Log) setAside(names []string) error {
 }
 
 // replay follows the chain of records as far as it holds, and returns the segments beyond.
-func (l *Log) replay(stored *consensus.Stored, synced watermark, isLast bool) (broken []string, err error) {
+func (l *Log) replay(stored *consensus.Stored, synced watermark) (broken []string, err error) {
 	var entries []*pb.Entry
 	var newest []byte // the last segment of the chain so far
 	goOnWhile := func(endsEarly func() bool) {
@@ -200,9 +206,6 @@ func (l *Log) replay(stored *consensus.Stored, synced watermark, isLast bool) (b
 		entries = l.replaySegment(data, entries)
 	}
 	goOnWhile(func() bool { at := l.reached(); return at.segment == synced.segment && at.offset < synced.offset })
-	if !isLast {
-		l.noteFlipped(newest)
-	}
 	if n := len(entries); n > 0 && entries[0].GetIndex() > l.covered+1 { // a segment or a snapshot before them is gone
 		l.noteLost(protocol.LogEnd{Term: entries[n-1].GetTerm(), Index: entries[n-1].GetIndex()})
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
@@ -38,6 +39,10 @@ type Cluster struct {
 	Path string
 	// ClockError, if set before a node starts, says how far its wall clock is ahead.
 	ClockError func(name string) time.Duration
+	// Unsynchronised, if set before a node starts, says whether its kernel calls its clock so. Otherwise none does.
+	Unsynchronised func(name string) bool
+	// Unattended, if set before a lone sequencer starts, leaves its question after a restart to the test. Otherwise that gets a yes.
+	Unattended bool
 	// Memos, if set before a node starts, lets it keep memos. Otherwise each start is like one after a restart of its machine.
 	Memos bool
 	// Sockets is the test's network. To change connections, see WrapConns.
@@ -119,6 +124,11 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 	if c.Memos {
 		config.Memo = node.MemoPath(config.Certs, name)
 		c.t.Cleanup(func() { c.Stop(name); _ = node.DropMemos(config.Memo) })
+	}
+	unsynchronised := c.Unsynchronised
+	config.ClockSynchronised = func() bool { return unsynchronised == nil || !unsynchronised(name) }
+	if !c.Unattended {
+		config.Confirms = []protocol.Topic{protocol.TopicLone}
 	}
 	if wrong := c.ClockError; wrong != nil {
 		config.ClockError = func() time.Duration { return wrong(name) }

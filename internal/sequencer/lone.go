@@ -1,0 +1,36 @@
+package sequencer
+
+import (
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+)
+
+// A machine that is put back to when it had the only sequencer is, in all that it holds and hears, one that has only lost power.
+// So a lone voter whose machine has restarted begins no term by itself. It asks during its survey, where it can still learn
+// of added sequencers from any that calls it, and follow them.
+
+var loneQuestion = node.Question{
+	Topic:   protocol.TopicLone,
+	Unknown: "whether its disk is the one that it last ran on, since its machine has restarted and it knows of no other sequencer",
+	Risk:    "it leads a second log, which lacks saved transactions",
+	Instead: "put back the newest disk; or, if the network has more sequencers by now, start them, or give this one the present cluster file",
+}
+
+// mayLeadAlone is for a survey that could end but for this.
+func (s *sequencer) mayLeadAlone() bool {
+	st, recalled := &s.standstill, s.witness.proof.Load()
+	switch st.aloneFor = ""; {
+	case len(s.seeds()) > 1:
+	case s.concerns(recalled) && recalled.Roster > s.env.Network.Revision():
+		st.aloneFor = "this machine has seen a newer list of nodes than its disk has, which is therefore an old one: " + loneQuestion.Instead
+	case st.rebooted && !s.env.Confirmed(loneQuestion):
+		st.aloneFor = `waiting for the operator, in case this disk is an old one: the only sequencer's machine has restarted; see "weft confirm"`
+	}
+	return st.aloneFor == ""
+}
+
+// endLoneWait is for when other sequencers are known, or the survey has ended.
+func (s *sequencer) endLoneWait() {
+	s.standstill.aloneFor = ""
+	s.env.Withdraw(protocol.TopicLone)
+}
