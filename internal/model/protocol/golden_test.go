@@ -58,12 +58,15 @@ func TestEmptyMessagesAreThoseOfTheReleaseBefore(t *testing.T) {
 			t.Fatal(err)
 		}
 		for line := range strings.Lines(string(text)) {
-			if name, then, _ := strings.Cut(strings.TrimSpace(line), " "); now[name] != then {
+			if name, then, _ := strings.Cut(strings.TrimSpace(line), " "); now[name] != then && !slices.Contains(retiredMessages, name) {
 				t.Errorf("an empty %s is %q, but release %d sends and expects %q: see docs/upgrades.md", name, now[name], version, then)
 			}
 		}
 	}
 }
+
+// retiredMessages went with their methods, which no node calls. An earlier release's command gets an error.
+var retiredMessages = []string{"protocol.TimeConfirmation"}
 
 func describeAll() map[reflect.Type]string {
 	structs := map[reflect.Type]string{}
