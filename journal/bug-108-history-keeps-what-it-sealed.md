@@ -1,6 +1,6 @@
 # Bug 108: history keeps what it sealed before a node was seen to compute wrongly
 
-**Fixed** by [the second fix](#the-second-fix-no-block-is-sealed-without-its-settlements), but for [records that the audit has not reached](#what-is-still-open). It is outside the fault model: nodes crash, pause and lose disks, but here one computes wrongly. It is from the inventory of documented limits.
+**Fixed** by [the second fix](#the-second-fix-no-block-is-sealed-without-its-settlements), and for the first release's records by [the sixth](#the-sixth-fix-nothing-is-given-before-its-audit). It is outside the fault model: nodes crash, pause and lose disks, but here one computes wrongly. It is from the inventory of documented limits.
 
 ## How it showed
 - An entry is sealed before its settlement comes, and the two differ. History stopped and said so, but went on giving its own receipt, which is not the one that the client had.
@@ -112,7 +112,7 @@ So a wrong receipt is an error, and a restore goes on. A search can't meet an ev
 
 The audit costs as much processor time as those entries took to seal. A faulty node that audits makes right receipts errors, until the operator deletes its notes.
 
-## What is still open
+## What the fifth fix left
 A reviewer read that a search audits only the records in which it finds an event. If a wrong record lacks the event, the search succeeds without it until the audit gets there.
 The audit stops at a gap, at damage, and at a record that it can't run, so that may be never. A record that can't be run is also given unchecked.
 
@@ -127,3 +127,24 @@ A patch had a search run every unaudited record of its range, 0.2 s to a page, a
 
 Its first form also made an error of each record that can't be run. Without the code, nothing tells a wrong record from a right one.
 A next try must remember which records can't be run, and needs a test of a network that has lost code in a drop.
+
+## The sixth fix: nothing is given before its audit
+A position's receipt is now given only once that position has *passed*, and a search only once its whole range has (`history/audit.go`). The audit keeps a set of stretches, so it goes on beyond gaps and damage.
+
+| Option | |
+|---|---|
+| Each reader runs what it needs, as in the attempt above | Any client can take all of history's cores, and waits 15 s for each lost code |
+| A search fails until the audit has got there in order | Simple, but after an upgrade the newest blocks, which most clients want, come last |
+| One auditor, which first runs what readers wait for | **Chosen.** A reader waits for a second, and then gets an error that may be repeated. Receipts and lists of blocks go the same way, so their own runs are deleted |
+
+The reasons against the earlier attempt:
+- **Lost code.** The auditor waits for each code once in a sweep, and notes the records that need it. Those are errors at once. The node lists them in a question, and the operator's answer is saved with the stretches.
+  A failure counts only while a relay answers, so that a node which starts before the relays asks nothing. Each sweep tries again, ever more seldom.
+- **Wide searches** of the first release's blocks do fail until one core has run them. That is the price, and it is paid once for each node.
+- **A finished audit** is not begun anew: the third release's note is read as the first stretch.
+
+Rules never go back, so the first record of later rules passes all that follow it. A reader makes that check itself, and a network that never had rules 1 waits for nothing.
+
+**The marked test failed for another reason than it said.** Its node had noted the audit as finished before the test planted the record, so the gap played no part. The test now deletes that note.
+It also waits until the relays have pruned the record, or they would fill the gap with records of later rules. It then demands an error where it had allowed the right event too.
+`TestTheAuditGoesOnBeyondAGap` and `TestARecordThatCannotBeRunAgainNeedsTheOperatorsWord` are new.

@@ -293,3 +293,24 @@ The sides of a fork differ only in their batches' hashes and their results. In e
 | History lacks both its last batch and the entries whose results differ, or the store has pruned those results | Refuse honest recoveries. The seventh fix built that, and [was taken out](#the-seventh-fix-is-not-in-the-product) for it |
 | The relays lack its batch's hash, and history has dropped that too, or the first release sealed it | Keep every honest host down that was away for as long |
 | The relays lack that hash, history is away, and the host needs nothing else of history | Keep an honest group down for a node that it does not need, on account of a fault that is outside the model |
+
+## A running host demands a hash
+Relays and history compared the proof that a caller shows, and let it pass unless they could contradict it. That left two ways in: nobody has the hash, or history is away. We found a third:
+a caller shows the furthest proof in its *folder*. So a store or a snapshot of the wrong side was never compared, if it was put into a folder that had seen more of the right side.
+
+A host now looks up its store's own hash, before the log or history adds anything to the store (`host/link.go`). Relays answer `CompareBatch` too, and a node that can't tell says so.
+
+| The answer | The host |
+|---|---|
+| The same hash | goes on. That costs one round trip at each start |
+| Another hash | stays out, and keeps the store, since it may be the log that has gone back |
+| Nobody has it any more | takes a replica's results or store, as it did. Failing that, it rebuilds if the log or history is whole, and otherwise asks the operator |
+| History is away | waits for history or the operator. It does not rebuild, since history may be a few seconds late |
+
+We weighed having the relay refuse such a caller. That needs a field in each request for the operator's word, and still compares the folder's proof in place of the store's.
+Agreement among replicas is no evidence, since a whole group may have followed the wrong side.
+
+**Cost.** A host that reaches no relay answers no read at all after its start, where it used to answer for the positions that it had stored.
+A host needs history or the operator only if its store is older than 16 million batches, or than all that the first two releases' relays kept. Otherwise a restart needs neither.
+
+`TestAStoreThatNoHashLinksWaitsForHistoryOrTheOperator`, `TestAStoreOfAForksOtherSideIsNotUsedInAnHonestFolder` and `TestAStoreThatNoHashLinksIsRebuiltIfHistoryIsWhole` edit a store's proof, or a relay's hashes. None has a fork between two real binaries.

@@ -77,3 +77,19 @@ It stores nothing new, so a restarted or copied relay does the same, and the sec
 **Cost.** While a host is away, each pruning copies up to the budget: 1 GiB every 75 s at the default retention. That was not measured. A network with history does nothing new.
 
 **Still open** beyond the budget, and for an old copy of a disk, by the argument above: `TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget`.
+
+## The end: no new network is without history
+Every fix above moved the point at which the data is gone. The only layout without such a point is one with history, so `weft init` now refuses `--history 0`. `weft dev` always did, and `weft node remove` takes the last history node only with `--force`.
+
+| For the networks that exist | |
+|---|---|
+| Refuse to start, or to upgrade | It stops a network that works, and what earlier releases stored must open |
+| Delete what relays keep for absent hosts, with its setting and its alert | That was the plan. But such a network would then lose a group after ten minutes' absence, where it now has 1 GiB. The code stays |
+| Run as before, and have the status say what is at risk and what to do | **Chosen.** It is a warning, so `weft status` still succeeds |
+
+We tried the steps of the manual on real processes, on a network that had pruned its first 69 blocks. The added node sealed from block 70, and was not ready until `weft history drop` gave up the earlier blocks. Its message now names that command.
+After a backup, the only host was wiped and restored, and 220 more transactions were checked.
+The node can't give those blocks up by itself: an empty store after a loss looks the same.
+
+The marked test demanded that a group outlives an old disk *without* history, which nothing can pass. `TestAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysLog` has the same faults and demands, with one history node, with three, and with a shared store. That passed before too.
+`TestInitMakesNoNetworkWithoutHistory` and `TestHistoryThatIsAddedLateBringsAGroupBack` fail without the change.

@@ -48,9 +48,34 @@ Relays know whether they have pruned any entry of a group, so the store of a gro
 At first the host waited for those answers without end. A second reader saw that damage in history would then keep an emptied group's honest hosts down for ever after an upgrade.
 So it takes the store after 30 s of silence, which is the most that this costs (`TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory`).
 
-## What is left, and why
+## What the fourth fix left
 In each case the store has no marks, and whatever could contradict it is gone or silent. An honest store then looks the same, and may be its group's last, so a refusal would lose data.
 - Another group's store without a telling key passes if the log has pruned and dropped the first entry that it lacks, or is silent for those 30 s. `TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned` is expected to fail.
   After a drop, history's indexes still know which groups had entries. Hosts have no question for that, and none was built. Without history, nothing knows.
 - A lost log's store passes if history has dropped its last position, since nothing else has that entry.
 - A sequencer that hears no other takes any archive. An archive from before a recovery passes if it has pruned the recovery's end, or if the recovery kept unconfirmed blocks, unless the folder's proof gives it away.
+
+## The fifth fix: silence is no consent
+Each fix above looked for evidence *against* a store, and took it if there was none. Now a store without marks is marked only on evidence *for* it, and the 30 s are gone.
+
+| A host's store is its own if | |
+|---|---|
+| a result of it changes one of the group's keys | as before, but results without changes used to pass too |
+| its first key that never moved is the group's, or the group hosts all of its first keys | The host now gets the moves first. It used to go by the hashes alone, so a store that had been *given* one of its keys passed |
+| its last result is of the group's last entry, in which no other group had a part | An empty store used to pass for that of a group which had only its genesis |
+| a replica has the same tally at its end | New. A replica answers only once its own store is marked |
+
+If the evidence is gone for good, the host sets the store aside and rebuilds, provided that a replica, the log or history can replace it. Otherwise it asks the operator, and goes on looking.
+It does not rebuild while history is merely away: at an upgrade, a history node that starts a few seconds late would have healthy stores given up.
+
+**A sequencer's archive** was the hard case, since after an upgrade all sequencers ask at once, and none answers before it has its own answer. We first meant to go by the head in its Raft snapshot.
+But a young log has no snapshot, and a recovered log's first snapshot has the lost log's tenure. Its Raft *records* have tenures too, and only this log has drawn those. So an archive that has one of them is its own.
+Failing that, it asks the other sequencers and the operator.
+
+In a recovered log, only an archive's last batch now confirms it, since the lost log has the same first batches. The search for the batch at which the recovery ended is deleted.
+An archive from before a recovery is therefore not refused, but waits for the operator.
+
+**Cost.** At its first start, a host whose store has no recent result waits for a leader. An emptied group whose relays have pruned its last entry waits for history or for the operator, once.
+
+**Tests.** `TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned` has lost its mark. `TestAStoreThatNothingConfirmsWaitsForTheOperator`, `TestAnUnconfirmedStoreIsReplacedByAReplicas` and `TestASequencerTakesNoArchiveOnSilence` are new.
+`TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory` relied on the 30 s. It now has history confirm one host's store, and that host another's. No test has a relay's archive from before a recovery.

@@ -38,7 +38,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | fixed |
 | [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
 | [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
-| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | fixed, but for what passes the relays' budget without history: [known issue](../docs/known-issues.md) |
+| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | fixed: no new network is without history, and the status warns one that is |
 | [34](bug-34-a-group-on-other-machines.md) | A group that returned on other machines was never used again | fixed |
 | [35](bug-35-missing-blob-file.md) | One missing blob file crashed a node at every start | fixed |
 | [36](bug-36-a-group-that-answers-only-pings.md) | A group that answered only pings blocked transactions that did not touch it | fixed |
@@ -113,7 +113,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [105](bug-105-a-deposed-leaders-longer-log.md) | A repeated recovery preferred a deposed leader's longer log | fixed |
 | [106](bug-106-a-copy-stays-with-a-hanging-source.md) | A copy of history stayed with a source whose reads hang | fixed |
 | [107](bug-107-what-no-disk-has.md) | A recovery loses what no surviving disk has | open |
-| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed, but for the first release's unaudited records: [known issue](../docs/known-issues.md) |
+| [108](bug-108-history-keeps-what-it-sealed.md) | History keeps what it sealed before a node was seen to compute wrongly | fixed |
 | [109](bug-109-what-no-node-keeps.md) | What no node keeps is an error | [known issue](../docs/known-issues.md) |
 | [110](bug-110-the-log-fills-without-history.md) | While history is down or has a gap, the log fills, and at last transactions are refused | [known issue](../docs/known-issues.md) |
 | [111](bug-111-a-replay-on-one-core.md) | A host that was built from history got one core, and never caught up with a busy group | fixed |
@@ -376,6 +376,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [413](bug-413-ready-and-up-to-date-mislead.md) | "Ready" and "up to date" were said of what was not, and an edit was ignored without a word | fixed |
 | [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed |
 | [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed, but for earlier releases' stores: [known issue](../docs/known-issues.md) |
+| [414](bug-414-damage-is-taken-for-the-logs-end.md) | Damage in a Raft log was taken for its end | fixed, but for the end of an earlier release's file: [known issue](../docs/known-issues.md) |
+| [415](bug-415-a-store-of-another-group.md) | A node took another group's or another network's store for its own | fixed |
 | [416](bug-416-founders-count-different-voters.md) | Founders whose files differed counted different voters, and a receipt was lost | fixed |
 | [417](bug-417-a-huge-retention-overflows.md) | A huge retention overflowed, and pruned everything at once | fixed |
 | [418](bug-418-a-ready-history-node-had-read-nothing.md) | Replacing a history disk by the manual deleted the only good copy | fixed |

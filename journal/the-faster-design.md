@@ -23,7 +23,7 @@ No page has the number 363.
 | Bugs | Does the third release need the fix? |
 |---|---|
 | 353 | **Yes:** it loses a database. Taken, and widened |
-| 369 | **Yes,** though it only makes a healthy relay say "not ready" for a moment |
+| 369 | Not first. A relay here has the same two waits of 250 ms, so it may say "not ready" for a moment. With one source after another starved, 25 times on a fake clock without delays, it never did. It takes a slow link or a busy machine too, and changes no answer |
 | 375 | No. It needs a sequencer that keeps less than the retention, and here every relay keeps all of that |
 | 362 | No. It is of the archive in segments |
 | 367, 368 | No. They are of signed checkpoints |

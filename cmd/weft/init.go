@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -53,7 +54,7 @@ func initCommand() *cobra.Command {
 	shape.Sequencers = safeSequencers
 	shapeFlags(cmd, &shape)
 	retentionFlag(cmd, &retention, cluster.DefaultRetentionSeconds)
-	flags.Lookup("history").DefValue = "3, if there are that many machines; with 0 the past is dropped after the retention"
+	flags.Lookup("history").DefValue = "3, if there are that many machines"
 	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
 	portFlags(cmd, &ports)
@@ -78,6 +79,8 @@ func initCommand() *cobra.Command {
 		}
 		if fitting := deploy.HistoryNodes(machines); !flags.Changed("history") {
 			shape.History = fitting
+		} else if shape.History == 0 {
+			return errors.New(`--history 0: a network needs a history node, or a group can be lost with two of its three disks. "weft history drop" bounds what history keeps`)
 		}
 		if file.Nodes, err = deploy.Place(machines, shape, ports); err != nil {
 			if !flags.Changed("sequencers") && strings.Contains(err.Error(), "for sequencer-") {

@@ -4,104 +4,275 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/rpc"
 )
-
-// The first release sealed records without waiting for their settlements, so a faulty node's wrong receipts may be among them.
-// Each node therefore audits the records of rules 1, once: it runs them again, and disputes any whose receipt differs.
-// Until the audit has passed a record, it is run whenever a client asks for it.
 
 const (
-	// auditedFile, in the node's folder, has the position that the audit has reached.
-	auditedFile    = "audited"
-	saveAuditEvery = time.Minute
+	// auditFile, in the node's folder, has the positions that have passed. The third release had only the last of those, in auditedFile.
+	auditFile, auditedFile = "audit", "audited"
+	saveAuditEvery         = time.Minute
+	// auditPiece is how many records are run before the audit turns to the next reader.
+	auditPiece = 256
+	// auditWait is how long a reader waits for the audit. It is then told to try again.
+	auditWait = time.Second
+	// Sweeps that leave something undone come ever more seldom, down to one in longestAuditPause.
+	longestAuditPause = 10 * time.Minute
+	listedStretches   = 10
 )
 
-func (h *historian) auditedThrough() entry.Position { return entry.Position(h.audited.Load()) }
+// errUnrunnable is for a record whose entry can't be run again, as when its code is lost.
+var errUnrunnable = errors.New("it can't be run again")
 
-// audit returns when it has met a record of later rules.
-func (h *historian) audit(ctx context.Context) {
-	var saved uint64
-	_ = h.env.LoadNote(auditedFile, &saved) // or else it begins again
-	h.audited.Store(saved)
-	for pause := h.round; h.auditedThrough() != entry.Forever && wait.For(ctx, pause); {
-		pause = h.round
-		if err := h.auditOnward(ctx); err != nil && ctx.Err() == nil {
-			h.env.Log.Info("the audit of the first release's records will go on later", "why", err)
-			pause = max(relistInterval(h.env.Cluster), time.Minute)
+// An audit runs the first release's records again, once, on one core. That release sealed records without waiting
+// for their settlements, so a faulty node's wrong receipts may be among them. A receipt that differs is disputed.
+//
+// Nothing of a position's receipt reaches a client until the position has passed: not even that it has no event. So a reader calls
+// await, and then Catalog.Undisputed. The audit sweeps through the store, past gaps and damage, and first runs what readers wait for.
+type audit struct {
+	h      *historian
+	wanted chan stretch // by readers
+
+	mu sync.Mutex
+	// A position has passed if its record was run again, or is of later rules, or if the operator has vouched for it.
+	passed stretches
+	// unrunnable may have positions that have passed since.
+	unrunnable stretches
+	moved      chan struct{} // closed, and replaced, when either has grown
+
+	// The rest belongs to run.
+	runner  *Runner
+	saved   stretches
+	savedAt time.Time
+}
+
+var allPositions = stretch{1, entry.Forever}
+
+func newAudit(h *historian) *audit {
+	a := &audit{h: h, wanted: make(chan stretch, 64), moved: make(chan struct{}), runner: NewRunner(h.env.Cluster.ChainID, h.library)}
+	a.runner.lost = map[common.Hash]error{}
+	// Without its notes, the audit begins again.
+	var through entry.Position
+	if h.env.LoadNote(auditFile, &a.passed) != nil {
+		a.passed = nil
+	}
+	if h.env.LoadNote(auditedFile, &through) == nil && through > 0 {
+		a.passed.add(stretch{1, through})
+	}
+	a.saved = slices.Clone(a.passed)
+	return a
+}
+
+// await returns nil once some sealed positions have passed. If that takes long, it fails with rpc.NotReady.
+func (a *audit) await(ctx context.Context, s stretch) error {
+	if p := a.firstOpen(s); p == 0 {
+		return nil
+	} else if r, err := a.h.record(ctx, p); err != nil || a.passLater(r) {
+		return err
+	}
+	for timeout := time.After(auditWait); ; {
+		a.mu.Lock()
+		p, moved := a.passed.firstMissing(s), a.moved
+		isUnrunnable := a.unrunnable.has(p)
+		a.mu.Unlock()
+		if p == 0 {
+			return nil
+		} else if isUnrunnable {
+			return rpc.Errorf(rpc.NotReady, `the first release's record at position %d can't be run again to check it. The operator may vouch for it: see "weft confirm"`, p)
 		}
-		if now := h.audited.Load(); now != saved && h.env.SaveNote(auditedFile, now) == nil {
-			saved = now
+		select {
+		case a.wanted <- stretch{p, s.Last}:
+		default: // the audit has enough to do, and will move
+		}
+		select {
+		case <-moved:
+		case <-timeout:
+			return rpc.Errorf(rpc.NotReady, "history has yet to check the first release's record at position %d: try again", p)
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }
 
-// auditOnward works for about saveAuditEvery. It stops at a gap, which may yet be filled.
-func (h *historian) auditOnward(ctx context.Context) error {
-	began, runner := time.Now(), NewRunner(h.env.Cluster.ChainID, h.library)
-	last := h.catalog.Intact().LastBlock
-	for _, ref := range h.catalog.Segments(0) {
-		if ref.LastBlock > last || time.Since(began) > saveAuditEvery {
+// awaitRecord is await for one that is at hand.
+func (a *audit) awaitRecord(ctx context.Context, r *segment.Record) error {
+	if r.Entry.Rules > compat.Version1 {
+		return nil
+	}
+	return a.await(ctx, stretch{r.Entry.Position, r.Entry.Position})
+}
+
+func (a *audit) firstOpen(s stretch) entry.Position {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.passed.firstMissing(s)
+}
+
+// passLater reports whether a record is of later rules. Then so are all after it, and they pass.
+func (a *audit) passLater(r *segment.Record) bool {
+	if r.Entry.Rules <= compat.Version1 {
+		return false
+	}
+	a.note(&a.passed, stretch{r.Entry.Position, entry.Forever})
+	return true
+}
+
+// note adds to one of the two sets.
+func (a *audit) note(set *stretches, s stretch) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	set.add(s)
+	close(a.moved)
+	a.moved = make(chan struct{})
+}
+
+// run returns when no position is left that could need an audit.
+func (a *audit) run(ctx context.Context) {
+	defer a.save()
+	for pause := a.h.round; a.firstOpen(allPositions) != 0 && ctx.Err() == nil; {
+		a.rest(ctx, pause)
+		if err := a.sweep(ctx); err == nil {
+			pause = a.h.round
+		} else if ctx.Err() == nil {
+			pause = min(2*pause, longestAuditPause)
+			a.h.env.Log.Warn("the audit of the first release's records has left some out, and will try those again", "first", err)
+		}
+		a.save()
+	}
+	a.h.env.Withdraw(protocol.TopicUnaudited)
+}
+
+// rest serves readers for a while, and asks the operator about the records that can't be run.
+func (a *audit) rest(ctx context.Context, pause time.Duration) {
+	a.mu.Lock()
+	a.unrunnable = a.unrunnable.without(a.passed)
+	doubted := slices.Clone(a.unrunnable)
+	a.mu.Unlock()
+	var vouched <-chan struct{}
+	if len(doubted) > 0 {
+		vouched = a.h.env.Ask(questionAbout(doubted))
+	} else {
+		a.h.env.Withdraw(protocol.TopicUnaudited)
+	}
+	for end := time.After(pause); ; {
+		select {
+		case s := <-a.wanted:
+			a.serve(ctx, s)
+		case <-vouched:
+			for _, s := range doubted {
+				a.note(&a.passed, s)
+			}
+			a.save()
+			return
+		case <-end:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func questionAbout(doubted stretches) node.Question {
+	var count entry.Position
+	for _, s := range doubted {
+		count += s.Last - s.First + 1
+	}
+	list := fmt.Sprint(doubted[0])
+	for _, s := range doubted[1:min(len(doubted), listedStretches)] {
+		list += fmt.Sprint(", ", s)
+	}
+	if len(doubted) > listedStretches {
+		list += fmt.Sprint(", and more up to ", doubted[len(doubted)-1].Last)
+	}
+	return node.Question{
+		Topic:   protocol.TopicUnaudited,
+		Unknown: fmt.Sprintf("whether the first release sealed the right receipts for the entries that it can't run again (%d in all, at positions %s)", count, list),
+		Risk:    "clients get wrong receipts there, and searches miss events",
+		Instead: "put back the segments that have those entries' code. The node's log names it",
+	}
+}
+
+// sweep tries every record in the store that has not passed, and returns the first failure.
+func (a *audit) sweep(ctx context.Context) (first error) {
+	clear(a.runner.lost)
+	for _, ref := range a.h.catalog.Segments(0) {
+		if a.firstOpen(stretch{max(ref.First, 1), entry.Forever}) == 0 {
 			break
 		}
-		for h.auditedThrough() < ref.Last && ref.First <= ref.Last {
-			r, err := h.catalog.Linked().Record(ctx, max(h.auditedThrough()+1, ref.First))
-			if err == nil {
-				err = h.auditRecord(ctx, runner, r)
+		for s := (stretch{ref.First, ref.Last}); ctx.Err() == nil; s.First++ {
+			if s.First = a.firstOpen(s); s.First == 0 {
+				break
 			}
-			if err := errors.Join(err, ctx.Err()); err != nil {
-				return err
+			err := a.check(ctx, s.First)
+			if first == nil {
+				first = err
 			}
-			if h.audited.Store(uint64(r.Entry.Position)); r.Entry.Rules > compat.Version1 {
-				h.audited.Store(uint64(entry.Forever))
+			if err != nil && !errors.Is(err, errUnrunnable) { // the rest of the segment would fail too
+				break
+			}
+			if len(a.wanted) > 0 {
+				a.serve(ctx, <-a.wanted)
+			}
+			if time.Since(a.savedAt) > saveAuditEvery {
+				a.save()
 			}
 		}
 	}
-	return nil
+	return first
 }
 
-func (h *historian) needsAudit(r *segment.Record) bool {
-	p := r.Entry.Position
-	return r.Entry.Rules == compat.Version1 && p > h.auditedThrough() && h.catalog.Undisputed(p, p) == nil
-}
-
-// auditRecord fails if it can't run the entry, or with ErrOtherReceipt if it can't note the dispute.
-func (h *historian) auditRecord(ctx context.Context, runner *Runner, r *segment.Record) error {
-	if !h.needsAudit(r) {
-		return nil
+// serve checks a piece of what a reader waits for. The next sweep reports any failure.
+func (a *audit) serve(ctx context.Context, s stretch) {
+	for range auditPiece {
+		if s.First = a.firstOpen(s); s.First == 0 || a.check(ctx, s.First) != nil {
+			return
+		}
 	}
-	outcome, err := runner.Run(ctx, r.Work())
+}
+
+// check has a position pass, or fails.
+func (a *audit) check(ctx context.Context, p entry.Position) error {
+	h := a.h
+	r, err := h.catalog.Linked().Record(ctx, p)
+	if err != nil || a.passLater(r) {
+		return err
+	}
+	outcome, err := a.runner.Run(ctx, r.Work())
 	if err != nil {
-		return err
+		if ctx.Err() != nil || !h.relayGives(0) { // a relay may yet give the code
+			return err
+		}
+		a.note(&a.unrunnable, stretch{p, p})
+		return fmt.Errorf("%w: %w", errUnrunnable, err)
 	}
-	difference := CheckRecord(r, outcome)
-	if difference == nil {
-		return nil
+	if difference := CheckRecord(r, outcome); difference != nil && h.catalog.Undisputed(p, p) == nil {
+		h.metrics.contradictions.Inc()
+		h.env.Log.Error("the first release has sealed another receipt than this node computes, so it is an error from now on", "error", difference)
+		roster, _ := h.env.Roster()
+		if err := h.catalog.Dispute(ctx, r, roster.Log); err != nil {
+			return fmt.Errorf("%w: %w", difference, err)
+		}
 	}
-	h.metrics.contradictions.Inc()
-	h.env.Log.Error("the first release has sealed another receipt than this node computes, so it is an error from now on", "error", difference)
-	roster, _ := h.env.Roster()
-	if err := h.catalog.Dispute(ctx, r, roster.Log); err != nil {
-		return fmt.Errorf("%w: %w", difference, err)
-	}
+	a.note(&a.passed, stretch{p, p})
 	return nil
 }
 
-// auditNow comes before anything of a record's receipt is given, and Undisputed after it.
-// An entry that can't be run, as when its code is lost, tells nothing against its record.
-func (h *historian) auditNow(ctx context.Context, r *segment.Record) error {
-	if !h.needsAudit(r) {
-		return nil
+// save is tried again after a failure.
+func (a *audit) save() {
+	a.mu.Lock()
+	passed := slices.Clone(a.passed)
+	a.mu.Unlock()
+	if a.savedAt = time.Now(); !slices.Equal(passed, a.saved) && a.h.env.SaveNote(auditFile, passed) == nil {
+		a.saved = passed
 	}
-	runner := h.auditors.Get().(*Runner)
-	defer h.auditors.Put(runner)
-	if err := h.auditRecord(ctx, runner, r); errors.Is(err, ErrOtherReceipt) {
-		return err
-	}
-	return ctx.Err()
 }

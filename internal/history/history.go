@@ -69,6 +69,7 @@ type historian struct {
 	catalog *catalog.Catalog
 	library *Library
 	metrics *metrics
+	audit   *audit
 	round   time.Duration
 
 	// wanted is the last block that a backup is waiting for.
@@ -82,9 +83,6 @@ type historian struct {
 	merges    atomic.Bool
 	unread    atomic.Bool // the node has a store of its own, and its firstReading has not ended
 	drops     sync.Map    // from the block of each drop that has not been reported yet to a channel with its outcome
-
-	audited  atomic.Uint64 // the position up to which no record needs an audit
-	auditors sync.Pool     // of *Runner
 
 	// The rest belongs to the loop.
 	relaysBegin    uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
@@ -127,7 +125,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.metrics = NewLibrary(h.catalog, env.Network), newMetrics(h)
-	h.auditors.New = func() any { return NewRunner(env.Cluster.ChainID, h.library) }
+	h.audit = newAudit(h)
 	h.serve()
 	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
 		return h.drop(ctx, request)
@@ -142,7 +140,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	upkeep.Go(func() { h.scrub(ctx) })
 	upkeep.Go(func() { h.keepProof(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
-	upkeep.Go(func() { h.audit(ctx) })
+	upkeep.Go(func() { h.audit.run(ctx) })
 	var lag node.Lag
 	env.ReadyUnless(lag.NotReady)
 	upkeep.Go(func() { lag.Watch(ctx, env, h.hasWhatIsPruned) })
@@ -448,7 +446,7 @@ func (h *historian) report(err error) {
 		h.env.SetBroken(fmt.Sprintf("its store lacks blocks %d to %d, and %s", gaps[0].First, gaps[0].Last, awaitsCopy(h.mayGiveBlock(gaps[0].First))))
 	case len(gaps) > 0:
 		h.env.SetBroken(fmt.Sprintf("its store lacks blocks %d to %d, so nothing later is pruned: put their segments back, "+
-			"or give up those and all earlier blocks: set history.droppedBeforeBlock to %d",
+			`or give up those and all earlier blocks: run "weft history drop --before %d", or set history.droppedBeforeBlock to %[3]d`,
 			gaps[0].First, gaps[0].Last, gaps[len(gaps)-1].Last+1))
 	case len(damaged) > 0:
 		h.env.SetBroken(fmt.Sprintf("%s is damaged: unless another store or the relays still have its blocks, put a good copy in its place", damaged[0].Name()))

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -29,13 +30,19 @@ func (h *historian) prove(ctx context.Context, block uint64) error {
 	return err
 }
 
-// contradicts reports whether history's hashes show that a batch of this log's name is of another side.
-func (h *historian) contradicts(ctx context.Context, p protocol.Proof) (bool, error) {
+// compareBatch answers protocol.CompareBatch.
+func (h *historian) compareBatch(ctx context.Context, p *protocol.Proof) (*protocol.CompareBatchReply, error) {
 	if p.Seq == 0 || p.Log != h.env.Server.Log.Load() {
-		return false, nil
+		return nil, rpc.Errorf(rpc.Invalid, "that is no batch of this log")
+	}
+	if p.Block > h.catalog.End().LastBlock {
+		return nil, rpc.Errorf(rpc.NotReady, "history has not sealed block %d yet", p.Block)
 	}
 	side, err := h.catalog.Linked().SideOfHash(ctx, p.Block, p.Hash)
-	return side == segment.OtherSide, err
+	if err == nil && side == segment.Unlinked {
+		return nil, rpc.Errorf(rpc.Pruned, "history lacks the hash of batch %d", p.Seq)
+	}
+	return &protocol.CompareBatchReply{OtherSide: side == segment.OtherSide}, err
 }
 
 // checkEnd returns entry.ErrFork if the relays go on from another batch than the last that is sealed. All that the node

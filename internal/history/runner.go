@@ -73,11 +73,13 @@ func (l *Library) code(ctx context.Context, w *entry.Work, hash common.Hash) ([]
 type Runner struct {
 	executor *execute.Executor
 	library  *Library
+	// lost, unless nil, has the code that the library has failed to give, so that each is waited for only once.
+	lost map[common.Hash]error
 }
 
 // NewRunner returns a runner.
 func NewRunner(chainID uint64, library *Library) *Runner {
-	return &Runner{execute.New(chainID), library}
+	return &Runner{executor: execute.New(chainID), library: library}
 }
 
 // Run returns the whole outcome, as the entry's participants computed it.
@@ -91,7 +93,7 @@ func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error)
 	}
 	var failure error
 	outcome := r.executor.Run(w, message, func(hash common.Hash) ([]byte, bool) {
-		code, err := r.library.code(ctx, w, hash)
+		code, err := r.code(ctx, w, hash)
 		failure = errors.Join(failure, err)
 		return code, err == nil
 	})
@@ -102,4 +104,15 @@ func (r *Runner) Run(ctx context.Context, w *entry.Work) (*entry.Outcome, error)
 		return nil, fmt.Errorf("running position %d: %w", w.Entry.Position, failure)
 	}
 	return outcome, nil
+}
+
+func (r *Runner) code(ctx context.Context, w *entry.Work, hash common.Hash) ([]byte, error) {
+	if err := r.lost[hash]; err != nil {
+		return nil, err
+	}
+	code, err := r.library.code(ctx, w, hash)
+	if err != nil && r.lost != nil {
+		r.lost[hash] = err
+	}
+	return code, err
 }

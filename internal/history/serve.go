@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"weft.dev/weft/internal/history/segment"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -62,7 +61,7 @@ func (h *historian) serve() {
 		if request.Part == protocol.StatePart { // for a host, whose input the relays have pruned
 			return h.statePart(ctx, r)
 		}
-		if err := cmp.Or(h.auditNow(ctx, r), h.catalog.Undisputed(request.Position, request.Position)); err != nil {
+		if err := cmp.Or(h.audit.awaitRecord(ctx, r), h.catalog.Undisputed(request.Position, request.Position)); err != nil {
 			return nil, err
 		}
 		h.metrics.receipts.Inc()
@@ -87,10 +86,7 @@ func (h *historian) serve() {
 		})
 		return &protocol.SenderReply{Nonce: sent, Pending: sent, WorkMicros: time.Since(began).Microseconds()}, err
 	})
-	handle(h, protocol.CompareBatch, func(ctx context.Context, p *protocol.Proof) (*protocol.CompareBatchReply, error) {
-		differs, err := h.contradicts(ctx, *p)
-		return &protocol.CompareBatchReply{OtherSide: differs}, err
-	})
+	handle(h, protocol.CompareBatch, h.compareBatch)
 	handle(h, protocol.Entries, h.entries)
 	handle(h, protocol.Replay, inReplayTurn(h.replayGroup))
 	handle(h, protocol.Block, func(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
@@ -182,27 +178,11 @@ func (h *historian) events(ctx context.Context, request *protocol.LogsRequest) (
 	if err != nil {
 		return nil, err
 	}
-	audited := h.auditedThrough()
-	for _, event := range page.Events {
-		if event.Record.Position <= audited {
-			continue
-		}
-		r, err := h.record(ctx, event.Record.Position)
-		if audited = event.Record.Position; err == nil {
-			err = h.auditNow(ctx, r)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if r.Entry.Rules > compat.Version1 { // as are all after it
-			break
-		}
-	}
 	last := request.Last
 	if page.Next != 0 {
 		last = page.Next - 1
 	}
-	return page, h.catalog.Undisputed(request.First, last)
+	return page, cmp.Or(h.audit.await(ctx, stretch{max(request.First, 1), last}), h.catalog.Undisputed(request.First, last))
 }
 
 // statePart runs an entry again, since a record does not keep what it wrote.
@@ -232,7 +212,7 @@ func (h *historian) entries(ctx context.Context, request *protocol.EntriesReques
 func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayRequest) (*protocol.OutcomesReply, error) {
 	// The reply's proof will replace the host's, so nobody can compare that later.
 	shown := peers.CallerProof(ctx)
-	if differs, _ := h.contradicts(ctx, shown); differs { // the host may not need an object that can't be read
+	if reply, err := h.compareBatch(ctx, &shown); err == nil && reply.OtherSide { // the host may not need an object that can't be read
 		return nil, rpc.Errorf(rpc.Invalid, "%v: this host has seen another batch %d than history has. Wipe the host", entry.ErrFork, shown.Seq)
 	}
 	reply := &protocol.OutcomesReply{Through: request.After, Stored: h.catalog.End().Last}
@@ -335,7 +315,7 @@ func (h *historian) block(ctx context.Context, request *protocol.BlockRequest) (
 		s := protocol.Summarize(r.Entry, request.Raw)
 		s.Verdict, s.GasUsed = r.Verdict, r.GasUsed
 		reply.Entries, size = append(reply.Entries, s), size+len(s.Raw)
-		unaudited = h.auditNow(ctx, r)
+		unaudited = h.audit.awaitRecord(ctx, r)
 		return size <= limits.ListBytes && unaudited == nil
 	})
 	if err := cmp.Or(unaudited, h.catalog.Undisputed(b.First, b.Last)); err != nil {

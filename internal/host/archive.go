@@ -54,8 +54,11 @@ const (
 	replayTimeout = 10 * time.Second
 )
 
-// applyHistory brings the store towards the end of history, as far as history allows. It fails only if the store does.
+// applyHistory brings the store towards the end of history, as far as history allows. It fails only if the store or its link does.
 func (r *replica) applyHistory(ctx context.Context) error {
+	if err := r.link(ctx); err != nil {
+		return err
+	}
 	defer r.life.showProgress(0, 0, 0)
 	for began := time.Now(); r.env.Self.Archive || time.Since(began) < historyStint; {
 		page, err := r.history.next(ctx, r.env, r.position())

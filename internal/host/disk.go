@@ -68,7 +68,8 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	} else if err != nil {
 		return err
 	}
-	if err := h.claim(ctx, s, copied); err != nil {
+	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied, alarm: make(signal, 1)}
+	if err := r.claim(ctx); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	if _, started := s.Position(); !started {
@@ -76,7 +77,6 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	}
 	h.noteStart(s.Oldest())
 	s.NoteKeeper(entry.NodeIDOf(h.env.Self.Name))
-	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied, alarm: make(signal, 1)}
 	if err == nil {
 		err = r.run(ctx)
 	}
@@ -105,7 +105,7 @@ func (h *host) setAside(why error) error {
 	h.env.Log.Error("the host sets its state aside and rebuilds it", "why", why, "folder", h.path(AsideFolder))
 	if errors.Is(why, store.ErrDiverged) {
 		h.life.diverged.Inc()
-	} else {
+	} else if errors.Is(why, store.ErrCorrupt) {
 		h.life.corrupt.Inc()
 	}
 	return errors.Join(snapshot.Withdraw(h.env), h.moveAside())

@@ -72,7 +72,7 @@ func Run(ctx context.Context, env *node.Env) error {
 			if err := h.adoptMended(); err != nil {
 				return err
 			}
-		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged):
+		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged), errors.Is(err, errUnconfirmed):
 			if errors.Is(err, store.ErrDiverged) {
 				h.objections.withdraw()
 			}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,150 +19,191 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 )
 
-// claim refuses another's store. A snapshot has no mark of its log, and an earlier release's store has none at all, so it also goes by the content.
-// If the store has just been copied, the replica that gave it vouches for its log.
-func (h *host) claim(ctx context.Context, s *store.Store, copied bool) error {
-	roster, _ := h.env.Roster()
-	log := s.Reached().Log
-	continued := slices.ContainsFunc(roster.Past, func(past protocol.PastLog) bool { return past.Log == log }) // a restore leaves the proof as it was
-	vouched := copied || h.env.HasLogMark(StateFolder)
-	if log != 0 && log != roster.Log && (!continued || !vouched && h.passesRecovery(ctx, s)) {
-		return node.NotOwn(h.path(StateFolder), "log", fmt.Sprintf("%016x", log), fmt.Sprintf("%016x", roster.Log))
-	}
-	if !h.env.HasOwnerMarks(StateFolder) {
-		results, _, _ := s.Results(s.Oldest(), 0, limits.PieceBytes) // the store reports damage itself
-		for _, r := range results {
-			if changes := r.Outcome.Changes; len(changes) > 0 && changes[0].Group != h.env.Self.Group {
-				return node.NotOwn(h.path(StateFolder), "group", changes[0].Group, h.env.Self.Group)
-			}
-		}
-		if len(results) == 0 {
-			if err := h.checkIdleStore(ctx, s); err != nil {
-				return err
-			}
-		}
-	}
-	if err := ctx.Err(); err != nil { // so the checks may have been cut short
-		return err
-	}
-	return h.env.ClaimStore(StateFolder)
-}
+// A store may lack the marks that say whose it is: a snapshot has none of its log, and the first two releases made none at all.
+// It is marked only on evidence, or on the operator's word. Until then nothing is answered from it.
+//
+// Each check below returns nil if it has evidence that the store is the host's own, and node.ErrNotOwn if it has evidence of the opposite.
+// rpc.Pruned means that the evidence is gone, or that history is away. Any other error is a relay's or the leader's silence.
 
-// askAgainEvery is the pause between questions about a store that has no marks.
+// askAgainEvery is the pause between two searches for evidence about a store.
 const askAgainEvery = 250 * time.Millisecond
 
-// insist repeats a question about the store until it is answered, and reports whether it was. A wrong store would give wrong receipts.
-func (h *host) insist(ctx context.Context, ask func(context.Context) error) bool {
-	for ok := true; ok; ok = wait.For(ctx, askAgainEvery) {
-		call, cancel := context.WithTimeout(ctx, replayTimeout)
-		err := ask(call)
-		if cancel(); err == nil {
-			return true
-		}
-		h.env.SetNotReady(fmt.Sprintf("waiting to hear whether its store is its own: %v", err))
-	}
-	return false
-}
+// errUnconfirmed has a store set aside that nothing confirms, since it can be built again.
+var errUnconfirmed = errors.New("nothing confirms its store")
 
-// passesRecovery reports whether an earlier log's store has a position that the recovery has lost. The new log lacks that one, or has made it later.
-func (h *host) passesRecovery(ctx context.Context, s *store.Store) bool {
-	end, _ := s.Position()
-	if end == 0 || end > s.Reached().Position { // a restore has replayed history onto it
-		return false
+// claim marks the store as the host's own, or returns node.ErrNotOwn or errUnconfirmed. It waits for as long as it can do none of those.
+func (r *replica) claim(ctx context.Context) error {
+	defer r.env.Withdraw(protocol.TopicStoreOwner)
+	question := node.Question{
+		Topic:   protocol.TopicStoreOwner,
+		Unknown: fmt.Sprintf("whether %s, which has no marks and ends at position %d, is of group %d in this log", r.path(StateFolder), r.position(), r.env.Self.Group),
+		Risk:    "the group gives wrong receipts",
+		Instead: "start its replicas and history, or use weft restore",
 	}
-	var passes bool
-	h.insist(ctx, func(ctx context.Context) error {
-		head, err := h.env.Network.Latest(ctx)
-		if passes = err == nil && head.Position < end; passes || err != nil {
+	for ; ctx.Err() == nil; wait.For(ctx, askAgainEvery) {
+		err := r.checkOwner(ctx)
+		switch {
+		case errors.Is(err, node.ErrNotOwn):
 			return err
+		case err == nil, r.store.Err() == nil && r.matchesReplica(ctx):
+			return r.env.ClaimStore(StateFolder)
+		case isGone(err) && r.canReplaceUnopened(ctx):
+			return fmt.Errorf("%w: it has no marks, and %v", errUnconfirmed, err)
+		case rpc.CodeOf(err) == rpc.Pruned && r.env.Confirmed(question):
+			return r.env.ClaimStore(StateFolder)
 		}
-		reply, _, err := peers.AskLog(ctx, h.env.Network, protocol.Entries, &protocol.EntriesRequest{Positions: []entry.Position{end}}, peers.Patience)
-		if isGone(err) {
-			return nil
-		}
-		passes = err == nil && s.Reached().Time != 0 && reply.Entries[0].Time > s.Reached().Time
-		return err
-	})
-	return passes
-}
-
-// doubtTime bounds the questions about an idle store's entries. History may be damaged for good, and that must not stop an upgrade.
-const doubtTime = 30 * time.Second
-
-// checkIdleStore refuses another group's store that has no results left to show that. One with a key of the host's own passes.
-func (h *host) checkIdleStore(ctx context.Context, s *store.Store) error {
-	own := h.env.Self.Group
-	end, _ := s.Position()
-	isOwn := func(k entry.Key) bool { return h.checkHosted(h.env.Network.Placement(), k.Address, end) == nil }
-	page, err := s.Scan(&protocol.ScanRequest{At: end})
-	if err != nil || slices.ContainsFunc(page.Keys, isOwn) { // the store reports damage itself
-		return nil
+		r.env.SetNotReady(fmt.Sprintf("waiting to hear whether its store is its own: %v", err))
 	}
-	if len(page.Keys) > 0 {
-		if g := h.groupOfUnmoved(ctx, page.Keys[0].Address); g != own {
-			return node.NotOwn(h.path(StateFolder), "group", g, own)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, doubtTime)
-	defer cancel()
-	if last := s.LastResult(); h.hasEntry(ctx, last, end) || h.isOthersEntry(ctx, last) {
-		return node.NotOwn(h.path(StateFolder), "group", fmt.Sprintf("one whose last entry is at position %d", last), own)
-	}
-	return nil
+	return ctx.Err()
 }
 
 // isGone reports whether nobody can answer a question about the log any more.
 func isGone(err error) bool { return rpc.CodeOf(err) == rpc.Pruned && !peers.IsHistoryAway(err) }
 
-// hasEntry reports whether the relays or history show an entry of the host's group after one position, and up to another.
-func (h *host) hasEntry(ctx context.Context, after, through entry.Position) (has bool) {
-	net, own := h.env.Network, h.env.Self.Group
-	h.insist(ctx, func(ctx context.Context) error {
-		for after < through && !has {
-			recent, err := peers.Ask(ctx, net.Relays(), protocol.Follow, &protocol.FollowRequest{Group: own, After: after, Need: 1}, peers.Patience) // so it waits for no entry
-			if rpc.CodeOf(err) != rpc.Pruned {
-				has = err == nil && len(recent.Entries) > 0 && recent.Entries[0].Position <= through
-				return err
-			}
-			old, err := peers.AskHistory(ctx, net, protocol.Replay, &protocol.ReplayRequest{Group: own, After: after})
-			if isGone(err) || err == nil && old.Through <= after {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			has, after = len(old.Results) > 0 && old.Results[0].Record.Position <= through, old.Through
-		}
+func (r *replica) checkOwner(ctx context.Context) error {
+	if _, started := r.store.Position(); !started {
 		return nil
-	})
-	return has
-}
-
-// isOthersEntry reports whether the log shows that the host's group had no part in an entry.
-func (h *host) isOthersEntry(ctx context.Context, p entry.Position) (isOthers bool) {
-	return p != 0 && h.insist(ctx, func(ctx context.Context) error {
-		reply, _, err := peers.AskLog(ctx, h.env.Network, protocol.Entries, &protocol.EntriesRequest{Positions: []entry.Position{p}}, peers.Patience)
-		if isGone(err) {
-			return nil
-		}
-		isOthers = err == nil && !slices.Contains(reply.Entries[0].Groups, h.env.Self.Group)
-		return err
-	}) && isOthers
-}
-
-// groupOfUnmoved returns the group of an address, or the host's own if a move may have taken it from there.
-func (h *host) groupOfUnmoved(ctx context.Context, address common.Address) entry.Group {
-	own := h.env.Self.Group
-	var moves []protocol.MoveState
-	answered := h.insist(ctx, func(ctx context.Context) (err error) {
-		moves, err = h.env.Network.Moves(ctx) // which also brings the placement up to date
-		return err
-	})
-	placed := h.env.Network.Placement()
-	hasMoved := slices.ContainsFunc(placed.Placements(), func(p entry.Placement) bool { return p.Range.Contains(address) })
-	if !answered || hasMoved || slices.ContainsFunc(moves, func(m protocol.MoveState) bool { return m.Range.Contains(address) }) {
-		return own
 	}
-	return placed.GroupOf(address)
+	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
+	defer cancel()
+	if err := r.checkLog(ctx); err != nil || r.env.HasOwnerMarks(StateFolder) {
+		return err
+	}
+	return r.checkGroup(ctx)
+}
+
+// matchesReplica reports whether a replica, which has claimed its own store, has the same tally at this store's end.
+func (r *replica) matchesReplica(ctx context.Context) bool {
+	end := r.position()
+	own, err := r.store.Tally(end)
+	return err == nil && slices.ContainsFunc(r.survey(ctx, end), func(p peer) bool { return !p.Disputed && p.At >= end && p.Tally == own })
+}
+
+// checkLog goes by the store's proof. A restore leaves that as it was, so it may name a log that this one stems from.
+// Then the restore's mark vouches for the store, or the replica that has just given it. Failing those, the recovery must have kept its last position.
+func (r *replica) checkLog(ctx context.Context) error {
+	roster, _ := r.env.Roster()
+	reached, end := r.store.Reached(), r.position()
+	notOwn := node.NotOwn(r.path(StateFolder), "log", fmt.Sprintf("%016x", reached.Log), fmt.Sprintf("%016x", roster.Log))
+	wasReplayedOnto := end > reached.Position // by a restore
+	switch {
+	case reached.Log == 0 || reached.Log == roster.Log:
+		return nil
+	case !slices.ContainsFunc(roster.Past, func(past protocol.PastLog) bool { return past.Log == reached.Log }):
+		return notOwn
+	case r.copied || r.env.HasLogMark(StateFolder) || end == 0 || wasReplayedOnto:
+		return nil
+	}
+	// This log lacks a position that the recovery has lost, or has made it later.
+	if head, err := r.env.Network.Latest(ctx); err != nil {
+		return err
+	} else if head.Position < end {
+		return notOwn
+	}
+	last, err := r.entryAt(ctx, end)
+	if err == nil && reached.Time != 0 && last.Time > reached.Time {
+		return notOwn
+	}
+	return err
+}
+
+// checkGroup goes by the store's results, or else by its first keys, or else by the log.
+func (r *replica) checkGroup(ctx context.Context) error {
+	results, _, _ := r.store.Results(r.store.Oldest(), 0, limits.PieceBytes) // the keys are tried next
+	for _, result := range results {
+		if changes := result.Outcome.Changes; len(changes) > 0 {
+			return r.expectGroup(changes[0].Group)
+		}
+	}
+	end := r.position()
+	page, err := r.store.Scan(&protocol.ScanRequest{At: end})
+	if err != nil {
+		return rpc.Errorf(rpc.Pruned, "its keys can't be read: %v", err)
+	}
+	if len(page.Keys) == 0 {
+		return r.checkLastEntry(ctx)
+	}
+	moves, err := r.env.Network.Moves(ctx) // which also brings the placement up to date
+	if err != nil {
+		return err
+	}
+	placed, hostsAll := r.env.Network.Placement(), true
+	for _, k := range page.Keys {
+		isMoving := slices.ContainsFunc(moves, func(m protocol.MoveState) bool { return m.Range.Contains(k.Address) })
+		hasMoved := slices.ContainsFunc(placed.Placements(), func(p entry.Placement) bool { return p.Range.Contains(k.Address) })
+		if !hasMoved && !isMoving {
+			return r.expectGroup(placed.GroupOf(k.Address))
+		}
+		hostsAll = hostsAll && !isMoving && r.checkHosted(placed, k.Address, end) == nil
+	}
+	if hostsAll {
+		return nil
+	}
+	if r.store.LastResult() == 0 {
+		return rpc.Errorf(rpc.Pruned, "it has only keys of the genesis, and a move has those")
+	}
+	return r.checkLastEntry(ctx)
+}
+
+func (r *replica) expectGroup(g entry.Group) error {
+	if g != r.env.Self.Group {
+		return node.NotOwn(r.path(StateFolder), "group", g, r.env.Self.Group)
+	}
+	return nil
+}
+
+// checkLastEntry confirms a store whose last result is of this group's last entry, and of no other group's. One without any result must have no key.
+func (r *replica) checkLastEntry(ctx context.Context) error {
+	own, last := r.env.Self.Group, r.store.LastResult()
+	notOwn := node.NotOwn(r.path(StateFolder), "group", fmt.Sprintf("one whose last entry is at position %d", last), own)
+	setsKey := func(c entry.Change) bool { return c.After != common.Hash{} }
+	if last == 0 && slices.ContainsFunc(r.env.Cluster.GenesisOutcome(own).Changes, setsKey) {
+		return notOwn
+	}
+	if lacksOne, err := r.hasEntry(ctx, last, r.position()); lacksOne {
+		return notOwn
+	} else if err != nil || last == 0 {
+		return err
+	}
+	switch e, err := r.entryAt(ctx, last); {
+	case err != nil:
+		return err
+	case !slices.Contains(e.Groups, own):
+		return notOwn
+	case len(e.Groups) > 1:
+		return rpc.Errorf(rpc.Pruned, "groups %v all had a part in its last entry", e.Groups)
+	}
+	return nil
+}
+
+func (h *host) entryAt(ctx context.Context, p entry.Position) (*entry.Entry, error) {
+	reply, _, err := peers.AskLog(ctx, h.env.Network, protocol.Entries, &protocol.EntriesRequest{Positions: []entry.Position{p}}, peers.Patience)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Entries[0], nil
+}
+
+// hasEntry reports whether the relays or history show an entry of the host's group after one position, and up to another.
+func (h *host) hasEntry(ctx context.Context, after, through entry.Position) (bool, error) {
+	net, own := h.env.Network, h.env.Self.Group
+	for after < through {
+		recent, err := peers.Ask(ctx, net.Relays(), protocol.Follow, &protocol.FollowRequest{Group: own, After: after, Need: 1}, peers.Patience) // so it waits for no entry
+		if rpc.CodeOf(err) != rpc.Pruned {
+			return err == nil && len(recent.Entries) > 0 && recent.Entries[0].Position <= through, err
+		}
+		old, err := peers.AskHistory(ctx, net, protocol.Replay, &protocol.ReplayRequest{Group: own, After: after})
+		switch {
+		case err != nil:
+			return false, err
+		case old.Through <= after:
+			return false, rpc.Errorf(rpc.Pruned, "history ends at position %d", old.Stored)
+		case len(old.Results) > 0:
+			return old.Results[0].Record.Position <= through, nil
+		}
+		after = old.Through
+	}
+	return false, nil
 }
 
 // LogOfData is a node.Config's.

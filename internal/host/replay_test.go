@@ -2,6 +2,9 @@ package host_test
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,12 +13,15 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/historyadmin"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/mover"
-	"weft.dev/weft/lab/known"
 )
 
 // A counter leaves its group and comes back, and the other arrives. All that the group then replays, with a loss of power on the way.
@@ -173,9 +179,8 @@ func TestHistoryProvesHowFarItsResultsReach(t *testing.T) {
 	}
 }
 
-// withOnlyAnOldDisk leaves a group one disk, which is older than all that the relays keep, and no history. So no copy of the newer state exists.
-func withOnlyAnOldDisk(t *testing.T) *hosttest.Rig {
-	r := hosttest.New(t, 2, shortRetention)
+// leaveOnlyAnOldDisk leaves a group one disk, which is older than all that the relays keep.
+func leaveOnlyAnOldDisk(r *hosttest.Rig) {
 	r.Run(100)
 	r.Stop(first)
 	r.Pruned(0, r.Last()+100)
@@ -185,7 +190,6 @@ func withOnlyAnOldDisk(t *testing.T) *hosttest.Rig {
 	}
 	r.Outlast()
 	r.StartHost(first)
-	return r
 }
 
 func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
@@ -212,12 +216,68 @@ func TestWithoutHistoryAGroupOutlivesAllButAnOldDisk(t *testing.T) {
 	r.Check()
 }
 
-func TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget(t *testing.T) {
-	known.Bug(t, 33).FailsWith("the group is lost")
-	if clocktest.Run(t, TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget) {
+// Bug 33. These are the kinds of history that "weft init" can lay out.
+func TestAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysLog(t *testing.T) {
+	if clocktest.Run(t, TestAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysLog) {
 		return
 	}
-	expectGroupBack(t, withOnlyAnOldDisk(t))
+	for name, start := range map[string]func(*testing.T) *hosttest.Rig{
+		"one history node": func(t *testing.T) *hosttest.Rig { return hosttest.NewWithHistories(t, 2, 1, shortRetention) },
+		"three":            func(t *testing.T) *hosttest.Rig { return hosttest.NewWithHistories(t, 2, 3, shortRetention) },
+		"a shared store":   func(t *testing.T) *hosttest.Rig { return hosttest.NewWithHistory(t, 2, 0, shortRetention, t.TempDir()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			leaveOnlyAnOldDisk(r)
+			expectGroupBack(t, r)
+			r.StartHost(second)
+			r.StartHost(third)
+			r.Run(100)
+			r.Check()
+		})
+	}
+}
+
+// The test takes the steps that the status points to.
+func TestHistoryThatIsAddedLateBringsAGroupBack(t *testing.T) {
+	if clocktest.Run(t, TestHistoryThatIsAddedLateBringsAGroupBack) {
+		return
+	}
+	r, added := hosttest.NewBeforeHistory(t, 2, shortRetention)
+	isWarned := func() bool {
+		return slices.Contains(health.NewMonitor(r.Operator).Look().Problems, health.Problem{Text: health.NoHistory})
+	}
+	if r.Pruned(0, 100); !isWarned() {
+		t.Error("the status does not say that the network has no history")
+	}
+
+	roster, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: []cluster.Node{added}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.File = new(*r.File)
+	r.File.Nodes, r.File.Version = roster.Nodes, roster.Version
+	r.Operator.SetNodes(roster.Nodes)
+	historian := r.Start(added.Name, history.Run)
+	r.Until("history is ready, once it has dropped what it never had", func() bool {
+		var before uint64
+		_, command, _ := strings.Cut(historian.NotReady(), "weft history drop")
+		if _, err := fmt.Sscanf(command, " --before %d", &before); err == nil {
+			_, _ = historyadmin.Drop(t.Context(), r.Operator, before, nil, io.Discard) // at first it keeps the blocks that hosts need
+			time.Sleep(time.Second)
+		}
+		return historian.NotReady() == ""
+	})
+	if isWarned() {
+		t.Error("the status still says that the network has no history")
+	}
+
+	leaveOnlyAnOldDisk(r)
+	expectGroupBack(t, r)
+	r.StartHost(second)
+	r.StartHost(third)
+	r.Run(100)
+	r.Check()
 }
 
 func expectGroupBack(t *testing.T, r *hosttest.Rig) {
@@ -234,7 +294,8 @@ func TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState(t *tes
 	if clocktest.Run(t, TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState) {
 		return
 	}
-	r := withOnlyAnOldDisk(t)
+	r := hosttest.New(t, 2, shortRetention)
+	leaveOnlyAnOldDisk(r)
 	r.Until("it says why it is down", func() bool { return strings.Contains(r.Env(first).NotReady(), "the log no longer reaches back there") })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

@@ -45,6 +45,7 @@ type replica struct {
 	store    *store.Store
 	scrubber *database.Scrubber
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
+	linked   bool // see link
 	disputed atomic.Bool
 	stranded atomic.Bool                // when last asked, the log did not reach back to the store
 	lent     atomic.Bool                // results have gone to someone who needs more
@@ -58,11 +59,12 @@ type replica struct {
 	history      replayer
 }
 
-// run returns errCopied, errMended, the store's failure or the context's.
+// run returns errCopied, errMended, errUnconfirmed, the store's failure or the context's.
 func (r *replica) run(ctx context.Context) error {
 	r.env.Network.Reach(r.store.Reached())
 	r.replica.Store(r)
 	defer r.replica.Store(nil)
+	defer r.env.Withdraw(protocol.TopicStoreSide)
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend, r.reportCredits, r.recheckCopies, r.recheckDiffering, r.recheckTied} {
 		tasks.Go(func() error { return task(ctx) })
@@ -92,7 +94,14 @@ func (r *replica) advance(ctx context.Context) error {
 			wait.For(ctx, watchEvery/4)
 			continue
 		}
-		if err := errors.Join(r.store.Err(), r.catchUp(ctx, peers)); err != nil {
+		err := errors.Join(r.store.Err(), r.catchUp(ctx, peers))
+		if err == nil {
+			err = r.link(ctx)
+		}
+		if errors.Is(err, errUnlinked) {
+			wait.For(ctx, askAgainEvery)
+			continue
+		} else if err != nil {
 			return err
 		}
 		r.copied = false
@@ -115,7 +124,7 @@ func (r *replica) advance(ctx context.Context) error {
 				return err
 			}
 		}
-		err := r.followUntilBehind(ctx)
+		err = r.followUntilBehind(ctx)
 		if rpc.CodeOf(err) == rpc.Pruned {
 			r.stranded.Store(true)
 		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -17,71 +17,77 @@ import (
 	"weft.dev/weft/internal/relay/logstore"
 )
 
-// An archive that only earlier releases have opened has no mark of its log. Its tenures are random numbers, so they tell instead.
+// An archive that only the first two releases have opened has no mark of its log. Its tenures are random numbers, so they tell instead.
 // That must come before the archive's end is shown to anybody: another log's would pass for proof that this one has gone back.
 
 const askOwnerEvery = 250 * time.Millisecond
 
-// checkOwner refuses an unmarked archive that is of another log. It proves nothing if the context has ended.
-func (r *Relay) checkOwner(ctx context.Context) error {
-	roster, _ := r.env.Roster()
-	if roster.Log == 0 || r.env.HasLogMark(node.RelayStore) {
+// CheckOwner must succeed before Embed. It returns nil once an unmarked archive is known to be of this log, by evidence or by the
+// operator's word, and node.ErrNotOwn if it is known to be of another. A sequencer gives it the tenures of its Raft log's records.
+func CheckOwner(ctx context.Context, env *node.Env, recorded iter.Seq[uint64]) error {
+	r := &Relay{env: env}
+	roster, _ := env.Roster()
+	tenures, end := r.unmarkedTenures(roster.Log)
+	if len(tenures) == 0 {
 		return nil
 	}
-	if _, err := r.env.FS.Stat(r.path("")); err != nil {
-		return nil
+	for id := range recorded {
+		if slices.ContainsFunc(tenures, func(t entry.Tenure) bool { return t.ID == id }) {
+			return nil
+		}
 	}
-	var tenures entry.Tenures
-	var end, telling uint64
+	notOwn := node.NotOwn(r.path(""), "log", "one with other leaders", fmt.Sprintf("%016x", roster.Log))
+	// A recovered log shares its first tenures with the lost one, so there only the archive's last batch confirms it.
+	// Any other log's first batch does, since an archive must be heard if the log has gone back.
+	isRecovered := len(roster.Past) > 0
+	seen := env.Network.Reached() // as the node's folder has noted it
+	switch own := tenures.At(min(seen.Seq, end)); {
+	case seen.Tenure == 0 || own == 0:
+	case own == seen.Tenure && (!isRecovered || seen.Seq >= end):
+		return nil
+	case own != seen.Tenure && seen.Seq <= end:
+		return notOwn
+	}
+
+	defer env.Withdraw(protocol.TopicStoreOwner)
+	question := node.Question{
+		Topic:   protocol.TopicStoreOwner,
+		Unknown: fmt.Sprintf("whether %s, which has no marks and ends at batch %d, is of this log", r.path(""), end),
+		Risk:    "the log stops, or hosts run another log's entries",
+		Instead: "start the sequencers. If another relay has the log, you may also stop this node and move that folder away",
+	}
+	for first := tenures[0]; ctx.Err() == nil; wait.For(ctx, askOwnerEvery) {
+		theirs := r.askTenures(ctx, first.Seq)
+		beginsAlike := slices.Contains(theirs, first.ID)
+		mayAsk := len(theirs) > 0 || env.Self.Role == cluster.Sequencer // a relay is of no use without sequencers
+		switch {
+		case !beginsAlike && slices.ContainsFunc(theirs, func(other uint64) bool { return other != 0 }):
+			return notOwn
+		case beginsAlike && !isRecovered, slices.Contains(r.askTenures(ctx, end), tenures.At(end)), mayAsk && env.Confirmed(question):
+			return nil
+		}
+		env.SetNotReady("waiting for a sequencer to say whether its archive is of this log")
+	}
+	return ctx.Err()
+}
+
+// unmarkedTenures returns the archive's tenures and its last batch, unless it is marked or empty.
+func (r *Relay) unmarkedTenures(log uint64) (tenures entry.Tenures, end uint64) {
+	isMarked := r.env.HasLogMark(node.RelayStore) || log == 0 && r.env.HasOwnerMarks(node.RelayStore) // before the log had a name
+	if _, err := r.env.FS.Stat(r.path("")); err != nil || isMarked {
+		return nil, 0
+	}
 	a, err := logstore.Open(r.archiveOptions("", func(error) {}))
 	if err == nil {
 		err = errors.Join(a.Read(func(v *logstore.View) error {
-			tenures, end, telling = v.Tenures(v.Head.Seq), v.Head.Seq, tellingSeq(v, roster.Past)
+			tenures, end = v.Tenures(v.Head.Seq), v.Head.Seq
 			return nil
 		}), a.Close())
 	}
-	if err != nil || len(tenures) == 0 { // damage is dealt with when it is opened for use
-		return nil
+	if err != nil { // damage is dealt with when it is opened for use
+		return nil, 0
 	}
-	telling = max(telling, tenures[0].Seq)
-	seen := r.env.Network.Reached() // as the node's folder has noted it
-	own := tenures.At(min(seen.Seq, end))
-	if seen.Tenure != 0 && own == seen.Tenure {
-		return nil
-	}
-	differs := seen.Tenure != 0 && own != 0 && seen.Seq <= end
-	if differs || r.sequencersDeny(ctx, telling, tenures.At(telling)) {
-		return node.NotOwn(r.path(""), "log", "one with other leaders", fmt.Sprintf("%016x", roster.Log))
-	}
-	return nil
-}
-
-// tellingSeq returns the batch with which the present log began, after any recovery; or the archive's last, if it ends before; or 0, if that is pruned.
-// A later batch would also differ if the log had gone back, and the archive must then be heard.
-func tellingSeq(v *logstore.View, past []protocol.PastLog) uint64 {
-	var inherited uint64
-	for _, log := range past {
-		inherited = max(inherited, log.LastBlock)
-	}
-	oldest := v.OldestSeq()
-	if pruned, _ := v.Pruned(); pruned > inherited || v.Head.Seq < oldest {
-		return 0
-	}
-	return oldest + uint64(sort.Search(int(v.Head.Seq-oldest), func(i int) bool {
-		batch, _ := v.Proof(oldest + uint64(i)) // a failure fails the view
-		return batch.Block > inherited
-	}))
-}
-
-// sequencersDeny reports whether some have another tenure at a batch, and none this one.
-// A relay waits for an answer. A sequencer asks once, since all the others may be asking too.
-func (r *Relay) sequencersDeny(ctx context.Context, seq, tenure uint64) bool {
-	theirs := r.askTenures(ctx, seq)
-	for len(theirs) == 0 && r.standalone && wait.For(ctx, askOwnerEvery) {
-		r.env.SetNotReady("waiting for a sequencer to say whether its archive is of this log")
-		theirs = r.askTenures(ctx, seq)
-	}
-	return !slices.Contains(theirs, tenure) && slices.ContainsFunc(theirs, func(other uint64) bool { return other != 0 })
+	return tenures, end
 }
 
 // askTenures returns a batch's by each sequencer that answers. It is 0 if that one lacks the batch.

@@ -19,34 +19,57 @@ func (r *Relay) Reached() protocol.Proof {
 	return head.Proof()
 }
 
-// Counterpart returns what this relay's log has in the place of a proof: the same Hash, unless the two logs differ.
-// It fails if the relay has not got so far. Only for a proof without a Tenure can it also fail with rpc.Pruned.
-func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
+// lookUp returns what this relay has in the place of a proof. It fails with rpc.Pruned if it lacks that batch's hash, and then gives its tenure, if known.
+func (r *Relay) lookUp(p protocol.Proof) (own protocol.Proof, _ error) {
 	r.recent.mu.Lock()
 	own, ok := r.recent.proofAt(p.Seq)
 	r.recent.mu.Unlock()
 	if ok {
 		return own, nil
 	}
-	var tenure, hash uint64
-	var hasHash bool
 	_, err := read(r, func(v *logstore.View) (_ *protocol.None, err error) {
-		if own, err = v.Proof(p.Seq); rpc.CodeOf(err) == rpc.Pruned {
-			tenure = v.Tenure(p.Seq)
-			hash, hasHash = v.Hash(p.Seq)
+		if own, err = v.Proof(p.Seq); rpc.CodeOf(err) != rpc.Pruned {
+			return nil, err
 		}
+		tenure := v.Tenure(p.Seq)
+		if hash, ok := v.Hash(p.Seq); ok && (hash == p.Hash || tenure != 0 && tenure == p.Tenure) { // the sides of a release's fork differ only in their hashes
+			own = p
+			own.Hash = hash
+			return nil, nil
+		}
+		own.Tenure = tenure
 		return nil, err
 	})
+	return own, err
+}
+
+// compareBatch answers protocol.CompareBatch.
+func (r *Relay) compareBatch(ctx context.Context, p *protocol.Proof) (*protocol.CompareBatchReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupWait)
+	defer cancel()
+	if err := r.recent.reach(ctx, func(h *protocol.Head) bool { return h.Seq >= p.Seq }, false); err != nil {
+		return nil, err
+	}
+	own, err := r.lookUp(*p)
+	if rpc.CodeOf(err) == rpc.Pruned && own.Tenure != 0 && p.Tenure != 0 && own.Tenure != p.Tenure {
+		return &protocol.CompareBatchReply{OtherSide: true}, nil
+	}
+	return &protocol.CompareBatchReply{OtherSide: own.Hash != p.Hash}, err
+}
+
+// Counterpart returns what this relay's log has in the place of a proof: the same Hash, unless the two logs are seen to differ.
+// It fails if the relay has not got so far. Only for a proof without a Tenure can it also fail with rpc.Pruned.
+func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Proof, error) {
+	own, err := r.lookUp(p)
 	if rpc.CodeOf(err) != rpc.Pruned {
 		return own, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
+	tenure := own.Tenure
 	known := tenure != 0 && p.Tenure != 0
-	if known && tenure == p.Tenure { // the sides of a release's fork differ only in their hashes
-		if hasHash {
-			p.Hash = hash
-		} else if r.historyContradicts(ctx, p) {
+	if known && tenure == p.Tenure {
+		if r.historyContradicts(ctx, p) {
 			p.Hash = ^p.Hash
 		}
 		return p, nil
@@ -65,7 +88,7 @@ func (r *Relay) Counterpart(ctx context.Context, p protocol.Proof) (protocol.Pro
 	return own, nil
 }
 
-// historyContradicts takes silence for no, since a group must be able to come back while history is away.
+// historyContradicts takes silence for no. A host does not: it demands a hash for its store, or the operator's word.
 func (r *Relay) historyContradicts(ctx context.Context, p protocol.Proof) bool {
 	reply, err := peers.AskHistory(ctx, r.env.Network, protocol.CompareBatch, &p)
 	return err == nil && reply.OtherSide

@@ -11,10 +11,10 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +65,9 @@ type Relay struct {
 
 // Run is a relay that follows the sequencers, or other relays.
 func Run(ctx context.Context, env *node.Env) error {
+	if err := CheckOwner(ctx, env, slices.Values[[]uint64](nil)); err != nil {
+		return err
+	}
 	r, err := start(ctx, env, true)
 	if err != nil {
 		return err
@@ -162,9 +165,6 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	own, _ := env.Roster()
 	if r.doubtsList.Store(standalone && own.Version == 0 && len(env.Network.History()) == 0); !r.doubtsList.Load() {
 		r.recent.setSeal(seal{}.renew(env.Network.History(), nil, false, time.Time{}))
-	}
-	if err := cmp.Or(r.checkOwner(ctx), ctx.Err()); err != nil {
-		return nil, err
 	}
 	if err := r.open(); err != nil {
 		return nil, err

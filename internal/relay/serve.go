@@ -34,6 +34,7 @@ func (r *Relay) serve() {
 	protocol.Find.Handle(s, r.find)
 	protocol.Holds.Handle(s, r.holds)
 	protocol.Block.Handle(s, r.block)
+	protocol.CompareBatch.Handle(s, r.compareBatch)
 	protocol.Locate.Handle(s, r.locate)
 	protocol.Share.Handle(s, r.share)
 	protocol.LastEntries.Handle(s, r.lastEntries)

@@ -131,6 +131,9 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	if err != nil {
 		return err
 	}
+	if err := relay.CheckOwner(ctx, env, tenuresOf(stored.Entries)); err != nil {
+		return err
+	}
 	embedded, err := relay.Embed(ctx, env)
 	if err != nil {
 		return err

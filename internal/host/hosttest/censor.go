@@ -83,6 +83,9 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 	protocol.Settlements.Handle(server, func(ctx context.Context, request *protocol.SettlementsRequest) (*protocol.SettlementsReply, error) {
 		return protocol.Settlements.Call(ctx, relay.Peer, request)
 	})
+	protocol.CompareBatch.Handle(server, func(ctx context.Context, request *protocol.Proof) (*protocol.CompareBatchReply, error) {
+		return protocol.CompareBatch.Call(ctx, relay.Peer, request)
+	})
 	protocol.Latest.Handle(server, func(ctx context.Context, request *protocol.None) (*protocol.Head, error) {
 		return protocol.Latest.Call(ctx, relay.Peer, request)
 	})

@@ -89,6 +89,15 @@ func NewWithHistory(t *testing.T, groups, empty, retentionSeconds int, store ...
 	return start(t, sequencer.Run, groups, empty, 1, retentionSeconds, cmp.Or(store...))
 }
 
+// NewBeforeHistory is New, and also returns a history node that has its certificate but is not listed.
+func NewBeforeHistory(t *testing.T, groups, retentionSeconds int) (_ *Rig, unlisted cluster.Node) {
+	r := start(t, sequencer.Run, groups, 0, 1, retentionSeconds, "", func(f *cluster.File) {
+		unlisted = f.WithRole(cluster.History)[0]
+		f.Nodes = slices.DeleteFunc(f.Nodes, func(n cluster.Node) bool { return n.Role == cluster.History })
+	})
+	return r, unlisted
+}
+
 // NewWithWholeRaftLog is New with a history node, and a sequencer that never replaces the start of its Raft log by a snapshot.
 func NewWithWholeRaftLog(t *testing.T, groups, retentionSeconds int) *Rig {
 	return start(t, sequencer.RunUncompacted, groups, 0, 1, retentionSeconds, "")

@@ -29,11 +29,11 @@ var (
 	ReadThrough = rpc.Define[ReadThroughRequest, ReadThroughReply](139, "ReadThrough", sequencer, relay, host, operator)
 	// DropHistory has the node give up the blocks before one, and delete their segments. The caller repeats it until it is done.
 	DropHistory = rpc.Define[DropRequest, DropReply](138, "DropHistory", operator)
-	// CompareBatch looks up a batch whose hash the relays no longer have.
-	CompareBatch = rpc.Define[Proof, CompareBatchReply](143, "CompareBatch", sequencer, relay)
+	// CompareBatch has a relay or a history node look up a batch's hash. It fails with rpc.Pruned if that node can't tell.
+	CompareBatch = rpc.Define[Proof, CompareBatchReply](143, "CompareBatch", sequencer, relay, host, operator)
 )
 
-// A CompareBatchReply says whether history has all hashes of the batch's block, and the batch's is not among them.
+// A CompareBatchReply says whether the log is known to have another batch in that place. If not, it is known to have that batch.
 type CompareBatchReply struct {
 	OtherSide bool
 }

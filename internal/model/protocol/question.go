@@ -18,6 +18,10 @@ const (
 	TopicLogEnd    Topic = "log-end"        // do the sequencers' disks have all that was saved?
 	TopicLone      Topic = "lone-sequencer" // has the only sequencer the disk that it last ran on?
 	TopicAnonymous Topic = "anonymous"      // is the cluster file's anonymous quota the one that the log began with?
+
+	TopicStoreOwner Topic = "store-owner" // is a store without marks this node's own?
+	TopicStoreSide  Topic = "store-side"  // is a host's store of the running log, though no hash links them?
+	TopicUnaudited  Topic = "unaudited"   // are the first release's receipts right, where history can't run their entries again?
 )
 
 // A Question is what a node can't tell, and will not guess. The only answer is "yes": otherwise the operator mends the cause.

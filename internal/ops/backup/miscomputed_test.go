@@ -75,7 +75,7 @@ func TestAWrongReceiptOfTheFirstReleaseIsAnError(t *testing.T) {
 	r.Stop("history-0")
 	own := nodetest.Dir + "/" + history.OwnStore
 	store := objects.Folder(r.FS("history-0"), own)
-	mustSucceed(t, errors.Join(r.FS("history-0").RemoveAll(own+"/damaged"), r.FS("history-0").RemoveAll(nodetest.Dir+"/audited"), store.Create(t.Context())))
+	mustSucceed(t, errors.Join(r.FS("history-0").RemoveAll(own+"/damaged"), r.FS("history-0").RemoveAll(nodetest.Dir+"/audit"), store.Create(t.Context())))
 	r.Start("history-0", history.Run)
 	r.Until("the dispute is noted again", func() bool {
 		notes, _ := store.List(t.Context(), "damaged", "")

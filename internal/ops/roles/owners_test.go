@@ -21,15 +21,16 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer"
-	"weft.dev/weft/lab/known"
 )
 
 const otherLog = "belongs to another log"
@@ -359,7 +360,6 @@ func outliveFirstEntry(t *testing.T, r *hosttest.Rig) {
 }
 
 func TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned(t *testing.T) {
-	known.Bug(t, 415).FailsWith("has taken the other group's store")
 	if clocktest.Run(t, TestAnEmptyStoreOfAnotherGroupIsRefusedThoughTheLogIsPruned) {
 		return
 	}
@@ -383,22 +383,131 @@ func TestHistoryShowsThatAnEmptyStoreIsAnotherGroups(t *testing.T) {
 	r.Until("the host takes its own store", func() bool { return env.HasOwnerMarks("state") })
 }
 
-func TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory(t *testing.T) {
-	if clocktest.Run(t, TestAnEmptiedGroupsOwnStoreIsTakenWithOrWithoutHistory) {
-		return
-	}
-	r := hosttest.NewWithHistory(t, 2, 1, 2)
+// emptyGroup has group 2 hold a counter for a while, and returns once the relays have pruned that.
+func emptyGroup(t *testing.T, r *hosttest.Rig) *lineage {
 	r.Move(0, 2)
 	r.Run(10)
 	r.Move(0, 0)
 	outliveFirstEntry(t, r)
-	l := &lineage{Cluster: r.Cluster, t: t}
+	return &lineage{Cluster: r.Cluster, t: t}
+}
+
+func TestAnEmptiedGroupsOwnStoreIsConfirmedByHistoryOrAReplica(t *testing.T) {
+	if clocktest.Run(t, TestAnEmptiedGroupsOwnStoreIsConfirmedByHistoryOrAReplica) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 1, 2)
+	l := emptyGroup(t, r)
+	r.Stop("host-2-1")
+	r.Stop("host-2-2")
 	for _, name := range []string{"host-2-0", "host-2-1"} {
 		r.Stop(name)
 		makeIdle(l, r.FS(name))
-		env := r.Start(name, host.Run)
-		r.Until("the host takes its own store", func() bool { return env.HasOwnerMarks("state") })
+		r.StartHost(name)
+		if r.Ready(name); hasSetAside(r, name) {
+			t.Errorf("%s has set its own store aside", name)
+		}
 		r.Stop("history-0")
+	}
+}
+
+func hasSetAside(r *hosttest.Rig, name string) bool {
+	_, err := r.FS(name).Stat(nodetest.Dir + "/" + host.AsideFolder)
+	return err == nil
+}
+
+// awaitQuestion returns the only one that a node asks.
+func (l *lineage) awaitQuestion(operator *peers.Network, name string, topic protocol.Topic) (q health.Question) {
+	l.t.Helper()
+	l.until(name+" asks", func() bool {
+		asked, _ := health.Questions([]*peers.Member{operator.Member(name)})
+		if len(asked) == 1 {
+			q = asked[0]
+		}
+		return q.Topic == topic
+	})
+	return q
+}
+
+// Bug 415. The log is pruned, and either there is no history or it is away.
+func TestAStoreThatNothingConfirmsWaitsForTheOperator(t *testing.T) {
+	if clocktest.Run(t, TestAStoreThatNothingConfirmsWaitsForTheOperator) {
+		return
+	}
+	for _, historyNodes := range []int{0, 1} {
+		t.Run(fmt.Sprint(historyNodes, " history nodes"), func(t *testing.T) {
+			const name = "host-2-0"
+			start := hosttest.NewWithEmpty
+			if historyNodes > 0 {
+				start = func(t *testing.T, groups, empty, retention int) *hosttest.Rig {
+					return hosttest.NewWithHistory(t, groups, empty, retention)
+				}
+			}
+			r := start(t, 2, 1, 2)
+			l := emptyGroup(t, r)
+			for _, stopped := range []string{name, "host-2-1", "host-2-2", "history-0"} {
+				r.Stop(stopped)
+			}
+			makeIdle(l, r.FS(name))
+			r.StartHost(name)
+			q := l.awaitQuestion(r.Operator, name, protocol.TopicStoreOwner)
+			if time.Sleep(2 * time.Minute); r.Env(name).HasOwnerMarks("state") || r.Env(name).NotReady() == "" {
+				t.Fatal("the host has taken silence for consent")
+			}
+			l.must(confirm.Answer(t.Context(), r.Operator, q))
+			r.Ready(name)
+
+			r.Stop(name)
+			r.StartHost(name) // the answer has left its marks
+			r.Ready(name)
+		})
+	}
+}
+
+// Bug 415. The host is given the store of a group that has been emptied, and so has no key that would show whose it is.
+func TestAnUnconfirmedStoreIsReplacedByAReplicas(t *testing.T) {
+	if clocktest.Run(t, TestAnUnconfirmedStoreIsReplacedByAReplicas) {
+		return
+	}
+	const name = "host-0-0"
+	r := hosttest.NewWithEmpty(t, 2, 1, 2)
+	r.Move(0, 2)
+	r.Move(0, 0)
+	r.Run(100)
+	l := &lineage{Cluster: r.Cluster, t: t}
+	outliveFirstEntry(t, r)
+	r.SetFS(name, withIdleStore(l, name, "host-2-0"))
+	r.StartHost("host-2-0")
+	r.StartHost(name)
+	if r.Ready(name); !hasSetAside(r, name) || r.Env(name).HasOwnerMarks(host.AsideFolder) { // a vote would have it set aside too, but later
+		t.Fatal("the host has taken the other group's store")
+	}
+	r.Check()
+}
+
+// A sequencer's own records show whose its archive is. Without them it needs another sequencer, or the operator.
+func TestASequencerTakesNoArchiveOnSilence(t *testing.T) {
+	if clocktest.Run(t, TestASequencerTakesNoArchiveOnSilence) {
+		return
+	}
+	const name = "sequencer-0"
+	l := newLineage(t, cluster.Shape{})
+	l.store(name)
+	old := l.beginAnew()[name]
+	l.save()
+	own := l.stop(name)[name]
+	l.unmark(own, "relay")
+	l.putBack(map[string]vfs.FS{name: own})
+	l.says("", name)
+
+	own = l.stop(name)[name]
+	l.must(own.RemoveAll(nodetest.Dir + "/relay"))
+	l.layOver(old, own, "relay")
+	l.unmark(own, "relay")
+	l.putBack(map[string]vfs.FS{name: own})
+	l.awaitQuestion(l.operator, name, protocol.TopicStoreOwner)
+	if time.Sleep(2 * time.Minute); l.envs[name].HasOwnerMarks("relay") {
+		t.Error("the sequencer has taken another log's archive")
 	}
 }
 

@@ -50,12 +50,14 @@ func watch(t *testing.T, prepare func(*nodetest.Cluster)) *watched {
 	return &watched{c, t, health.NewMonitor(c.Dial(certs.Operator)), c.Dial("gateway-0")}
 }
 
-// until returns the first report that passes the test.
+// until returns the first report that passes the test. It leaves out that the network has no history.
 func (w *watched) until(what string, passes func(*health.Report) bool) *health.Report {
 	w.t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		if r := w.monitor.Look(); passes(r) {
-			return r
+		r := *w.monitor.Look()
+		r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p health.Problem) bool { return p.Text == health.NoHistory })
+		if passes(&r) {
+			return &r
 		} else if time.Now().After(deadline) {
 			w.t.Fatalf("want %s, got %+v", what, r.Problems)
 		}
@@ -158,7 +160,7 @@ func TestStatusSaysWhatASavedTransactionWaitsFor(t *testing.T) {
 	w.settle(p, entry.Committed)
 	w.until("no problem", func(r *health.Report) bool {
 		w.submit(&protocol.SubmitRequest{})
-		return r.Problems == nil
+		return len(r.Problems) == 0
 	})
 }
 

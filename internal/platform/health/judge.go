@@ -11,6 +11,9 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
+// NoHistory is the problem of a network that was laid out without history by an earlier release, or whose last history node was removed by force.
+const NoHistory = `The network has no history node, so it has no backups, and a group whose only disk left is an old one is lost: see "Adding history" in docs/history.md`
+
 var severity = map[bool]int{true: 1}
 
 // WorstFirst is the order of a report's problems.
@@ -160,6 +163,9 @@ func (r *Report) findProblems() {
 	}
 	if !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role == cluster.Gateway && n.State == OK }) {
 		severe("No gateway is ready")
+	}
+	if !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role == cluster.History }) {
+		r.add(false, NoHistory)
 	}
 	note(r.Nodes)
 	for _, g := range r.Groups {

@@ -14,6 +14,7 @@ func TestAGroupIsAsGoodAsItsBestHost(t *testing.T) {
 		activity: &protocol.ActivityReply{Rate: 100, VoidRate: 10},
 		replies: map[string]*protocol.HealthReply{
 			"sequencer-0": {Leads: true, Block: 100},
+			"history-0":   {Block: 100},
 			"gateway-0":   {Waiting: []protocol.GroupCount{{Group: 3, Count: 5}}},
 			"gateway-1":   {Waiting: []protocol.GroupCount{{Group: 3, Count: 2}}},
 			"host-0-0":    {}, "host-0-1": {},
@@ -23,7 +24,7 @@ func TestAGroupIsAsGoodAsItsBestHost(t *testing.T) {
 		},
 		next: map[string]uint64{"host-0-0": 99, "host-0-1": 101, "host-1-1": 80, "host-2-0": 90},
 	}
-	for _, n := range (cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 4, Replicas: 2}).Nodes() {
+	for _, n := range (cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 4, Replicas: 2, History: 1}).Nodes() {
 		s.members = append(s.members, &peers.Member{Node: n})
 	}
 	r := s.report()

@@ -74,9 +74,12 @@ func (e *Env) HasLogMark(store string) bool {
 	return slices.ContainsFunc(marks, func(m ownerMark) bool { return m.kind == logKind })
 }
 
+// ErrNotOwn is in every error of NotOwn.
+var ErrNotOwn = errors.New("is not this node's")
+
 // NotOwn is the refusal of a store that is of another group, say, than the node's own.
 func NotOwn(dir, kind string, found, own any) error {
-	return fmt.Errorf("%s is not this node's, and was left as it is: it has data of another %s, %v and not %v. Give the node its own, or move that away", dir, kind, found, own)
+	return fmt.Errorf("%s %w, and was left as it is: it has data of another %s, %v and not %v. Give the node its own, or move that away", dir, ErrNotOwn, kind, found, own)
 }
 
 func checkMarks(dir string, found, own []ownerMark) error {

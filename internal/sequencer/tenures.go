@@ -1,0 +1,40 @@
+package sequencer
+
+import (
+	"iter"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/version1"
+	"weft.dev/weft/internal/sequencer/consensus"
+)
+
+// tenuresOf yields that of each proposal among a Raft log's records, the newest first.
+func tenuresOf(records []*pb.Entry) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, e := range slices.Backward(records) {
+			if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
+				continue
+			}
+			if tenure, err := tenureOf(e.Data); err == nil && !yield(tenure) { // the applier reports a record that it can't read
+				return
+			}
+		}
+	}
+}
+
+func tenureOf(record []byte) (uint64, error) {
+	if rules, _ := protocol.RulesOf(record); rules == compat.Version1 {
+		var old version1.Proposal
+		_, err := old.UnmarshalMsg(record)
+		return old.Tenure, err
+	}
+	proposal, err := proposalOf(consensus.Record{Data: record}, nil)
+	if err != nil {
+		return 0, err
+	}
+	return proposal.Tenure, nil
+}
