@@ -23,5 +23,19 @@ An answer that names the newest block waits until that has ended (`Chain.AwaitEn
 | End the block early when somebody asks | Any client could then set the pace of blocks, which contracts count |
 | Run again every call that reads its block | A slow run keeps no track of that, so every heavy call would run twice |
 
+## What a send now takes
+The median of 20 sends and their waits for the receipt, in milliseconds, in three alternating runs of each build. The network had two groups and round trips of 2 ms, on three cores of a very busy machine, so every figure is high. "Busy" means one other sender, every 20 ms.
+
+| Client | Idle, before | Idle, now | Busy, before | Busy, now |
+|---|---|---|---|---|
+| ethers 6.17, on its defaults | 132, 136, 130 | 135, 137, 130 | 169, 177, 169 | **290, 257, 252** |
+| The same with `staticNetwork`, `batchMaxCount: 1` and zero fees | 45, 49, 42 | 50, 41, 48 | 52, 48, 42 | **92, 105, 92** |
+| ethers 5 | 69, 76, 64 | 81, 64, 74 | 138, 113, 116 | 126, 107, 117 |
+| viem | 29, 32, 27 | 34, 27, 29 | 26, 26, 25 | 30, 23, 25 |
+| `eth_blockNumber` alone | 8, 8, 8 | 11, 8, 8 | 7, 7, 7 | 60, 47, 27 |
+
+ethers 6 asks for the number beside each send, and waits for both. On its defaults that costs more than half a block, probably because it has just waited for the block before to end, so that the next has only begun.
+On an idle network its slowest tenth is slower too, 191 to 209 ms against 142 to 164. By reading, its own transaction then gets into the open block before the number is asked for.
+
 ## Tests
 `TestNoAnswerNamesABlockThatStillTakesTransactions` and `TestTheBlockNumberNeedsNoGroup`, in `internal/gateway`. The judge's promise B7 has a lie and a planted bug.
