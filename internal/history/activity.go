@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,11 +21,18 @@ func (h *historian) serveActivity(large *semaphore.Weighted, sealSoon func(block
 		if rpc.CodeOf(err) == rpc.NotReady && request.Last > h.catalog.End().Last {
 			sealSoon(request.LastBlock)
 		}
-		for i := 0; err == nil && i < len(page.Transactions); i++ {
-			h.env.FollowRules(page.Transactions[i].Place.Rules)
-			err = h.auditListed(ctx, &page.Transactions[i].Place)
-		}
 		if err != nil {
+			return nil, err
+		}
+		for i := range page.Transactions {
+			h.env.FollowRules(page.Transactions[i].Place.Rules)
+		}
+		// A wrong receipt may lack the transfer that would have listed its transaction, so all that was searched must have passed.
+		searched := stretch{max(request.First, 1), page.Through}
+		if request.NewestFirst {
+			searched = stretch{page.Through, request.Last}
+		}
+		if err := cmp.Or(h.audit.await(ctx, searched), h.catalog.Undisputed(searched.First, searched.Last)); err != nil {
 			return nil, err
 		}
 		return page, nil

@@ -64,6 +64,8 @@ type Env struct {
 	private    privateMetrics
 	loops      serialLoops
 
+	clockSynchronised func() bool // see Config
+
 	hashGenesis sync.Once
 	genesis     string
 }
