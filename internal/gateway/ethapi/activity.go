@@ -135,13 +135,13 @@ func (o ots) SearchTransactionsBefore(ctx context.Context, address common.Addres
 	if err != nil {
 		return nil, err
 	}
-	search := searchAll(head, protocol.Touches, address, int(size)+1)
-	if block != 0 && uint64(block) <= head.Number() {
-		span, err := o.span(ctx, head, uint64(block)-1)
-		if err != nil {
-			return nil, err
-		}
-		search.Last, search.LastBlock = span.Last, span.Number
+	last := head.Number()
+	if block != 0 {
+		last = min(last, uint64(block)-1)
+	}
+	search, err := o.searchThrough(ctx, head, last, address, size)
+	if err != nil {
+		return nil, err
 	}
 	list, isAll, err := o.wholeBlocks(ctx, search, int(size))
 	return &otsPage{list, block == 0, isAll}, err
@@ -157,12 +157,26 @@ func (o ots) SearchTransactionsAfter(ctx context.Context, address common.Address
 	if err != nil {
 		return nil, err
 	}
-	search := searchAll(head, protocol.Touches, address, int(size)+1)
+	search, err := o.searchThrough(ctx, head, head.Number(), address, size)
+	if err != nil {
+		return nil, err
+	}
 	search.First, search.NewestFirst = span.Last+1, false
 	list, isAll, err := o.wholeBlocks(ctx, search, int(size))
 	slices.Reverse(list.Transactions)
 	slices.Reverse(list.Receipts)
 	return &otsPage{list, isAll, block == 0}, err
+}
+
+// searchThrough returns a search up to the end of a block, newest first. It waits for that end, since Otterscan goes on from the next block.
+func (o ots) searchThrough(ctx context.Context, head chain.Head, block uint64, address common.Address, size pageSize) (*protocol.FindActivityRequest, error) {
+	span, err := o.span(ctx, head, block)
+	if err != nil {
+		return nil, err
+	}
+	search := searchAll(head, protocol.Touches, address, int(size)+1)
+	search.Last, search.LastBlock = span.Last, span.Number
+	return search, nil
 }
 
 // wholeBlocks lists so many of a search's transactions, and then the rest of the last one's block, since Otterscan goes on from the next block.

@@ -62,12 +62,15 @@ func TestACopyThatJoinsAJobIsNotNewIfAnotherGatewayHasGivenTheReceipt(t *testing
 func TestAnOfferThatIsRepeatedStillProvesItsRequestNew(t *testing.T) {
 	n := startHot(t, setup{})
 	g := n.gateways[0]
-	g.holdAnswers[offers], n.lane.holdAnswers[submissions] = true, true
+	n.lane.holdsAttempts = true
 	offered := g.Counts().Offers
 	s := g.take(n.newAccount().call(0, hot, nil))
-	n.until("the offer is repeated", time.Second, func() bool { return g.Counts().Offers > offered+1 })
-	g.holdAnswers[offers], n.lane.holdAnswers[submissions] = false, false
-	s.isNew(true)
+	n.until("the offer is repeated", 3*time.Second, func() bool { return g.Counts().Offers > offered+1 })
+	n.pass(4 * hop)
+	n.lane.holdsAttempts = false
+	if s.isNew(true); n.lane.Counts.Repeated != 1 {
+		t.Errorf("the lane has taken %d offers for repeats", n.lane.Counts.Repeated)
+	}
 }
 
 // resend sends to each gateway in turn, and gives each up after a while, until it has another answer or a minute has passed.
