@@ -17,5 +17,10 @@ History does not say whether a client had a key. A team pays for a creation only
 ## What strangers create with a sponsored factory
 The recount now leaves out what a call has created if its team sponsors the called contract, or has been changed since the saved teams, and so may have. `TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory` fails without that.
 
-**Still open:** the team's own calls of such a factory are left out too, so the operator must add those sponsorships. `TestARecoveryLeavesATeamWhatItMadeWithAFactoryThatItSponsors` is expected to fail.
-The two calls give the same entry, so only a new field could tell them apart. An entry has no spare bit: up to 50,000 teams fill its 16 bits of `Payer`. A longer entry needs a second form of nearly every message and stored record, and was not built.
+That left out the team's own calls of such a factory too. The two calls gave the same entry, and an entry had no spare bit: up to 50,000 teams fill its 16 bits of `Payer`.
+
+## The entry says it
+A packed entry has a byte of flags with room to spare. So from rules 4 on, `Entry.HasKey` says whether the client showed a key, as of the first attempt. It costs nothing there, and one byte in history's record of such an entry.
+The recount goes by it. The guess above remains only for entries of older rules, which a recovery meets only if its backup is from before the upgrade.
+
+`TestARecoveryTellsATeamsOwnCreationsFromThoseThatItHasSponsored` and, on real processes, `TestARecoveryLeavesATeamWhatItMadeWithAFactoryThatItSponsors` cover it.

@@ -370,7 +370,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [406](bug-406-refused-after-it-ran.md) | A transaction that had run was refused once `allowUnprotectedTxs` was turned off | fixed |
 | [407](bug-407-refused-on-old-values.md) | A call that could deploy nothing was refused for deploying | fixed |
 | [408](bug-408-clocks-that-were-once-ahead.md) | Clocks that had once been ahead moved `block.timestamp` again | fixed |
-| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed, but for a team's own use of a sponsored factory: [known issue](../docs/known-issues.md) |
+| [409](bug-409-a-recovery-forgot-who-deployed.md) | A recovery forgot which contracts a team had deployed | fixed |
 | [410](bug-410-bearer-in-lower-case.md) | A key after "bearer" in lower case was ignored | fixed |
 | [411](bug-411-a-nonce-that-never-exists.md) | An opening transaction's state diff showed a nonce that never exists | fixed |
 | [412](bug-412-a-lower-number-changed-prevrandao.md) | Overriding a call's block number changed `PREVRANDAO` | fixed |

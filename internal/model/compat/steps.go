@@ -51,4 +51,6 @@ const (
 	LaneByWait Step = 4
 	// IndexedAddresses: a block's segment has the postings for each address's list of transactions.
 	IndexedAddresses Step = 4
+	// LoggedKeys: an entry says whether its client showed an API key.
+	LoggedKeys Step = 4
 )

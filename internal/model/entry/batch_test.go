@@ -13,7 +13,7 @@ import (
 func sampleBatch() *Batch {
 	place := Place{Position: 1000, Block: 7, Time: 99, Ancestry: "ancestry", Index: 3, Rules: 2, Groups: []Group{300, 2}, FirstLog: 9, NoDeploy: true}
 	full := &Entry{
-		Place: place, Previous: 990, PreviousGroup: 5, Payer: 4,
+		Place: place, Previous: 990, PreviousGroup: 5, Payer: 4, HasKey: true,
 		Moves: []Move{{Range: Range{Last: common.MaxAddress}, To: 2, Step: Mirror, Keys: []Key{{Kind: Balance}}, Owners: []uint16{1}}},
 		Attempt: Attempt{Hash: common.Hash{1}, Sender: common.Address{2}, Nonce: 300, Raw: []byte("signed"), GasClaim: 50_000, LogClaim: 2, Delegations: NewDelegations(true, []Authorization{{Nonce: 4}}), Claims: Claims{
 			{Key: Key{Address: common.Address{3}, Kind: Code}, Witness: Witness{common.MaxHash, Forever}, Group: 300},

@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
-//msgp:tuple Key Witness Place Entry Batch Change Log Outcome
+//msgp:tuple Key Witness Place Batch Change Log Outcome
 //msgp:ignore Update Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
 //msgp:replace compat.Version with:uint8
@@ -127,6 +127,9 @@ type Entry struct {
 	// Payer is the sequencers' number for the team that pays for the transaction, or 0 if none does.
 	// No outcome depends on it. Hosts record it as the owner of the keys that the entry fills.
 	Payer uint16
+	// HasKey means that the client showed one of that team's keys. No outcome depends on it either: a recovery
+	// needs it to tell the team's own contracts from those of strangers whom it sponsors. It is false before compat.LoggedKeys.
+	HasKey bool
 }
 
 // LogRoom bounds the number of the entry's logs, and so many indices of its block are set aside for them. Rules 1 have no such bound.

@@ -765,10 +765,10 @@ func (z Delegations) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *EntryFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -790,83 +790,115 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint16(o, z.Payer)
+	o = msgp.AppendBool(o, z.HasKey)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *EntryFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.Place.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Place")
-		return
-	}
-	bts, err = z.Attempt.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Attempt")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Place.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Previous")
+			err = msgp.WrapError(err, "Place")
 			return
 		}
-		z.Previous = Position(zb0002)
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Attempt.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "PreviousGroup")
+			err = msgp.WrapError(err, "Attempt")
 			return
 		}
-		z.PreviousGroup = Group(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Moves")
-		return
-	}
-	if cap(z.Moves) >= int(zb0004) {
-		z.Moves = (z.Moves)[:zb0004]
-	} else {
-		z.Moves = make([]Move, zb0004)
-	}
-	for za0001 := range z.Moves {
-		bts, err = z.Moves[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Previous")
+				return
+			}
+			z.Previous = Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PreviousGroup")
+				return
+			}
+			z.PreviousGroup = Group(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Moves", za0001)
+			err = msgp.WrapError(err, "Moves")
 			return
 		}
-	}
-	z.Payer, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer")
-		return
+		if cap(z.Moves) >= int(zb0004) {
+			z.Moves = (z.Moves)[:zb0004]
+		} else {
+			z.Moves = make([]Move, zb0004)
+		}
+		for za0001 := range z.Moves {
+			bts, err = z.Moves[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Payer, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Payer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasKey, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Entry) Msgsize() (s int) {
+func (z *EntryFields) Msgsize() (s int) {
 	s = 1 + z.Place.Msgsize() + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint16Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Moves {
 		s += z.Moves[za0001].Msgsize()
 	}
-	s += msgp.Uint16Size
+	s += msgp.Uint16Size + msgp.BoolSize
 	return
 }
 

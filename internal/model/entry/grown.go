@@ -4,8 +4,8 @@ import "weft.dev/weft/internal/model/packing"
 
 // These types have more fields than versions 2 and 3 stored and hashed. See packing.GrownTuple.
 
-//msgp:vartuple AttemptFields SettlementFields RangeFields
-//msgp:ignore Attempt Settlement Range
+//msgp:vartuple AttemptFields EntryFields SettlementFields RangeFields
+//msgp:ignore Attempt Entry Settlement Range
 
 // AttemptFields are those of an Attempt, with their generated encoding.
 type AttemptFields Attempt
@@ -24,6 +24,25 @@ func (a *Attempt) MarshalMsg(b []byte) ([]byte, error) {
 func (a *Attempt) UnmarshalMsg(b []byte) ([]byte, error) {
 	a.Delegations = ""
 	return attemptTuple.Read(b, (*AttemptFields)(a))
+}
+
+// EntryFields are those of an Entry, with their generated encoding.
+type EntryFields Entry
+
+var entryTuple = packing.GrownTuple{Released: 6, Added: 1, Empty: "\xc2"}
+
+// Msgsize implements msgp.Sizer.
+func (e *Entry) Msgsize() int { return (*EntryFields)(e).Msgsize() }
+
+// MarshalMsg implements msgp.Marshaler.
+func (e *Entry) MarshalMsg(b []byte) ([]byte, error) {
+	return entryTuple.Append(b, (*EntryFields)(e), e.HasKey)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (e *Entry) UnmarshalMsg(b []byte) ([]byte, error) {
+	e.HasKey = false
+	return entryTuple.Read(b, (*EntryFields)(e))
 }
 
 // SettlementFields are those of a Settlement, with their generated encoding.

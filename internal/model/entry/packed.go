@@ -43,6 +43,7 @@ const (
 	noDeployFlag = 1 << iota
 	previousFlag
 	movesFlag
+	keyFlag
 )
 
 // AppendPacked appends the entry as a PackedEntry, given its attempt's bytes.
@@ -54,7 +55,8 @@ func (e *Entry) AppendPacked(b []byte, attempt PackedAttempt) []byte {
 func (e *Entry) appendPlace(b []byte) []byte {
 	b = packing.AppendList(binary.AppendUvarint(b, uint64(e.Position)), e.Groups)
 	b = packing.AppendNumbers(b, uint64(e.Index), e.FirstLog, uint64(e.Payer))
-	b = append(b, packing.Flag(e.NoDeploy, noDeployFlag)|packing.Flag(e.Previous != 0, previousFlag)|packing.Flag(len(e.Moves) > 0, movesFlag))
+	flags := packing.Flag(e.NoDeploy, noDeployFlag) | packing.Flag(e.HasKey, keyFlag)
+	b = append(b, flags|packing.Flag(e.Previous != 0, previousFlag)|packing.Flag(len(e.Moves) > 0, movesFlag))
 	if e.Previous != 0 {
 		b = packing.AppendNumbers(b, uint64(e.Previous^e.Position), uint64(e.PreviousGroup))
 	}
@@ -77,7 +79,7 @@ func (p PackedEntry) UnpackInto(e *Entry, in *BlockInfo) error {
 	e.Position, e.Groups = Position(r.Number()), packing.ReadList(&r, e.Groups)
 	e.Index, e.FirstLog, e.Payer = uint32(r.Number()), r.Number(), uint16(r.Number())
 	flags := r.Byte()
-	e.NoDeploy, e.Previous, e.PreviousGroup, e.Moves = flags&noDeployFlag != 0, 0, 0, nil
+	e.NoDeploy, e.HasKey, e.Previous, e.PreviousGroup, e.Moves = flags&noDeployFlag != 0, flags&keyFlag != 0, 0, 0, nil
 	if flags&previousFlag != 0 {
 		e.Previous, e.PreviousGroup = Position(r.Number())^e.Position, Group(r.Number())
 	}

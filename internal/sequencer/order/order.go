@@ -292,6 +292,7 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 	m.stamp(&e, claims)
 	m.mirror(&e, claims)
 	e.Payer = m.teams.NumberOf(added.Payer.Team) // which is that of the first attempt
+	e.HasKey = added.Payer.HasKey && m.head.Rules.Has(compat.LoggedKeys)
 	m.batch.AddEntry(&e, packed, m.stamps)
 	added.describe(&e, m.block)
 	m.senders.add(added)

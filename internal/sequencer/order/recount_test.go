@@ -65,3 +65,34 @@ func TestARecoveryChargesForWhatWasUnderWay(t *testing.T) {
 	settle(place(5, ""), entry.Committed)
 	expect(5)
 }
+
+// The team sponsors the factory, so it pays for both calls.
+func TestARecoveryTellsATeamsOwnCreationsFromThoseThatItHasSponsored(t *testing.T) {
+	file, factory := &cluster.File{Groups: 1}, common.Address{9}
+	m := order.New(file)
+	m.Apply(&protocol.Proposal{Requests: []*protocol.SubmitRequest{{Team: &protocol.TeamChange{Name: "a", Add: true}}}})
+	before := m.ExportTeams()()
+	m.Apply(&protocol.Proposal{Requests: []*protocol.SubmitRequest{{Team: &protocol.TeamChange{Name: "a", Sponsor: []common.Address{factory}}}}})
+	recount, err := order.NewRecount(m.ExportTeams()(), before)
+	if err != nil {
+		t.Fatal(err)
+	}
+	own, strangers := common.Address{1}, common.Address{2}
+	for _, created := range []common.Address{own, strangers} {
+		submission := protocol.Submission{Attempt: entry.Attempt{Hash: common.Hash{created[0]}, Sender: created}, Payer: protocol.Payer{Team: "a", HasKey: created == own}}
+		batch, _ := m.Apply(&protocol.Proposal{Requests: []*protocol.SubmitRequest{{Submissions: []protocol.Submission{submission}}}})
+		recount.Remember(batch.Entries[0], []common.Address{created}, &factory, false)
+	}
+	l := ledger.New(file)
+	l.EndBlock(m.Head())
+	if m, err = order.Resume(file, l, recount.Export(l.Head.Position)); err != nil {
+		t.Fatal(err)
+	}
+	for _, created := range []common.Address{own, strangers} {
+		change := &protocol.TeamChange{Name: "a", Sponsor: []common.Address{created}, ByTeam: true}
+		_, replies := m.Apply(&protocol.Proposal{Requests: []*protocol.SubmitRequest{{Team: change}}})
+		if refusal := replies[0].Team.Refusal; (refusal == "") != (created == own) {
+			t.Errorf("to sponsor %v is answered with %q", created, refusal)
+		}
+	}
+}

@@ -30,7 +30,7 @@ func Resume(file *cluster.File, l *ledger.Ledger, exported *protocol.TeamsExport
 	}
 	for _, unfinished := range l.Unfinished { // gateways will adopt these
 		for _, e := range unfinished {
-			payer := protocol.Payer{Team: m.teams.NameOf(e.Payer)}
+			payer := protocol.Payer{Team: m.teams.NameOf(e.Payer), HasKey: e.HasKey}
 			retries := cmp.Or(l.Voids[e.Hash], maxVoids) - 1
 			m.senders.add((&attempt{Verdict: entry.Void, PlacedMs: m.clockMs, SavedMs: m.clockMs, Retries: retries, Payer: payer}).keep(*e))
 		}

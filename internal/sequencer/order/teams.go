@@ -131,11 +131,11 @@ func (r *Recount) Charge(e *entry.Entry, verdict entry.Verdict, gas uint64, grow
 
 // Remember takes the contracts that an entry has created. isDirect is as in protocol.Payer.
 //
-// History does not say whether the client had a key. A team pays without one only for calls of contracts that it sponsors.
-// What such a call has created may be a stranger's, so it is left to the operator.
+// An entry from before compat.LoggedKeys does not say whether the client had a key. A team pays without one only for calls of contracts
+// that it sponsors. What such a call has created may be a stranger's, so it is left to the operator.
 func (r *Recount) Remember(e *entry.Entry, contracts []common.Address, to *common.Address, isDirect bool) {
 	mayBeKeyless := r.teams.NameOf(e.Payer) == cluster.Anonymous || to != nil && r.teams.MayHaveSponsored(e.Payer, *to, r.since)
-	if !mayBeKeyless {
+	if e.HasKey || !e.Rules.Has(compat.LoggedKeys) && !mayBeKeyless {
 		r.teams.Remember(e, contracts, isDirect)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -49,7 +48,6 @@ func TestARecoveryGivesATeamNoContractThatAStrangerMadeWithItsFactory(t *testing
 }
 
 func TestARecoveryLeavesATeamWhatItMadeWithAFactoryThatItSponsors(t *testing.T) {
-	known.Bug(t, 409).MayFailWith("is not among the last")
 	if _, own := sponsorAfterARecovery(t); own != nil {
 		t.Error(own)
 	}
