@@ -100,9 +100,9 @@ func TestLatencyMergesGatewaysAndSkipsOneThatRestarted(t *testing.T) {
 
 func TestASlowNodeIsNamed(t *testing.T) {
 	s := &survey{activity: new(protocol.ActivityReply), replies: map[string]*protocol.HealthReply{
-		"sequencer-0": {Leads: true, WaitedMs: 3}, "sequencer-1": {WaitedMs: 380}, "gateway-0": {},
+		"sequencer-0": {Leads: true, WaitedMs: 3}, "sequencer-1": {WaitedMs: 380}, "gateway-0": {}, "history-0": {},
 	}}
-	for name, role := range map[string]cluster.Role{"sequencer-0": cluster.Sequencer, "sequencer-1": cluster.Sequencer, "gateway-0": cluster.Gateway} {
+	for name, role := range map[string]cluster.Role{"sequencer-0": cluster.Sequencer, "sequencer-1": cluster.Sequencer, "gateway-0": cluster.Gateway, "history-0": cluster.History} {
 		s.members = append(s.members, &peers.Member{Node: cluster.Node{Name: name, Role: role}})
 	}
 	if problems := s.report().Problems; len(problems) != 1 || !strings.HasPrefix(problems[0].Text, "sequencer-1 is slow: its work waits 380 ms") {
