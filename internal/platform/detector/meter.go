@@ -36,7 +36,8 @@ const (
 // become slow shows within a second, and one pause or one slow sync never does. A slot's wait is the longest of these:
 //
 //   - the oldest write, or the like, at any sample;
-//   - how late any sample came, since all the node's work was then held up for as long;
+//   - how late any sample came, since all the node's work was then held up for as long. A stop that is shorter than a slot
+//     counts only if stops took four fifths of the time: any process on a busy machine has some;
 //   - how long the last probe waited. A probe is a fixed amount of work, which shows starvation however short the stops are.
 //     The node's own work could not: whichever node has the role has most of that, and so would seem the slowest on any busy machine.
 //
@@ -57,7 +58,8 @@ type Meter struct {
 
 	// These are of the slot that is open.
 	openedAt, cpuBefore    time.Duration
-	longest, late, hadWork time.Duration
+	longest, longestStop   time.Duration
+	sampled, late, hadWork time.Duration // its gaps between samples, and two parts of those
 }
 
 // A Sample is the state of a node at one moment.
@@ -73,7 +75,8 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 		m.sampledAt, m.openedAt, m.cpuBefore = now, now, s.CPU
 	}
 	gap := now - m.sampledAt
-	m.longest, m.sampledAt = max(m.longest, s.Waited, gap-SampleEvery), now
+	m.longest, m.longestStop, m.sampledAt = max(m.longest, s.Waited), max(m.longestStop, gap-SampleEvery), now
+	m.sampled += gap
 	if m.late += max(gap-SampleEvery, 0); s.HasWork {
 		m.hadWork += gap
 	}
@@ -85,10 +88,14 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 	if m.suspicious = heldUp > probeAfter || IsSlow(m.probeWaited); !m.suspicious {
 		m.probeWaited = 0
 	}
+	if m.longestStop >= meterSlot || 5*m.late >= 4*m.sampled {
+		m.longest = max(m.longest, m.longestStop)
+	}
 	for range min(ended, mostSlotsPerStop) {
 		m.slots[m.next], m.next = max(m.longest, m.probeWaited), (m.next+1)%meterSlots
 	}
-	m.openedAt, m.cpuBefore, m.longest, m.late, m.hadWork = m.openedAt+ended*meterSlot, s.CPU, 0, 0, 0
+	m.openedAt, m.cpuBefore = m.openedAt+ended*meterSlot, s.CPU
+	m.longest, m.longestStop, m.sampled, m.late, m.hadWork = 0, 0, 0, 0, 0
 	sorted := m.slots
 	slices.Sort(sorted[:])
 	m.setTypical(now, sorted[meterSlots/2])

@@ -73,6 +73,7 @@ func TestAWellMachineIsNeverSlow(t *testing.T) {
 		"a loop that waits for something else": func(time.Duration) (bool, Sample) { return true, Sample{HasWork: true} },
 		"one long pause":                       stopping(10*time.Second, time.Hour, false),
 		"a pause every second":                 stopping(200*ms, time.Second, false),
+		"two fifths of a core, in long turns":  stopping(60*ms, 100*ms, false),
 		"syncs of 30 ms":                       syncing(30 * ms),
 	} {
 		var m Meter

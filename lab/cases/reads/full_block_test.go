@@ -3,14 +3,10 @@
 package reads_test
 
 import (
-<<<<<<< HEAD
 	"encoding/json"
 	"errors"
 	"slices"
-||||||| d9dab741
-=======
 	"strings"
->>>>>>> faster
 	"testing"
 	"time"
 
@@ -22,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/lab/hostile"
+	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -85,10 +82,19 @@ func (c *client) sendTogether(codes ...[]byte) map[string]int {
 	return blocks
 }
 
+// socketClient returns one whose replies are never streamed.
+func (n *network) socketClient() *client {
+	c := n.client(0)
+	var err error
+	c.RPC, err = rpc.DialOptions(n.T.Context(), "ws"+strings.TrimPrefix(n.URLs()[0], "http"), rpc.WithWebsocketMessageSizeLimit(0))
+	n.Must(err)
+	n.T.Cleanup(c.RPC.Close)
+	return c
+}
+
 // Each burst has over 150 MB of logs as JSON.
 func TestEveryBlockFitsInAReply(t *testing.T) {
-	c := start(t, devnet.Config{Shape: smallest}).client(0)
-<<<<<<< HEAD
+	c := start(t, devnet.Config{Shape: smallest}).socketClient()
 	for _, code := range [][]byte{hostile.Log(logsEach, 768), hostile.Log(15, 128<<10)} {
 		for block, count := range c.sendTogether(slices.Repeat([][]byte{code}, 50)...) {
 			if receipts, err := c.Try("eth_getBlockReceipts", block); len(receipts.Get(`#(status=="0x1")#`).Array()) <= count {
@@ -113,10 +119,33 @@ func TestLongRevertReasonsMakeWayForABlocksLogs(t *testing.T) {
 	}
 }
 
+// The block stands for one from before the bound on blocks, which may be larger than any reply.
+func TestABlockThatFitsInNoReplyIsStreamed(t *testing.T) {
+	n := start(t, devnet.Config{Shape: smallest})
+	block, logs := n.client(0).fillBlock(limits.Events, 2*limits.Events)
+	n.EditFile(func(file *cluster.File) { file.Limits.ReplyBytes = 4 << 20 })
+	n.Restart("gateway-0")
+	for method, argument := range map[string]any{"eth_getBlockReceipts": block, "eth_getLogs": object{"fromBlock": block, "toBlock": block}} {
+		if found, err := n.client(0).Try(method, argument); strings.Count(found.Raw, "logIndex") != 1+logs {
+			t.Errorf("%s of a block with %d logs: %v", method, logs, err)
+		}
+		if _, err := n.socketClient().Try(method, argument); err == nil {
+			t.Errorf("the result of %s needed no stream", method)
+		}
+	}
+}
+
 // Subsquid asks for up to ten blocks' receipts in one batch.
 func TestTheReceiptsOfSeveralBlocksFitInAReply(t *testing.T) {
+	start(t, devnet.Config{Shape: smallest}).client(0).readFullBlocksTogether()
+}
+
+func TestTheReceiptsOfSeveralBlocksFitInAReplyOnAWebSocket(t *testing.T) {
 	known.Bug(t, 91).MayFailWith("response too large")
-	c := start(t, devnet.Config{Shape: smallest}).client(0)
+	start(t, devnet.Config{Shape: smallest}).socketClient().readFullBlocksTogether()
+}
+
+func (c *client) readFullBlocksTogether() {
 	var batch []rpc.BatchElem
 	for range 5 {
 		for block := range c.sendTogether(hostile.Log(38_000, 0)) {
@@ -128,19 +157,6 @@ func TestTheReceiptsOfSeveralBlocksFitInAReply(t *testing.T) {
 		err = errors.Join(err, call.Error)
 	}
 	if err != nil {
-		t.Error(err)
-||||||| d9dab741
-	block, logs := c.fillBlock(140_000, 1_000_000)
-	if _, err := c.Try("eth_getBlockReceipts", block); err != nil {
-		t.Errorf("a block with %d logs: %v", logs, err)
-=======
-	block, logs := c.fillBlock(140_000, 400_000)
-	for method, argument := range map[string]any{"eth_getBlockReceipts": block, "eth_getLogs": object{"fromBlock": block, "toBlock": block}} {
-		began := time.Now()
-		found, err := c.Try(method, argument)
-		if t.Logf("%s: %d bytes in %v", method, len(found.Raw), time.Since(began)); strings.Count(found.Raw, "logIndex") != 1+logs {
-			t.Errorf("%s of a block with %d logs: %v", method, logs, err)
-		}
->>>>>>> faster
+		c.T.Error(err)
 	}
 }
