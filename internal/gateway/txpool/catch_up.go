@@ -20,6 +20,8 @@ const (
 	mostCatchingUp = 1 << 14
 
 	burstTime = protocol.BurstSeconds * time.Second
+	// A backlog may have a quarter of the bucket, and one address half. What is younger than heldUpAfter passes for new, and must fit between the two.
+	heldUpAfter = burstTime / 4
 )
 
 // catchUps says which clients are catching up, and whose turn it is to ask for gas.
@@ -120,7 +122,7 @@ func (p *Pool) isCatchingUp(c *client) bool { return p.catchUps.has(c.name, p.cl
 
 // lacksSpareGas reports whether a job is part of a backlog, and should leave the gas to new transactions for now.
 func (p *Pool) lacksSpareGas(j *job) bool {
-	wasHeldUp := j.wasPostponed || j.nature.lateFlow != 0 || j.unread+p.age(j) > burstTime
+	wasHeldUp := j.wasPostponed || j.nature.lateFlow != 0 || j.unread+p.age(j) > heldUpAfter
 	return wasHeldUp && j.charge == nil && p.isCatchingUp(j.client) && p.config.HasSpareGas != nil && !p.config.HasSpareGas(j.client.name, j.tx)
 }
 
