@@ -125,10 +125,10 @@ func TestAGatewayOwnsUpToACopyThatIsBetweenItsShards(t *testing.T) {
 	a := n.newAccount()
 	home := n.gateways[1-n.shards.Owner(a.address())]
 	home.holdAnswers[coreWork], n.stalled = true, true
+	n.send(promptly+4*hop, nil, func() { home.paused = false }) // first of all that waits for it
 	s := home.take(a.into(0, 0))
 	n.pass(promptly)
 	home.paused, home.holdAnswers[coreWork] = true, false
-	n.send(4*hop, nil, func() { home.paused = false })
 	if !home.mayRun(s.tx.Hash) {
 		t.Error("no shard knows of it")
 	}
