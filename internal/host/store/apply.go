@@ -214,15 +214,21 @@ func (s *Store) addToPack(h *head, r *protocol.Result) {
 	}
 	w.value, _ = r.MarshalMsg(stored.Begin(w.value[:0])) // a result always encodes
 	p.plain, p.last = appendItem(p.plain, r.Record.Position, w.value), r.Record.Position
-	for i := range r.Outcome.Logs {
-		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(p.loggers, log.Address) {
-			p.loggers = append(p.loggers, log.Address)
-		}
-	}
+	p.loggers = s.appendLoggers(p.loggers, r)
 	if len(p.plain) >= packBytes {
 		s.closePack(h)
 		p.plain = make([]byte, 0, packBytes+packBytes/4)
 	}
+}
+
+// appendLoggers adds those of the group's addresses that have logged in a result, and are not yet listed.
+func (s *Store) appendLoggers(loggers []common.Address, r *protocol.Result) []common.Address {
+	for i := range r.Outcome.Logs {
+		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(loggers, log.Address) {
+			loggers = append(loggers, log.Address)
+		}
+	}
+	return loggers
 }
 
 func (s *Store) closePack(h *head) {

@@ -109,14 +109,18 @@ func (s *Store) trackChange(c *entry.Change, r *protocol.Result) error {
 		return s.giveOwner(&c.Key, r.Payer)
 	}
 	owner, err := s.takeOwner(&c.Key)
-	switch {
-	case err != nil:
-	case owner != entry.NoPayer:
-		s.owners.credit(creditor{team: owner}, r.Record.Position)
-	case r.Payer != entry.NoPayer: // otherwise the entry is of rules 1, and its settlement has been credited
-		s.owners.credit(creditor{contract: c.Key.Contract()}, r.Record.Position)
+	if who, isCredited := creditorOf(&c.Key, owner, r); isCredited && err == nil {
+		s.owners.credit(who, r.Record.Position)
 	}
 	return err
+}
+
+// creditorOf returns who is credited when a result clears a key. Nobody is if the entry is of rules 1, and its settlement has been credited.
+func creditorOf(key *entry.Key, owner uint16, r *protocol.Result) (_ creditor, isCredited bool) {
+	if owner != entry.NoPayer {
+		return creditor{team: owner}, true
+	}
+	return creditor{contract: key.Contract()}, r.Payer != entry.NoPayer
 }
 
 // trackMoved follows a key that the group does not host. Credits are the host's to count.

@@ -30,6 +30,7 @@ func (s *Store) ReplaceProof(p protocol.Proof) { s.reached.Store(&p) }
 type Origin struct {
 	Reached  protocol.Proof
 	Position entry.Position
+	Oldest   entry.Position
 	// The last result is at LastResult, in LastBlock. All are zero if that is the genesis.
 	LastResult    entry.Position
 	LastBlock     uint64
@@ -45,7 +46,7 @@ func OriginOf(fs vfs.FS, dir string) (Origin, error) {
 	}
 	s, h := readerOf(db), new(head)
 	err = s.loadHead(h)
-	return Origin{s.Reached(), h.position, h.lastResult, h.lastBlock, h.lastBlockHash, s.Checks()}, errors.Join(err, db.Close())
+	return Origin{s.Reached(), h.position, h.oldest, h.lastResult, h.lastBlock, h.lastBlockHash, s.Checks()}, errors.Join(err, db.Close())
 }
 
 func (s *Store) encodeProof() []byte {
