@@ -128,7 +128,7 @@ func TestTheDrill(t *testing.T) {
 	late.stop()
 	d.do(launch.Kill, launch.All)
 	d.must(os.RemoveAll(d.File.HistoryStore()))
-	if reached := d.destroyAndRecover(); reached < end {
+	if reached := d.destroyAndRecover("--first-recovery"); reached < end {
 		t.Fatalf("it reached position %d, but the backup had %d", reached, end)
 	}
 	d.checkReceipts(dial(t, d.URLs()[1]), append(load.sofar(), more.sofar()...))
@@ -136,12 +136,21 @@ func TestTheDrill(t *testing.T) {
 }
 
 // destroyAndRecover wipes every node, brings the network back in another folder, and returns the position that it reached.
-func (d *drill) destroyAndRecover() entry.Position {
+func (d *drill) destroyAndRecover(flags ...string) entry.Position {
 	d.t.Helper()
 	d.do(launch.Wipe, launch.All)
+	said := d.recover(flags, nil)
+	position, err := strconv.ParseUint(regexp.MustCompile(`Recovered up to position (\d+)`).FindStringSubmatch(said)[1], 10, 64)
+	d.must(err)
+	return entry.Position(position)
+}
+
+// recover is steps 2 to 4 of docs/recovery.md. It returns what the first has said.
+func (d *drill) recover(flags, restoreFlags []string) (said string) {
+	d.t.Helper()
 	dir := d.t.TempDir()
-	said := d.weft("recover", "--from", d.backup, "--out", dir)
-	d.weft("restore", "--cluster", devnet.ClusterFile(dir), "--from", d.backup, "--machine", "127.0.0.1", "--dir", dir)
+	said = d.weft(append([]string{"recover", "--from", d.backup, "--out", dir}, flags...)...)
+	d.weft(append([]string{"restore", "--cluster", devnet.ClusterFile(dir), "--from", d.backup, "--machine", "127.0.0.1", "--dir", dir}, restoreFlags...)...)
 	d.Stop() // only now may others have its ports
 
 	ctx, cancel := context.WithTimeout(d.t.Context(), drillPatience)
@@ -150,9 +159,7 @@ func (d *drill) destroyAndRecover() entry.Position {
 	d.must(err)
 	d.t.Cleanup(network.Stop)
 	d.use(network)
-	position, err := strconv.ParseUint(regexp.MustCompile(`Recovered up to position (\d+)`).FindStringSubmatch(said)[1], 10, 64)
-	d.must(err)
-	return entry.Position(position)
+	return said
 }
 
 // checkReceipts demands each receipt as its sender got it, both when asked for and when the transaction is sent again.

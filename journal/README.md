@@ -37,6 +37,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Archive hosts](archive-hosts.md): old state from block 0, on a host that never prunes and is built from history.
 - [Rebuilding, voting and backups](rebuild.md)
 - [Bringing back a whole network](recovery.md); also verifying from history, and revoking the operator.
+- [Recovering without a backup](recovery-without-a-backup.md), and asking where a recovery can't tell.
 - [Comparing settlements, and stopping their source](quarantine.md)
 - [Moving a contract](moves.md) to another group, under load.
 

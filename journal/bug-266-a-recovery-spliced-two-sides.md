@@ -1,7 +1,7 @@
 # Bug 266: a recovery spliced the two sides of a log that had gone back
 
 **Fixed** by [the fifth fix](#the-fifth-fix-readers-follow-the-hashes), which replaces the seams of the third and most of [what was not compared](#what-is-not-compared).
-For a release's fork, a store can still pass [where nothing is left to compare it with](#why-the-rest-stays).
+For a release's fork, a store could still pass [where nothing is left to compare it with](#why-the-rest-stays). A host now asks there, and so does [a restore or a recovery](bug-266-a-snapshot-needs-a-link.md).
 
 ## How it showed
 A tester of the fix of [bug 251](bug-251-a-store-in-a-machines-folder.md) let a log [go back unheard](bug-96-a-log-goes-on-unheard.md), on separate processes. One history node kept the first side, and all others had the second.

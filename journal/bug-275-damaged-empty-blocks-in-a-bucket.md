@@ -19,3 +19,5 @@ Those segments are read twice.
 ## Review
 A tester damaged, in turn, each segment and index of an idle network's bucket up to the first segment after the ledger's block: by zeros and, but for that last one, by a flipped bit. Every recovery and restore passed. With that first segment gone, history named the gap, as it should.
 Random recoveries under load found one more case, in which the ledger has read the damaged segment already: [bug 290](bug-290-a-damaged-last-segment-in-a-bucket.md).
+
+Unless an index covers such a segment, a recovery now [asks for `--join-gaps`](bug-266-a-snapshot-needs-a-link.md). The test is now `TestADamagedSegmentOfEmptyBlocksInABucketTakesAtMostTheOperatorsWord`.

@@ -76,7 +76,7 @@ A tester who followed up a review showed two more wrong reports, on real process
 **A recovery from another copy of the backup vouched for positions at which a recovered network had given other receipts.** A bucket already stops that, since it has the other log's label. A shared folder was only passed over.
 Its mark that the log has ended now counts as a restored try does: the command warns, and names only what both logs share (`findRival`). `TestHistorysFolderTellsOfARecoveryFromAnotherCopy` fails without that.
 
-**Still open** is the tester's own case, in which that folder is lost too. Every byte that the recovery is given is then the same as for a first recovery, which must vouch for those positions.
+**What that left** was the tester's own case, in which that folder is lost too. Every byte that the recovery is given is then the same as for a first recovery, which must vouch for those positions.
 
 | Option | Why not |
 |---|---|
@@ -84,6 +84,16 @@ Its mark that the log has ended now counts as a restored try does: the command w
 | Have a backup notice that it is a copy | The first recovery may have used the copy, and the second the original |
 | Never vouch beyond the backup's own end | Nearly every honest recovery would call its receipts unconfirmed |
 
-`TestARecoveryFromAnotherCopyVouchesForNoReplacedReceipt` is expected to fail.
-
 One more way was weighed: to leave a mark outside the backup, on the operator's machine. It helps only if that machine runs both recoveries, and so is one more disk that survives. In the open case none does.
+
+## The fourth fix: ask
+All those options took for granted that a first recovery must vouch. But the operator knows whether it is the first. **Unless history's shared store can be read, a recovery confirms nothing without `--first-recovery`** (`mayHaveRival`).
+A history node's own store does not count, since no recovery marks that.
+
+| Option | |
+|---|---|
+| Stop, and ask | It breaks every script for networks whose history nodes have their own stores, and the answer changes only the report |
+| Confirm up to the backup's own end | The other recovery may have used an older copy, or `--until-gap` |
+| Go on, confirm nothing, and print the question | **Chosen.** The same transactions are kept, and the command can be run again with the flag |
+
+`TestARecoveryFromAnotherCopyVouchesForNoReplacedReceipt` has lost its mark. It had demanded position 1, which no input shows, and now demands that none is confirmed. `TestWithoutASharedStoreARecoveryVouchesOnlyOnTheOperatorsWord` tries both answers.

@@ -32,10 +32,20 @@ On backups that each earlier release's binary had made, a flipped bit in `teams`
 `TestAFlippedBitInTheOnlyLedgerIsMendedByItsChecksum`, `TestAFlippedBitInASnapshotWithoutParityIsMendedByItsChecksum` and `TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast` fail without the fix.
 `TestAFlippedBitInAnyByteIsSetRight` flips a bit in each byte of a table, a blob file and a catalog. The fix costs nothing unless a file is damaged.
 
-## Still open
-If more of an only copy is gone, and history can't make it again, nothing holds those bytes, so no fix is possible. `TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop` is expected to fail.
-Nor can code choose between two valid cluster files that are both laid out by hand: no checksum covers the nodes.
+## The fourth fix: other sources, and a question
+Worse damage to an only copy was called impossible to fix, since nothing holds those bytes. But the bytes were never the aim. [Each part now has other sources](recovery-without-a-backup.md): the identity comes from labels and segments, the cluster file from any machine, and a group's state from any of its hosts.
+Where nothing has all the teams, the recovery asks, and `--without-teams` goes on with no keys. `TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop` has lost its mark, and now demands the question and then the recovery.
 
+| The search for a flipped bit in | Now | Why |
+|---|---|---|
+| a cluster file that several bits make valid | **Deleted** | It chose by the look of the ports, which was a guess. The error names the port, and an edit or `--cluster` recovers all |
+| a cluster file that one bit makes valid | Kept | The bit may be in the genesis, which nobody can mend by hand if no machine is left |
+| teams, a ledger, a snapshot | Kept | After a drop, an earlier release's backup may have the only copy. Without the search it would lose its keys, or not recover |
+| the identity | Kept | Between a recovery and the new log's first segment, nothing else says where the old log was ended |
+
+A checksum confirms what the kept searches find. What remains is the loss of the last copy of nonces or state, as in [bug 483](bugs.md).
+
+## The limits of the search
 A checksum of 32 bits vouches for a mended bit only in a small file. Worse damage looks like one of n bits with odds of up to n in 2³², and a wrong nonce or value is worse than a stop. So a table's block is searched only up to 128 KiB, where that is 1 in 4,096.
 
 **One fix is not built:** a ledger or teams of over 64 KiB. Gzip's checksum is of the plain text, so each try inflates the file, and the time grows with the square of its size.

@@ -270,7 +270,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
 | [264](bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
 | [265](bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
-| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed; for a release's fork, a [known issue](../docs/known-issues.md) |
+| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed |
 | [267](bug-267-lost-and-found.md) | A recovery took a disk's `lost+found` for a node | fixed |
 | [268](bug-268-a-poll-behind-a-pile.md) | A poll behind a pile of calls took its events too late | fixed |
 | [269](bug-269-damage-that-no-restore-needs.md) | Damage that no restore needs stopped a recovery | fixed |
@@ -317,7 +317,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [310](bug-310-an-old-copy-laid-over-a-folder.md) | An old copy laid over a host's folder made it serve other contracts' code | fixed |
 | [311](bug-311-a-lane-could-report-usage.md) | A lane's certificate could report usage, or move a filter's cursor | fixed, but a gateway is trusted with senders: [known issue](../docs/known-issues.md) |
 | [312](bug-312-a-restore-destroyed-old-state.md) | `weft restore` replaced an archive host's store by a pruned one, and a second run deleted it | fixed |
-| [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | fixed, but [open](../docs/known-issues.md#for-operators) for a second copy of a backup |
+| [313](bug-313-a-recovery-vouched-for-replaced-records.md) | A recovery vouched for a former leader's records that had been replaced | fixed |
 | [314](bug-314-commands-overwrote-others-files.md) | `weft backup` took over any folder, and `weft certs` replaced the authority's key if `ca.crt` was missing | fixed |
 | [315](bug-315-a-poll-ended-early.md) | A poll was empty or short, though earlier receipts had events for it | fixed |
 | [316](bug-316-a-flipped-bit-in-a-relays-code.md) | One flipped bit in a relay's archive made its node panic at every start | fixed |
@@ -411,7 +411,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed, but for a listed heir once the nodes have been changed: [known issue](../docs/known-issues.md) |
-| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed, but for worse damage in earlier releases' backups: [known issue](../docs/known-issues.md) |
+| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
 | [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | open; the procedure is mended |
 | [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
@@ -489,7 +489,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [524](bug-524-a-last-store-that-did-not-open.md) | A host gave up a store that did not open, though nothing could replace it | fixed |
 | [525](bug-525-a-send-runs-again-for-each-code.md) | A send ran again for each code that its gateway lacked | fixed |
 | [529](bug-529-a-search-of-a-group-that-is-down.md) | While a group is down, a long search of its logs times out | [known issue](../docs/known-issues.md) |
-| [531](bug-531-a-lost-ledger-and-its-spare.md) | A recovery does not take a lost ledger from its spare | [known issue](../docs/known-issues.md) |
+| [531](bug-531-a-lost-ledger-and-its-spare.md) | A recovery does not take a lost ledger from its spare | fixed |
 | [532](bug-532-false-sums-of-gas.md) | A header's `gasUsed` is zero, and `cumulativeGasUsed` is no sum | open by decision: [known issue](../docs/known-issues.md) |
 | [537](bug-537-the-ops-port-named-teams.md) | The ops port gave anybody the teams' names and use | fixed |
 | [538](bug-538-keys-in-the-clear.md) | API keys were taken over plain HTTP from anywhere | fixed |
@@ -500,6 +500,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [534](bug-534-the-newest-block-was-open.md) | `eth_blockNumber` named a block that still took transactions | fixed |
 | [535](bug-535-a-gap-that-nobody-heard-of.md) | A client that resent to each gateway in turn never heard "nonce too high" | fixed |
 | [536](bug-536-a-resend-after-a-drop.md) | A resend of a transaction whose block was dropped got "unknown" for ever | fixed |
+| [541](recovery-without-a-backup.md) | Without a backup, the loss of the sequencers' disks was final | fixed |
+| [542](bug-542-a-recovery-lost-old-state.md) | After a drop of history, a recovery lost old state that an archive host had | fixed |
 
 ## Earlier bugs
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -73,7 +74,7 @@ func backupCommand() *cobra.Command {
 }
 
 func restoreCommand() *cobra.Command {
-	var clusterFile, from, name, machine, dir string
+	var clusterFile, from, name, machine, dir, old string
 	cmd := &cobra.Command{
 		Use:   "restore --cluster FILE --from FOLDER (--name NODE | --machine ADDRESS) --dir FOLDER",
 		Short: "Fill the folders of stopped nodes from a backup",
@@ -86,19 +87,26 @@ func restoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if _, err := os.Stat(old); old != "" && err != nil {
+				return fmt.Errorf("--old: %w", err)
+			}
 			if name != "" {
 				self, err := b.Cluster.Node(name)
 				if err != nil {
 					return err
 				}
-				return restoreNode(cmd.Context(), b, clusterFile, self, dir)
+				return restoreNode(cmd.Context(), b, clusterFile, self, dir, old)
 			}
 			nodes := deploy.ByMachine(b.Cluster.Nodes)[machine]
 			if len(nodes) == 0 {
 				return fmt.Errorf("the cluster file has no node on %q", machine)
 			}
 			for _, self := range nodes {
-				if err := restoreNode(cmd.Context(), b, clusterFile, self, launch.NodeFolder(dir, self.Name)); err != nil {
+				var own string
+				if old != "" {
+					own = launch.NodeFolder(old, self.Name)
+				}
+				if err := restoreNode(cmd.Context(), b, clusterFile, self, launch.NodeFolder(dir, self.Name), own); err != nil {
 					return err
 				}
 			}
@@ -112,16 +120,17 @@ func restoreCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired("name", "machine")
 	cmd.MarkFlagsMutuallyExclusive("name", "machine")
 	requiredFlag(cmd, &dir, "dir", "with --name the node's own folder, and with --machine the one that has nodes/NAME, such as /var/lib/weft")
+	cmd.Flags().StringVar(&old, "old", "", "what --dir was before a recovery: an archive host takes its old state from there")
 	return cmd
 }
 
-func restoreNode(ctx context.Context, b *backup.Backup, clusterFile string, self cluster.Node, dir string) error {
+func restoreNode(ctx context.Context, b *backup.Backup, clusterFile string, self cluster.Node, dir, old string) error {
 	b.Network = nil
 	if identity, err := certs.Load(certs.Beside(clusterFile), self.Name, cluster.Host); err == nil { // it is seldom needed
 		b.Network = peers.New(b.Cluster, self.Name, identity)
 		defer b.Network.Close()
 	}
-	result, err := b.RestoreNode(ctx, self, vfs.Default, dir)
+	result, err := b.RestoreSurvivor(ctx, self, vfs.Default, dir, backup.NodeFolder{FS: vfs.Default, Dir: old})
 	if err != nil {
 		return fmt.Errorf("%s: %w", self.Name, err)
 	}

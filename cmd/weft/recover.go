@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,43 +24,40 @@ import (
 
 const recoverHelp = `Begin to bring back a whole network, after most of its sequencers have lost their disks.
 
-It ends the old log after all that history and the survivors have, and says which position that is.
-Name every relay's and sequencer's folder that is left with --log: they have what history had not sealed.
-A host's folder has none of that, but tells how much is lost.
+It ends the old log after all that the backup, history and the survivors have, and says which position that is.
+Name every node's or machine's folder that is left with --log. Relays and sequencers have what history had not sealed.
+Without a backup, give any machine's cluster file with --cluster, and a new folder with --from, which becomes one.
+If it can't tell something that matters, it stops before it changes anything, and names the flag that answers.
 The backup and history's store then belong to a new log that goes on from there, and --out gets a
 cluster file with new certificates, so that no node of the old network can join.
 Then run "weft restore" on each machine. docs/recovery.md has every step.`
 
 func recoverCommand() *cobra.Command {
-	var from, out, machinesFile string
+	var from, out, clusterFile, machinesFile string
 	var folders, logs []string
 	var options backup.RecoverOptions
 	var ports deploy.Ports
-	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network from a backup", Long: recoverHelp, Args: cobra.NoArgs}
-	requiredFlag(cmd, &from, "from", "the backup's folder")
+	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network, from a backup or from surviving disks", Long: recoverHelp, Args: cobra.NoArgs}
+	requiredFlag(cmd, &from, "from", "the backup's folder, or a new one if there is no backup")
+	cmd.Flags().StringVar(&clusterFile, "cluster", "", "the lost network's cluster file, from any machine (default: the backup's)")
 	requiredFlag(cmd, &out, "out", "a new folder for the cluster file and the certificates")
 	cmd.Flags().StringVar(&machinesFile, "machines", "", `a list of other machines, as for "weft init" (default: the old names, addresses and ports)`)
 	cmd.Flags().StringSliceVar(&folders, "history", nil, "a history node's store that has survived, and may be further than the backup; may be repeated")
-	cmd.Flags().StringSliceVar(&logs, "log", nil, "the folder of a relay, a sequencer or a host that has survived, or of its machine; may be repeated")
+	cmd.Flags().StringSliceVar(&logs, "log", nil, "the folder of a node that has survived, or of its machine; may be repeated")
 	cmd.Flags().BoolVar(&options.UntilGap, "until-gap", false, "if blocks are missing or damaged everywhere, recover up to them and give up all that follows")
-	cmd.Flags().BoolVar(&options.JoinGaps, "join-gaps", false, "vouch that the blocks before each gap are of the same log as those after it: it has never forked or gone back")
+	cmd.Flags().BoolVar(&options.JoinGaps, "join-gaps", false, "vouch that the log has never forked or gone back, where no hash links old blocks, a snapshot or a host's state to its end")
+	cmd.Flags().BoolVar(&options.WithoutTeams, "without-teams", false, "if nothing has all the teams, go on with what history shows of them, and no API keys")
+	cmd.Flags().BoolVar(&options.First, "first-recovery", false, "vouch that no network has been started from another recovery of this log")
 	cmd.Flags().BoolVar(&options.Recompute, "recompute", false, "where a receipt that was given differs from this machine's run of the transaction, keep this machine's")
 	portFlags(cmd, &ports)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		b, err := backup.Open(from, slog.Default())
+		b, err := openForRecovery(from, clusterFile)
 		if err != nil {
 			return err
 		}
 		for _, folder := range logs {
 			options.Logs = append(options.Logs, backup.NodeFolder{FS: vfs.Default, Dir: folder})
-		}
-		next := *b.WithNewestNodes(options.Logs)
-		if machinesFile != "" {
-			if next.Nodes, err = placeAgain(&next, machinesFile, ports); err != nil {
-				return err
-			}
-			options.Nodes = next.Nodes
 		}
 		for _, folder := range folders {
 			store, err := objects.Open(folder)
@@ -70,6 +68,13 @@ func recoverCommand() *cobra.Command {
 				store = objects.WithDeadlines(store)
 			}
 			options.Stores = append(options.Stores, store)
+		}
+		next := *b.WithNewestNodes(cmd.Context(), options)
+		if machinesFile != "" {
+			if next.Nodes, err = placeAgain(&next, machinesFile, ports); err != nil {
+				return err
+			}
+			options.Nodes = next.Nodes
 		}
 		path, unfinished := filepath.Join(out, cluster.FileName), filepath.Join(out, unfinishedFile)
 		if _, err := os.Stat(unfinished); err == nil { // these two are an interrupted run's
@@ -103,6 +108,17 @@ func recoverCommand() *cobra.Command {
 	return cmd
 }
 
+func openForRecovery(from, clusterFile string) (*backup.Backup, error) {
+	if clusterFile != "" {
+		return backup.OpenWith(from, clusterFile, slog.Default())
+	}
+	b, err := backup.Open(from, slog.Default())
+	if err != nil && b == nil {
+		err = fmt.Errorf("%w. Give any machine's cluster file with --cluster", err)
+	}
+	return b, err
+}
+
 // unfinishedFile lies in --out while the files there are being written.
 const unfinishedFile = "unfinished-recovery"
 
@@ -132,14 +148,17 @@ func placeAgain(file *cluster.File, machinesFile string, ports deploy.Ports) ([]
 
 func printRecovery(r *backup.Recovery, from, out string) {
 	clock := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
-	if r.SavedPosition == r.Position {
+	if r.Unvouched != nil {
+		fmt.Printf("Positions up to %d are kept, up to the end of block %d, of %s. Every transaction after that is lost, even if it had a receipt.\n", r.Position, r.Block, clock(r.Time))
+		fmt.Printf("None of them is confirmed: %v.\n", r.Unvouched)
+	} else if r.SavedPosition == r.Position {
 		fmt.Printf("Recovered up to position %d, the end of block %d, of %s.\n", r.Position, r.Block, clock(r.Time))
 		fmt.Println("Every transaction after that is lost, even if it had a receipt. Its sender may send it again.")
 	} else {
 		fmt.Printf("Recovered up to position %d. Any transaction after that may be lost, even if it had a receipt. Its sender may send it again.\n", r.SavedPosition)
 		fmt.Printf("Positions %d to %d are kept too, up to the end of block %d, of %s.\n", r.SavedPosition+1, r.Position, r.Block, clock(r.Time))
 	}
-	if r.SavedBlock < r.Block {
+	if r.SavedBlock < r.Block && r.Unvouched == nil {
 		fmt.Printf("The blocks after %d are kept but unconfirmed: nothing shows that clients were given these very blocks. They may have had others, with other receipts, in their place.\n", r.SavedBlock)
 	}
 	fmt.Printf("Block %d may have had more transactions, under the same hash. Indexers must forget all that follows block %d.\n", r.Block, r.WholeBlock)
@@ -167,11 +186,23 @@ func printRecovery(r *backup.Recovery, from, out string) {
 	if r.Unfinished > 0 {
 		fmt.Printf("%d saved transactions had not run by then, and will run when the network starts.\n", r.Unfinished)
 	}
-	fmt.Printf("Teams and API keys are as of %s. Repeat any later change, above all a key's revocation.\n", clock(r.TeamsTime))
+	if len(r.Replayed) > 0 {
+		fmt.Printf("The groups %v have no snapshot, so a restore runs all their entries again. Restore one host of each, and let the others copy it.\n", r.Replayed)
+	}
+	if r.Keyless {
+		fmt.Println(`No team has an API key, and quotas or sponsors may be out of date. Check them with "weft team list" before you let clients in, and give out new keys.`)
+	} else {
+		fmt.Printf("Teams and API keys are as of %s. Repeat any later change, above all a key's revocation.\n", clock(r.TeamsTime))
+	}
+	var old string
+	if slices.ContainsFunc(r.Nodes, func(n cluster.Node) bool { return n.Archive }) {
+		fmt.Println("An archive host keeps its old state only if its restore is given its machine's old folder, OLD.")
+		old = " --old OLD"
+	}
 	fmt.Printf(`
 Keep %[1]s safe: it holds every key. Copy %[1]s/machines/MACHINE to /etc/weft on each machine, and there run
-  weft restore --cluster /etc/weft/cluster.json --from %[2]s --machine MACHINE --dir /var/lib/weft
+  weft restore --cluster /etc/weft/cluster.json --from %[2]s --machine MACHINE --dir /var/lib/weft%[3]s
 before you start its nodes. Once they are up, "weft confirm" shows whether the sequencers have a question,
 as they do over an hour after the last block. docs/recovery.md has every step.
-`, out, from)
+`, out, from, old)
 }

@@ -41,14 +41,19 @@ type Salvage struct {
 // Seal adds the blocks from one on, until it meets one that is sealed already or the batches end.
 // It leaves out those that belong only to the new log, unless they are the last of all.
 func (s *Salvage) Seal(ctx context.Context, first uint64) error {
-	end, isLast := new(segment.Block), first > s.Catalog.End().LastBlock
+	end := new(segment.Block)
 	if first > 1 {
 		var err error
 		if end, err = s.Catalog.Block(ctx, first-1); err != nil {
 			return err
 		}
 	}
-	w := s.newSalvager()
+	return s.SealAfter(ctx, end)
+}
+
+// SealAfter is Seal for the blocks after one that history may lack. It goes by that one's Number, Seq, Hash, Last and Tenures.
+func (s *Salvage) SealAfter(ctx context.Context, end *segment.Block) error {
+	w, isLast := s.newSalvager(), end.Number >= s.Catalog.End().LastBlock
 	a := assembler{tenures: end.Tenures}
 	head, committedSeq := protocol.Head{Seq: end.Seq, Position: end.Last, Hash: end.Hash}, end.Seq
 	ahead := func(after protocol.Head) ([]*entry.Batch, error) {

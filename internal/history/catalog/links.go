@@ -33,12 +33,25 @@ func (c *Catalog) Linked() *Catalog { return &Catalog{state: c.state, linkedOnly
 func (c *Catalog) Unlinked() Gap { return c.unlinked(c.current.Load()) }
 
 func (c *Catalog) unlinked(s *contents) Gap {
+	if gap := c.gapFrom(s, 0); gap.First > 1 {
+		return gap
+	}
+	return Gap{}
+}
+
+// GapFrom returns the last gap without an index that has a block or follows it, or zero if there is none that the operator has not vouched for.
+func (c *Catalog) GapFrom(block uint64) Gap { return c.gapFrom(c.current.Load(), block) }
+
+func (c *Catalog) gapFrom(s *contents, block uint64) Gap {
 	gaps := s.unindexed()
-	if n := len(gaps); n > 0 && gaps[n-1].First > 1 && gaps[n-1].Last >= c.vouchedBefore {
+	if n := len(gaps); n > 0 && gaps[n-1].Last >= max(block, c.vouchedBefore) {
 		return gaps[n-1]
 	}
 	return Gap{}
 }
+
+// IsVouchedFor reports whether the operator has said that the log has only one side up to a block.
+func (c *Catalog) IsVouchedFor(block uint64) bool { return block < c.vouchedBefore }
 
 // link fails unless an object is linked to the last segment.
 func (c *Catalog) link(ctx context.Context, s *contents, ref segment.Ref) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"weft.dev/weft/internal/evm"
@@ -30,7 +31,7 @@ func lastUpTo(end entry.Position, exports ...*protocol.TeamsExport) (last *proto
 // No outcome depends on the accounts, so no recovery fails for their sake: it warns, and goes on with what it has.
 func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
 	end := p.ledger.Head.Position
-	saved, _ := p.loadTeams() // if that fails, the teams are a survivor's
+	saved, _ := p.knownTeams() // if that fails, the teams are a survivor's
 	teams.LastNumber = max(teams.LastNumber, saved.LastNumber)
 	base := lastUpTo(end, teams.Export)
 	if base == nil || teams.Log != p.base.Log { // a survivor of an earlier log may have run beyond where that was ended
@@ -94,7 +95,13 @@ func (p *plan) lastOwner(ctx context.Context) (last uint16) {
 			last = max(last, e.Payer)
 		}
 	}
-	for snapshot, isWhole := range p.snapshots {
+	states := maps.Clone(p.snapshots)
+	for _, s := range p.starts {
+		if s.host != nil {
+			states[s.host.copied] = true
+		}
+	}
+	for snapshot, isWhole := range states {
 		if !isWhole {
 			continue
 		}

@@ -18,8 +18,8 @@ import (
 const mostSearchedBytes = 64 << 10
 
 // unflip returns what a damaged file holds with one bit changed so that decode takes it, and those bytes.
-// The bytes are nil if there is no such bit, or if two such bits give different values. isLikely, unless it is nil, breaks such a tie.
-func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error), isLikely func(T) bool) (value T, mended []byte) {
+// The bytes are nil if there is no such bit, or if two such bits give different values.
+func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error)) (value T, mended []byte) {
 	var data []byte
 	err := f.read(func(r io.Reader) (err error) {
 		data, err = io.ReadAll(io.LimitReader(r, mostSearchedBytes+1))
@@ -52,9 +52,6 @@ func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error)
 	workers.Wait()
 	all := slices.Concat(found...)
 	differs := func(c candidate) bool { return !reflect.DeepEqual(c.value, all[0].value) }
-	if isLikely != nil && slices.ContainsFunc(all, differs) {
-		all = slices.DeleteFunc(all, func(c candidate) bool { return !isLikely(c.value) })
-	}
 	if len(all) == 0 || ctx.Err() != nil || slices.ContainsFunc(all, differs) {
 		return value, nil
 	}
@@ -79,7 +76,7 @@ func mendChecked[T any](ctx context.Context, b *Backup, file folder) (bool, erro
 	_, mended := unflip(ctx, file, func(data []byte) (value T, err error) {
 		err = decodeChecked(bytes.NewReader(data), &value)
 		return value, err
-	}, nil)
+	})
 	if mended == nil {
 		return false, ctx.Err()
 	}

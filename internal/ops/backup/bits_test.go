@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/clocktest"
-	"weft.dev/weft/lab/known"
 )
 
 // damageOnlyCopy changes one of the backup's files, and removes its spare, which no earlier release wrote. It returns what the file held.
@@ -84,13 +83,33 @@ func TestLostTeamsAreMadeAgainFromAllOfHistory(t *testing.T) {
 	recoverTeams(t, r, newBackup(t, r), zero, "teams")
 }
 
+// History has the team with its first keys, but nothing shows that it has every revocation.
 func TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop(t *testing.T) {
-	known.Bug(t, 452).FailsWith("the backup's teams")
 	if clocktest.Run(t, TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop) {
 		return
 	}
 	r, b := afterADrop(t)
-	recoverTeams(t, r, b, zero, "teams")
+	changeTeams(t, r, protocol.TeamChange{Name: "a", Add: true, NewKeys: []common.Hash{protocol.KeyDigest("a")}, GasPerSecond: new(int64(1e6))})
+	want := teamsOf(t, r)
+	backUp(t, r, b)
+	wipeAll(r)
+	damageOnlyCopy(t, b, "teams", zero)
+	var recovery *backup.Recovery
+	for range 2 { // a repeated recovery must not take the teams without keys for the whole
+		_, err := b.Recover(t.Context(), nil)
+		mustAsk(t, err, "--without-teams")
+		recovery, err = b.RecoverWith(t.Context(), backup.RecoverOptions{WithoutTeams: true})
+		mustSucceed(t, err)
+	}
+	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
+	bringBack(t, r, b)
+	checkSums(t, r, recovery.Position)
+	for i := range want {
+		want[i].Keys = nil
+	}
+	if got := teamsOf(t, r); !recovery.Keyless || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the teams are\n%v, want\n%v", got, want)
+	}
 }
 
 func TestAFlippedBitInTheOnlyClusterFileIsReadPast(t *testing.T) {
@@ -117,9 +136,9 @@ func TestAFlippedBitInTheOnlyClusterFileIsReadPast(t *testing.T) {
 	}
 }
 
-// Several bits make that file valid, but only one gives the ports that "weft init" lays out.
-func TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast(t *testing.T) {
-	if clocktest.Run(t, TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast) {
+// Several bits make that file valid, and no checksum says which.
+func TestAFlippedBitInAPortOfTheOnlyClusterFileTakesAnotherCopy(t *testing.T) {
+	if clocktest.Run(t, TestAFlippedBitInAPortOfTheOnlyClusterFileTakesAnotherCopy) {
 		return
 	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
@@ -132,11 +151,21 @@ func TestAFlippedBitInAPortOfTheOnlyClusterFileIsReadPast(t *testing.T) {
 	mustSucceed(t, err)
 	for i := range want.Cluster.Nodes {
 		n := &want.Cluster.Nodes[i]
-		n.Addr, n.Ops = fmt.Sprint("127.0.0.9:", 3000+2*i), fmt.Sprint("127.0.0.9:", 3001+2*i)
+		n.Addr, n.Ops = fmt.Sprint("127.0.0.9:", 23000+2*i), fmt.Sprint("127.0.0.9:", 23001+2*i)
 	}
 	laidOut, err := json.Marshal(want.Cluster)
 	mustSucceed(t, errors.Join(err, os.WriteFile(want.ClusterFile, laidOut, 0o600)))
-	damageOnlyCopy(t, b, cluster.FileName, func(data []byte) { data[bytes.Index(data, []byte(`:3000"`))+4] ^= 1 })
+	damageOnlyCopy(t, b, cluster.FileName, func(data []byte) { data[bytes.Index(data, []byte(`:23000"`))+5] ^= 1 })
+	_, err = backup.Open(b.Dir, b.Log)
+	mustFail(t, err, "127.0.0.9:23001")
+	copied := t.TempDir() + "/" + cluster.FileName
+	mustSucceed(t, os.WriteFile(copied, laidOut, 0o600))
+	wipeAll(r)
+	given, err := backup.OpenWith(b.Dir, copied, b.Log)
+	mustSucceed(t, err)
+	given.Sockets = b.Sockets
+	_, err = given.Recover(t.Context(), nil)
+	mustSucceed(t, err)
 	got, err := backup.Open(b.Dir, b.Log)
 	if mustSucceed(t, err); !reflect.DeepEqual(got.Cluster.Nodes, want.Cluster.Nodes) {
 		t.Errorf("the nodes are %v", got.Cluster.Nodes)

@@ -66,13 +66,7 @@ func (k *keeper) scrubSnapshot(ctx context.Context, g entry.Group, position uint
 	return k.root().setAside(g, position, damagedPrefix)
 }
 
-// isWhole reads a snapshot through. To open one is to change it, so that is done to a copy.
-func (b *Backup) isWhole(ctx context.Context, snapshot, scratch folder) (bool, error) {
-	defer scratch.remove()
-	return b.copyWhole(ctx, snapshot, scratch)
-}
-
-// copyWhole copies a snapshot, and reports whether the copy is whole.
+// copyWhole copies a snapshot, and reports whether the copy is whole. To open a snapshot is to change it, so that is done to a copy.
 func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, error) {
 	err := snapshot.copyTo(to)
 	if err != nil && !sector.IsBad(err) {
@@ -109,7 +103,7 @@ func (k *keeper) scrubHistory(ctx context.Context) error {
 		return err
 	}
 	if !k.copiesHistory() {
-		start, _ := k.checkStarts() // if that fails, check says so
+		start, _ := k.checkStarts(ctx) // if that fails, check says so
 		for _, ref := range k.sealed.Segments(0) {
 			if ref.Last <= start {
 				continue
@@ -197,14 +191,14 @@ func (k *keeper) catchUp(ctx context.Context) error {
 
 // check makes sure that the backup could bring the network back now. If history has yet to pass a snapshot for that, it waits.
 func (k *keeper) check(ctx context.Context) error {
-	if _, err := k.checkStarts(); err == nil {
+	if _, err := k.checkStarts(ctx); err == nil {
 		return nil
 	}
 	_, latest, err := k.leastEnd(ctx)
 	if err == nil {
 		err = k.awaitHistory(ctx, latest.Block, patience)
 	}
-	_, failure := k.checkStarts()
+	_, failure := k.checkStarts(ctx)
 	if failure == nil {
 		return nil
 	}
@@ -217,7 +211,7 @@ func (k *keeper) watch(ctx context.Context) error {
 	if err == nil {
 		err = k.awaitHistory(ctx, least, slack)
 	}
-	if _, failure := k.checkStarts(); err == nil {
+	if _, failure := k.checkStarts(ctx); err == nil {
 		err = failure
 	}
 	return errors.Join(err, k.checkLinks(ctx))
@@ -233,17 +227,26 @@ func (k *keeper) checkLinks(ctx context.Context) error {
 
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
 // It returns the first of those positions.
-func (k *keeper) checkStarts() (first entry.Position, failures error) {
+func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failures error) {
 	l := k.loadLedger(k.id)
 	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
+	if failures == nil {
+		failures = k.checkLedgerSide(ctx, k.sealed, l)
+	}
 	for _, g := range k.knownGroups() {
 		positions, err := k.root().snapshots(g)
-		var start entry.Position
-		if i := firstUpTo(positions, k.sealed.End().Last); i < len(positions) {
-			start = entry.Position(positions[i])
-		}
+		var unlinked error
+		start, _ := lastWhole(positions, k.sealed.End().Last, func(position uint64) (bool, error) {
+			err := k.past().checkLinked(ctx, k.proofOf(g, position))
+			if err != nil && unlinked == nil {
+				unlinked = fmt.Errorf("%s: %w", k.root().snapshot(g, position).path, err)
+			}
+			return err == nil, nil
+		})
 		if err == nil {
-			start, err = checkGroupFrom(k.sealed, l, g, start)
+			if start, err = checkGroupFrom(k.sealed, l, g, start); err != nil {
+				err = cmp.Or(unlinked, err)
+			}
 		}
 		first, failures = min(first, start), errors.Join(failures, err)
 	}

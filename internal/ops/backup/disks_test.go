@@ -177,7 +177,7 @@ func TestARecoverySaysWhereHistorysUnsealedBatchesLackAnObject(t *testing.T) {
 			_, refusal := b.Recover(t.Context(), []objects.Store{store})
 			recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Stores: []objects.Store{store}, UntilGap: true})
 			mustSucceed(t, err)
-			mustFail(t, refusal, fmt.Sprintf("missing after position %d:", recovery.Position))
+			mustFail(t, refusal, fmt.Sprintf("missing after position %d.", recovery.Position))
 		})
 	}
 }

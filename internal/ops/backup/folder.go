@@ -17,7 +17,8 @@
 //	work            whatever is still changing, and the snapshots that history and the ledger have yet to pass
 //
 // Keep fills the folder. For one group, Restore fills a host's folder from it. For a whole network, Recover
-// comes first, and then RestoreNode for each node. Every file appears whole, so Restore can run beside Keep.
+// comes first, and then RestoreNode for each node. Recover can also make the folder from the nodes' surviving disks.
+// Every file appears whole, so Restore can run beside Keep.
 package backup
 
 import (
@@ -37,8 +38,9 @@ import (
 )
 
 const (
-	lockFile     = "lock"
-	recentFolder = "recent"
+	lockFile      = "lock"
+	historyFolder = "history"
+	recentFolder  = "recent"
 )
 
 // A folder is a path on a disk.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/lab/known"
 )
 
 // The sides of a release's fork have the same tenures, times and blocks' hashes.
@@ -29,13 +29,15 @@ func headAt(side segmenttest.Side, block uint64, batch int) protocol.Head {
 	return protocol.Head{Seq: b.Seq - uint64(lastBatch-batch), Hash: b.Batches[batch], Tenure: b.Tenures.At(b.Seq), Block: block, Time: b.Time, Ancestry: b.Ancestry}
 }
 
-func (h holding) past(t *testing.T) past {
-	b := &Backup{Cluster: &cluster.File{}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+func (h holding) past(t *testing.T) past { return h.vouchedBefore(t, 0) }
+
+func (h holding) vouchedBefore(t *testing.T, block uint64) past {
+	b := &Backup{Cluster: &cluster.File{History: cluster.HistorySettings{VouchedBeforeBlock: block}}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	sealed := catalog.New(h.store(t), b.Cluster)
 	if err := sealed.Refresh(t.Context(), true); err != nil {
 		t.Fatal(err)
 	}
-	return past{b, sealed, catalog.Lineage{}, sealed.End()}
+	return past{b, sealed, catalog.Lineage{}, sealed.End(), false}
 }
 
 // checkSnapshotAt is checkSnapshot for the store of a host that has followed a log up to a head.
@@ -85,12 +87,16 @@ func TestASnapshotOrLedgerOfAForksOtherSideIsRefused(t *testing.T) {
 	}
 }
 
-// The first release stored only the hash of each block's last batch, so a snapshot that ends within a block is compared by its tenure.
+// The first release stored only the hash of each block's last batch, and its indexes have none. A snapshot is then refused by its tenure, but not confirmed.
 func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
 	old := segmenttest.Side{OnlyLastBatches: true}
-	inSegment := holding{old, nil, [][2]uint64{{1, 30}}}.past(t)
-	inSegment.tellsSidesApart(t, 20, lastBatch)
-	for _, p := range []past{inSegment, holding{old, droppedBlocks, [][2]uint64{{41, 50}}}.past(t)} {
+	inSegment := holding{old, nil, [][2]uint64{{1, 30}}}
+	inSegment.past(t).tellsSidesApart(t, 20, lastBatch)
+	if err := inSegment.past(t).checkSnapshotAt(t, headAt(old, 20, firstBatch)); !errors.Is(err, errUnlinked) {
+		t.Errorf("a batch whose hash was not stored gives %v", err)
+	}
+	for _, h := range []holding{inSegment, {old, droppedBlocks, [][2]uint64{{41, 50}}}} {
+		p := h.vouchedBefore(t, 21)
 		for _, batch := range []int{firstBatch, lastBatch} {
 			if err := p.checkSnapshotAt(t, headAt(old, 20, batch)); err != nil {
 				t.Errorf("batch %d of history's side gives %v", batch, err)
@@ -104,15 +110,33 @@ func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
 }
 
 func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing.T) {
-	known.Bug(t, 266).FailsWith("the snapshot passes")
-	for name, h := range map[string]holding{
-		"beyond history's end":      {segments: [][2]uint64{{1, 19}}},
-		"in a gap without an index": {segments: [][2]uint64{{401, 410}}},
+	for name, c := range map[string]struct {
+		holding
+		word uint64 // the least vouchedBeforeBlock that lets the snapshot pass
+	}{
+		"beyond history's end":          {holding{segments: [][2]uint64{{1, 19}}}, 21},
+		"in a gap without an index":     {holding{segments: [][2]uint64{{401, 410}}}, 401},
+		"before a gap without an index": {holding{forkedSide, nil, [][2]uint64{{1, 30}, {401, 410}}}, 401},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if h.past(t).checkSnapshotAt(t, headAt(forkedSide, 20, firstBatch)) == nil {
-				t.Error("the snapshot passes")
+			head := headAt(forkedSide, 20, firstBatch)
+			for _, word := range []uint64{0, c.word - 1, c.word} {
+				p := c.vouchedBefore(t, word)
+				for _, err := range []error{p.checkSnapshotAt(t, head), p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head})} {
+					if (err == nil) != (word == c.word) || err != nil && !strings.Contains(err.Error(), fmt.Sprintf("vouchedBeforeBlock to %d.", c.word)) {
+						t.Errorf("with the operator's word before block %d, it gives %v", word, err)
+					}
+				}
 			}
 		})
+	}
+}
+
+func TestTheBlockAfterAGapLinksTheBatchBeforeIt(t *testing.T) {
+	p := holding{segments: [][2]uint64{{21, 30}}}.past(t)
+	for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: errUnlinked} {
+		if err := p.checkSnapshotAt(t, headAt(side, 20, lastBatch)); !errors.Is(err, want) {
+			t.Errorf("a snapshot of side %d gives %v", side.Name, err)
+		}
 	}
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -94,27 +93,33 @@ func (b *Backup) identity() (id identity, _ error) {
 	if err := stored.stat(); err != nil && stored.spare().stat() != nil {
 		return id, fmt.Errorf("%s is no backup: %w", b.Dir, err)
 	}
-	version, err := format.Of(b.FS, b.Dir)
-	if err := cmp.Or(err, compat.Backup.Check(version)); err != nil {
-		return id, fmt.Errorf("%s: %w", b.Dir, err)
+	if err := format.Check(b.FS, b.Dir, compat.Backup); err != nil { // without that mark, each file has its own
+		return id, err
 	}
 	if err := stored.readEither(func(f folder) (err error) { id, err = f.readIdentity(); return err }); err != nil {
 		var mended []byte
-		id, mended = unflip(context.Background(), stored, func(data []byte) (identity, error) { return decodeIdentity(bytes.NewReader(data)) }, nil)
+		id, mended = unflip(context.Background(), stored, func(data []byte) (identity, error) { return decodeIdentity(bytes.NewReader(data)) })
 		if mended == nil {
 			return id, err
 		}
 		b.Log.Warn("reading past a flipped bit, which the checksum gives away", "file", stored.path)
 	}
 	if id.Settings != b.settings() {
-		return id, fmt.Errorf("%s is the backup of another network", b.Dir)
+		return id, refusal{fmt.Errorf("%s is the backup of another network", b.Dir)}
 	}
+	return id, b.checkMarks(id)
+}
+
+// A refusal is about a backup that can be read, but must not be used. It is no damage.
+type refusal struct{ error }
+
+func (b *Backup) checkMarks(id identity) error {
 	marks, err := b.root().numbers(markPrefix)
 	if i := slices.IndexFunc(marks, func(log uint64) bool { return log != id.Log }); i >= 0 {
-		return id, fmt.Errorf("%s has the file %s%d, so it mixes copies from before and after a recovery, and may have the lost log's state: "+
-			"copy the backup again, into an empty folder", b.Dir, markPrefix, marks[i])
+		return refusal{fmt.Errorf("%s has the file %s%d, so it mixes copies from before and after a recovery, and may have the lost log's state: "+
+			"copy the backup again, into an empty folder", b.Dir, markPrefix, marks[i])}
 	}
-	return id, err
+	return err
 }
 
 func (b *Backup) saveIdentity(id identity) error {

@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
@@ -53,6 +54,8 @@ type Backup struct {
 	Network *peers.Network
 	// Sockets is where history's bucket and the old network's nodes are. It is sockets.TCP if nil.
 	Sockets sockets.Network
+
+	given *cluster.File // by the operator, in place of the backup's own
 }
 
 func (b *Backup) sockets() sockets.Network { return cmp.Or(b.Sockets, sockets.TCP) }
@@ -74,7 +77,7 @@ func (b *Backup) copiesHistory() bool { return !strings.HasPrefix(b.Cluster.Hist
 // localStore returns the store inside the folder. Beside a bucket, it has only the batches that history has not sealed.
 func (b *Backup) localStore() objects.Store {
 	if b.copiesHistory() {
-		return objects.Folder(b.FS, b.root().in("history").path)
+		return objects.Folder(b.FS, b.root().in(historyFolder).path)
 	}
 	return objects.Folder(b.FS, b.root().in(recentFolder).path)
 }
@@ -118,6 +121,7 @@ type keeper struct {
 	work      folder
 	results   map[entry.Group]uint64 // how many each snapshot of this run has
 	rounds    map[entry.Group]round
+	proofs    proofs
 	damaged   sync.Map   // of the groups whose snapshot the scrub has set aside
 	changing  wait.Mutex // is held to follow history, and to remove or rename a snapshot
 	spareFrom uint64     // the first block whose segment gets a spare, or 0 if none does; changing guards it
@@ -164,6 +168,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 		Backup: b, Schedule: schedule, net: net, held: lock,
 		work: root.in(workFolder), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version, edited: b.Cluster,
 	}
+	k.proofs.known = map[snapshotName]protocol.Proof{}
 	defer k.unlock()
 	if k.id, err = b.claim(ctx, net); err != nil {
 		return err
@@ -274,7 +279,7 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	every := min(k.Every, ledgerEvery)
 	if k.ledgerRound.failed {
 		every = min(every, patience)
-	} else if k.ledgerHead.Block == 0 || !k.root().in(ledgerFile).exists() || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
+	} else if k.ledgerHead.Block == 0 || !k.root().in(ledgerFile).exists() || k.isLedgerCutOff(ctx) {
 		every = 0
 	} else if !k.takingSnapshots.Load() && k.awaitsLedger() {
 		every = 0
@@ -286,6 +291,10 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	err := k.keepLedger(ctx)
 	k.ledgerRound = round{began, err != nil}
 	return err
+}
+
+func (k *keeper) isLedgerCutOff(ctx context.Context) bool {
+	return checkWhole(k.sealed, k.ledgerHead.Position) != nil || errors.Is(k.past().checkLinked(ctx, k.ledgerHead.Proof()), errUnlinked)
 }
 
 // keepLedger brings the ledger to history's end, and publishes the snapshots that it has passed.
@@ -307,11 +316,15 @@ func (k *keeper) renewLedger(ctx context.Context) error {
 	}
 	l := k.loadLedger(k.id)
 	defer func() { k.ledgerHead = l.Head }()
-	if err := k.checkLedgerSide(ctx, k.sealed, l); err != nil {
-		return err
+	err := k.checkLedgerSide(ctx, k.sealed, l)
+	if err == nil {
+		err = k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
 	}
-	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
-	if _, isGap := errors.AsType[*gapError](err); !isGap {
+	if errors.Is(err, errUnlinked) && l.Head.Block <= k.sealed.End().LastBlock { // only its code is the same on every side
+		code := l.Code
+		l = ledger.New(k.Cluster)
+		l.Code = code
+	} else if _, isGap := errors.AsType[*gapError](err); !isGap {
 		return err
 	}
 	k.Log.Info("asking the sequencers for the nonces", "why", err)
@@ -363,7 +376,7 @@ func (k *keeper) snapshots(ctx context.Context) error {
 	}
 	for _, g := range groups {
 		last, every := k.rounds[g], k.Every
-		if last.failed || k.needsSnapshot(g) {
+		if last.failed || k.needsSnapshot(ctx, g) {
 			every = min(every, patience)
 		}
 		if time.Since(last.began) < every {

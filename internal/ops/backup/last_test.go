@@ -50,7 +50,7 @@ func TestARecoveryDoesNotCallABlockWholeWhoseEndItLacks(t *testing.T) {
 	survivor := backup.NodeFolder{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}
 	wipeAll(r)
 	for range 2 { // a repeated recovery builds on the first
-		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{survivor}})
+		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{survivor}, First: true})
 		mustSucceed(t, err)
 		if recovery.Block < reply.Head.Block || recovery.WholeBlock >= recovery.Block || recovery.WholeBlock == 0 {
 			t.Errorf("the disk was copied in block %d or later; the recovery ends in block %d, and calls %d whole", reply.Head.Block, recovery.Block, recovery.WholeBlock)

@@ -44,10 +44,9 @@ func (b *Backup) readLedger(file folder) *ledger.Ledger {
 		if err == nil {
 			return l
 		}
-		if errors.Is(err, fs.ErrNotExist) { // an operator deletes it to have it made again, so its spare does not count either
-			break
+		if !errors.Is(err, fs.ErrNotExist) {
+			b.Log.Warn("a copy of the backup's ledger is damaged", "error", err)
 		}
-		b.Log.Warn("a copy of the backup's ledger is damaged", "error", err)
 	}
 	return ledger.New(b.Cluster)
 }
@@ -69,7 +68,7 @@ func (b *Backup) saveLedger(l *ledger.Ledger) error {
 func checkLedger(sealed *catalog.Catalog, l *ledger.Ledger, end segment.Ref) error {
 	if l.Head.Block > end.LastBlock {
 		return fmt.Errorf("the backup's ledger is of block %d, but history ends at block %d: put its newest segments back, "+
-			"or delete the file %q to have it made again from the genesis", l.Head.Block, end.LastBlock, ledgerFile)
+			"or delete the file %q and its spare to have it made again from the genesis", l.Head.Block, end.LastBlock, ledgerFile)
 	}
 	if err := checkWhole(sealed, l.Head.Position); err != nil {
 		return fmt.Errorf("the backup can't bring back a whole network: it has the nonces only as of position %d, and %w", l.Head.Position, err)

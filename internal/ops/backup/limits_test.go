@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/known"
 )
@@ -17,7 +18,7 @@ func TestARecoveryWithoutAnySurvivorNamesWhatItKeeps(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
-	recovery, err := b.Recover(t.Context(), nil)
+	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{First: true})
 	if mustSucceed(t, err); recovery.SavedPosition == 0 || recovery.SavedPosition != recovery.Position || recovery.Position > r.Last()-200 {
 		t.Fatalf("history stopped 200 positions before %d, but the recovery is %+v", r.Last(), recovery)
 	}
@@ -52,8 +53,8 @@ func TestASecondBackupMakesUpForALostSnapshot(t *testing.T) {
 	if _, err := b.Recover(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "the state of group 0") {
 		t.Fatalf("a recovery without the only snapshot of group 0 ended with %v", err)
 	}
-	recovery, err := second.Recover(t.Context(), nil)
-	if mustSucceed(t, err); recovery.SavedPosition != r.Last() {
+	recovery, err := second.RecoverWith(t.Context(), backup.RecoverOptions{First: true})
+	if mustSucceed(t, err); recovery.SavedPosition != recovery.Position || recovery.Position < r.Last() {
 		t.Errorf("the log ended at %d, but the second backup's recovery is %+v", r.Last(), recovery)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -49,7 +48,7 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 	}
 	var unsaved []entry.Group
 	for g := range entry.Group(net.Groups()) {
-		saved, err := b.lastUsable(ctx, sealed, g)
+		saved, err := past{b, sealed, id.lineage(), sealed.End(), false}.lastUsable(ctx, g)
 		if err != nil {
 			return Need{}, err
 		}
@@ -67,8 +66,9 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 	return Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams), unsaved}, nil
 }
 
-// lastUsable returns the position of a group's last whole snapshot that history has passed, or 0.
-func (b *Backup) lastUsable(ctx context.Context, sealed *catalog.Catalog, g entry.Group) (start entry.Position, err error) {
+// lastUsable returns the position of a group's last whole snapshot that history has passed and confirms, or 0.
+func (p past) lastUsable(ctx context.Context, g entry.Group) (start entry.Position, err error) {
+	b, sealed := p.Backup, p.sealed
 	const tries = 3 // a running backup may replace a snapshot while it is copied
 	const prefix = "read-"
 	work := b.root().in(workFolder)
@@ -85,9 +85,16 @@ func (b *Backup) lastUsable(ctx context.Context, sealed *catalog.Catalog, g entr
 		isReplaced = false
 		start, err = lastWhole(positions, sealed.End().Last, func(position uint64) (bool, error) {
 			snapshot := b.root().snapshot(g, position)
-			whole, err := b.isWhole(ctx, snapshot, scratch)
-			isReplaced = isReplaced || !whole && !snapshot.exists()
-			return whole, err
+			defer scratch.remove()
+			whole, err := b.copyWhole(ctx, snapshot, scratch)
+			if isReplaced = isReplaced || !whole && !snapshot.exists(); !whole || err != nil {
+				return false, err
+			}
+			p.end = sealed.End()
+			if err = p.checkSnapshot(ctx, g, snapshot, scratch); errors.Is(err, errUnlinked) {
+				return false, nil
+			}
+			return err == nil, err
 		})
 	}
 	return start, err

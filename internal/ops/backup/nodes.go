@@ -16,6 +16,8 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
 )
@@ -23,15 +25,28 @@ import (
 // RestoreNode fills the folder of any stopped node, and says in a few words what the node then has.
 // A sequencer can be restored only once, between Recover and the start of the recovered network.
 func (b *Backup) RestoreNode(ctx context.Context, self cluster.Node, disk vfs.FS, dir string) (string, error) {
+	return b.RestoreSurvivor(ctx, self, disk, dir, NodeFolder{})
+}
+
+// RestoreSurvivor is RestoreNode for a node whose old folder may have survived. An archive host takes its old state from there, and leaves that as it is.
+func (b *Backup) RestoreSurvivor(ctx context.Context, self cluster.Node, disk vfs.FS, dir string, old NodeFolder) (string, error) {
 	if self.Role == cluster.Host {
 		if err := b.checkGroup(self); err != nil {
 			return "", err
 		}
-		position, err := b.restoreHost(ctx, self.Group, self.Archive, disk, dir)
+		position, err := b.restoreHost(ctx, self, folder{disk, dir}, folder{old.FS, old.Dir})
 		if err == nil {
 			err = b.checkNetworkLeadsOn(ctx, self, position)
 		}
-		return fmt.Sprintf("has group %d up to position %d", self.Group, position), err
+		result := fmt.Sprintf("has group %d up to position %d", self.Group, position)
+		if err != nil || !self.Archive {
+			return result, err
+		}
+		origin, err := store.OriginOf(disk, disk.PathJoin(dir, host.StateFolder))
+		if origin.Oldest == 0 {
+			return result + ", with all old state", err
+		}
+		return fmt.Sprintf("%s, but old state only from position %d on. If its old folder has more, run this again with --old", result, origin.Oldest), err
 	}
 	id, own, err := b.openFolder(self, disk, dir)
 	if err != nil {

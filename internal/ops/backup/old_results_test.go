@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -76,7 +77,7 @@ func TestARestoreComparesEveryResultOfAStoreThatNoHashConfirms(t *testing.T) {
 		if err := errors.Join(s.Apply([]protocol.Result{{Outcome: &entry.Outcome{}}}, 0), s.Apply(c.change(results), p.end.Last), s.Close()); err != nil {
 			t.Fatal(err)
 		}
-		if err := p.checkResults(t.Context(), identity{}, 0, snapshot, snapshot); !errors.Is(err, c.want) {
+		if err := p.checkResults(t.Context(), ledger.New(p.Cluster), 0, snapshot, snapshot); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -19,8 +19,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-const giveUpAdvice = "give the folders of more survivors, or add --until-gap to give up all that follows"
-
 // A plan is a recovery that has been checked, and has changed nothing yet but for a folder of drafts.
 type plan struct {
 	*recovery
@@ -42,13 +40,14 @@ type plan struct {
 	// snapshots says of each that has been read whether a restore gets a whole copy of it.
 	snapshots map[folder]bool
 	origins   map[folder]store.Origin // of those copies
+	starts    map[entry.Group]start
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
 // Of an earlier plan's drafts it takes those that are certain to be part of that log's past.
 func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.Store) (*plan, error) {
 	drafts := objects.Folder(r.FS, r.work.in(fmt.Sprintf("history-%016x", base.Log)).path)
-	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}, origins: map[folder]store.Origin{}}
+	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}, origins: map[folder]store.Origin{}, starts: map[entry.Group]start{}}
 	p.all = &union{Store: drafts, replicas: map[string][]*replica{}}
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
@@ -83,13 +82,10 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	if err := p.all.checkOneSide(ctx, isWhole); err != nil { // now with the drafts, and a bucket's end
 		return nil, err
 	}
-	if err := p.checkStartsSide(ctx); err != nil {
-		return nil, err
-	}
 	p.warnOfOtherSides(ctx)
 	switch end := p.sealed.End().LastBlock; {
 	case end < reached && !r.UntilGap:
-		return nil, fmt.Errorf("history's blocks %d to %d are damaged: %s", end+1, reached, giveUpAdvice)
+		return nil, askUntilGap(fmt.Errorf("history's blocks %d to %d are damaged", end+1, reached))
 	case end == 0:
 		return nil, errors.New("history has no block yet, so there is nothing to recover")
 	}
@@ -107,6 +103,11 @@ func (p *plan) groups() (groups []entry.Group) {
 	count := p.Cluster.Groups
 	for _, n := range p.Cluster.WithRole(cluster.Host) {
 		count = max(count, int(n.Group)+1)
+	}
+	for _, h := range p.hosts {
+		if h.log == p.base.Log {
+			count = max(count, int(h.group)+1)
+		}
 	}
 	for g := range cmp.Or(p.ledger, p.rescued, p.saved).LastEntries {
 		count = max(count, int(g)+1)
@@ -157,7 +158,7 @@ func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entr
 }
 
 // findEnd seals what the remnants have and history lacks. It returns the position after which a restore needs all of history.
-func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
+func (p *plan) findEnd(ctx context.Context) (first entry.Position, err error) {
 	for {
 		p.sealed = catalog.New(p.all, p.vouching(math.MaxUint64))
 		if err := p.sealed.Refresh(ctx, true); err != nil {
@@ -169,7 +170,7 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 			continue
 		}
 		if err := p.salvage(ctx); errors.Is(err, history.ErrNoCulprit) {
-			return 0, fmt.Errorf("%w: if another machine says the same, add --recompute", err)
+			return 0, askRecompute(err)
 		} else if err != nil {
 			return 0, err
 		}
@@ -178,13 +179,13 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 				p.certain = ref
 			}
 		}
-		start, err = p.checkStarts(ctx)
+		first, err = p.checkStarts(ctx)
 		gap, isGap := errors.AsType[*gapError](err)
 		switch {
 		case !isGap || gap.after.LastBlock == 0:
-			return start, err
+			return first, err
 		case !p.UntilGap:
-			return 0, fmt.Errorf("%w; or %s", err, giveUpAdvice)
+			return 0, askUntilGap(err)
 		}
 		p.all.dropAfter(gap.after.LastBlock)
 	}
@@ -241,7 +242,7 @@ func (p *plan) salvage(ctx context.Context) error {
 		case mayEnd:
 			return nil, false, nil
 		}
-		return nil, false, fmt.Errorf("%w: %s", err, giveUpAdvice)
+		return nil, false, askUntilGap(err)
 	}
 	for _, gap := range gapsOf(p.sealed) {
 		if err := s.Seal(ctx, gap.First); err != nil {
@@ -250,6 +251,13 @@ func (p *plan) salvage(ctx context.Context) error {
 	}
 	mayEnd = p.UntilGap
 	err := s.Seal(ctx, p.sealed.End().LastBlock+1)
+	if errors.Is(err, errUnreachable) && len(p.hosts) > 0 { // the hosts and a sequencer may have all that the missing blocks have led to
+		if pruned := p.remnants.withLedger().lastPruned(); pruned != nil && pruned.Number > p.sealed.End().LastBlock {
+			p.Log.Warn("nothing has the blocks after history's end, so the log is sealed from where a sequencer's archive begins", "block", pruned.Number+1)
+			s.Code = p.allCode()
+			return s.SealAfter(ctx, pruned)
+		}
+	}
 	if err == nil || len(p.unsealed) == 0 || !p.UntilGap {
 		return err
 	}
@@ -268,48 +276,6 @@ func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {
 		next = ref.LastBlock + 1
 	}
 	return gaps
-}
-
-// checkStarts makes sure that history leads from the ledger, and from a whole snapshot of each group or its beginning, to the end.
-// It returns the first of those positions.
-func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
-	if err := p.findLedger(ctx); err != nil {
-		return 0, err
-	}
-	first := p.saved.Head.Position
-	for _, g := range p.groups() {
-		start, err := p.startOf(ctx, g)
-		if err != nil {
-			return 0, err
-		}
-		if start, err = checkGroupFrom(p.sealed, p.saved, g, start); err != nil {
-			return 0, err
-		}
-		first = min(first, start)
-	}
-	return first, nil
-}
-
-// startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
-func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
-	positions, err := p.root().snapshots(g)
-	if err != nil {
-		return 0, err
-	}
-	return lastWhole(positions, p.certain.Last, func(position uint64) (_ bool, err error) {
-		snapshot := p.root().snapshot(g, position)
-		// History had stopped at that fault, so the snapshot before it is still there. A published one may be the only one.
-		if isWaiting := snapshot != p.root().numbered(groupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
-			p.snapshots[snapshot] = false
-		} else if _, read := p.snapshots[snapshot]; !read {
-			scratch := p.work.in("snapshot")
-			defer scratch.remove()
-			if p.snapshots[snapshot], err = p.copyOrMend(ctx, snapshot, scratch); p.snapshots[snapshot] {
-				p.origins[snapshot], err = store.OriginOf(scratch.fs, scratch.path)
-			}
-		}
-		return p.snapshots[snapshot], err
-	})
 }
 
 // next returns the new log's lineage.
@@ -364,7 +330,7 @@ func (p *plan) fill(ctx context.Context) error {
 	return nil
 }
 
-// setSnapshotsAside renames those that are damaged, or not certain to be part of the new log's past, and publishes the rest.
+// setSnapshotsAside renames those that are damaged, or were passed over for a group's start, and publishes the rest.
 // It returns the furthest position of any.
 func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 	root := p.root()
@@ -379,10 +345,12 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		}
 		for _, position := range positions {
 			furthest = max(furthest, entry.Position(position))
-			if entry.Position(position) > p.certain.Last {
-				err = root.setAside(g, position, lostPrefix)
-			} else if whole, read := p.snapshots[root.snapshot(g, position)]; read && !whole {
+			at, chosen := entry.Position(position), p.starts[g]
+			switch whole, read := p.snapshots[root.snapshot(g, position)]; {
+			case at <= p.certain.Last && read && !whole:
 				err = root.setAside(g, position, damagedPrefix)
+			case at > chosen.position, at == chosen.position && chosen.host != nil:
+				err = root.setAside(g, position, lostPrefix)
 			}
 			if err != nil {
 				return 0, err

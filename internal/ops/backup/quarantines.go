@@ -42,7 +42,7 @@ func (b *Backup) saveQuarantines(known quarantinesByLog) error {
 
 // hearQuarantines takes those of a survivor's label, if they are newer than the backup's.
 func (r *recovery) hearQuarantines(from folder) {
-	roster := node.RosterOfFolder(node.Config{Cluster: r.Cluster, FS: from.fs, Dir: from.path, Log: r.Log})
+	roster := node.RosterOfFolder(r.configOf(from))
 	if roster != nil && roster.Quarantines.Version > r.quarantines[roster.Log].Version {
 		r.quarantines[roster.Log] = roster.Quarantines
 	}

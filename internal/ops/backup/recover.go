@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -64,9 +66,15 @@ type Recovery struct {
 	Overruled []entry.Position
 	// Quarantined are the nodes that stay in quarantine.
 	Quarantined []string
+	// Unvouched, if any, is why no position counts as saved.
+	Unvouched *Question
+	// Keyless says that the teams have no API keys, and may lack other changes: see RecoverOptions.WithoutTeams.
+	Keyless bool
+	// Replayed are the groups that have no snapshot. Each restore of their hosts runs all their entries.
+	Replayed []entry.Group
 }
 
-// A NodeFolder is that of a relay, a sequencer or a host, or of a machine with such nodes.
+// A NodeFolder is that of a node, or of a machine with nodes.
 type NodeFolder struct {
 	FS  vfs.FS
 	Dir string
@@ -81,12 +89,19 @@ type RecoverOptions struct {
 	// surviving disk has been offered, and the gap remains. See journal/bug-16-recovery-ignores-survivors.md.
 	UntilGap bool
 	// JoinGaps takes the operator's word that what lies before a gap is of the same side of the log as what follows it, where no hashes show that.
+	// The same goes for a snapshot, a ledger or a host's store that no hash links to history.
 	// The recovered network's cluster file keeps that word.
 	// It never joins what is seen to differ. It is off because the receipts of two sides are wrong together. See journal/bug-266-a-recovery-spliced-two-sides.md.
 	JoinGaps bool
 	// Recompute lets the recovery's own run overrule any settlement, and not only those of nodes that are known to have been
 	// in quarantine. It is off because a faulty machine would then change receipts that were right.
 	Recompute bool
+	// WithoutTeams goes on if nothing has all the teams. They then have what history shows of them, but no API keys. It is off
+	// because that locks every team out, and a sequencer's folder would spare them that. See journal/recovery-without-a-backup.md.
+	WithoutTeams bool
+	// First is the operator's word that no network has been started from another recovery of this log. Without it, or a shared
+	// store that would show one, no position is called saved. See journal/bug-313-a-recovery-vouched-for-replaced-records.md.
+	First bool
 	// Nodes are the recovered network's, if they differ from the old.
 	Nodes []cluster.Node
 }
@@ -106,6 +121,8 @@ type recovery struct {
 	tries     []identity                // the logs that earlier runs of this recovery have made
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 	heard     []protocol.Proof          // of those hosts
+	hosts     []*survivingHost
+	madeStore bool // own did not exist, and is still empty
 
 	listed   *cluster.File // see newestList
 	listedBy string
@@ -128,6 +145,7 @@ func (b *Backup) Recover(ctx context.Context, surviving []objects.Store) (*Recov
 }
 
 // RecoverWith prepares the backup for bringing back a whole network, after which RestoreNode fills each node's folder.
+// If there is no backup, its folder may be new or empty, and becomes one. What the recovery can't tell is a *Question.
 //
 // It ends the old log after all that the backup and the survivors have, and makes the backup and history's shared store those of a
 // new log, which begins with the same entries. Since the new log has another name, the nodes of the old one can't take part in it.
@@ -136,7 +154,10 @@ func (b *Backup) Recover(ctx context.Context, surviving []objects.Store) (*Recov
 // which stays one of the old log. The third begins by saving the new identity, and nothing can be restored until it has ended.
 // It deletes no data but unfinished snapshots, and may be killed at any point and repeated, also with more survivors.
 func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Recovery, error) {
-	if _, err := b.identity(); err != nil { // before the lock makes a file there
+	if _, _, err := b.identify(ctx, options); err != nil { // before the lock makes a file there
+		return nil, err
+	}
+	if err := b.root().make(); err != nil {
 		return nil, err
 	}
 	lock, err := b.lock()
@@ -144,7 +165,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 		return nil, err
 	}
 	defer lock.Close()
-	id, err := b.identity()
+	id, isSaved, err := b.identify(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +179,7 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err := b.mendTeams(ctx); err != nil {
 		return nil, err
 	}
-	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in("recovering"), reached: map[uint64]entry.Position{}, unchecked: entry.Forever, doubtful: entry.Forever}
+	r := &recovery{Backup: b, RecoverOptions: options, newLog: rand.Uint64() | 1, work: b.root().in(recoveringFolder), reached: map[uint64]entry.Position{}, unchecked: entry.Forever, doubtful: entry.Forever}
 	r.listed, r.listedBy = listed, listedBy
 	defer r.close()
 	if err := r.open(ctx, id); err != nil {
@@ -185,6 +206,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 		return nil, err
 	}
 	teams = p.recount(ctx, teams)
+	if err := r.furnish(ctx, id, isSaved); err != nil {
+		return nil, err
+	}
 	if err := r.saveUnchecked(id); err != nil {
 		return nil, err
 	}
@@ -194,12 +218,49 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	return p.commit(context.WithoutCancel(ctx), former, tries, teams)
 }
 
+// furnish gives the folder what it lacks of the parts that make it a backup of the old log.
+func (r *recovery) furnish(ctx context.Context, id identity, isSaved bool) error {
+	r.madeStore = false
+	if !isSaved {
+		if err := errors.Join(r.markVersion(), r.saveIdentity(id)); err != nil {
+			return err
+		}
+	}
+	if r.given != nil || !r.root().in(cluster.FileName).exists() {
+		if err := r.saveGiven(cmp.Or(r.given, r.Cluster)); err != nil {
+			return err
+		}
+	}
+	if logs, err := history.Labels(ctx, r.own); err != nil || len(logs) > 0 {
+		return err
+	}
+	return history.AddLabel(ctx, r.own, id.Log)
+}
+
+// openOwn opens the store that a restore reads. A copy inside the folder may be lost, or its label, since each object names its log.
+// An empty directory in its place is an error, as it may be a disk that is not mounted.
+func (r *recovery) openOwn(ctx context.Context, id identity) (err error) {
+	if r.own, err = r.openStore(); err != nil {
+		return err
+	}
+	if copied := r.root().in(historyFolder); r.copiesHistory() && !copied.isEmpty() {
+		r.madeStore = !copied.exists()
+		if err := r.own.Create(ctx); err != nil {
+			return err
+		}
+		if logs, err := history.Labels(ctx, r.own); err != nil || len(logs) == 0 {
+			return err
+		}
+	}
+	return id.checkRelated(ctx, r.own)
+}
+
 // open finds the stores and reads the survivors' folders. It refuses those of another network.
 func (r *recovery) open(ctx context.Context, id identity) (err error) {
 	if err := errors.Join(r.work.remove(), r.work.make()); err != nil {
 		return err
 	}
-	if r.own, err = r.openStore(); err != nil {
+	if err := r.openOwn(ctx, id); err != nil {
 		return err
 	}
 	if shared := r.sharedFolder(ctx, id); shared != nil {
@@ -209,7 +270,7 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 	}
 	r.stores = slices.Concat([]objects.Store{r.own}, r.takenOver, r.Stores)
 	r.takenOver = append(r.takenOver, r.own)
-	for _, store := range r.stores {
+	for _, store := range r.stores[1:] {
 		if err := id.checkRelated(ctx, store); err != nil {
 			return err
 		}
@@ -229,7 +290,9 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 		for _, from := range folders {
 			r.hearQuarantines(from)
 			if !holdsLog(from) {
-				r.hearHost(from)
+				if from.in(host.StateFolder).exists() {
+					r.hearHost(from)
+				}
 				continue
 			}
 			survivor, err := r.openRemnant(ctx, from, r.work.numbered("log-", uint64(len(r.survivors))))
@@ -252,6 +315,9 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 func (r *recovery) close() {
 	for _, survivor := range r.survivors {
 		_ = survivor.archive.Close() // it is a copy
+	}
+	if r.madeStore {
+		_ = r.root().in(historyFolder).remove() // it is empty
 	}
 	_ = r.work.remove() // the next run tries again
 }
@@ -366,7 +432,7 @@ func (r *recovery) hasRun(ctx context.Context, id identity) (bool, error) {
 // newestTeams returns the backup's teams, or a surviving sequencer's if those are newer.
 // former is the last log that is known to have run. A survivor of one before it counts too.
 func (p *plan) newestTeams(former identity) (savedTeams, error) {
-	teams, err := p.loadTeams()
+	teams, err := p.knownTeams()
 	for _, r := range p.survivors {
 		beaten := slices.ContainsFunc(p.survivors, func(o *remnant) bool { return o.log == r.log && isFurther(o.raft.End, r.raft.End) }) // a deposed leader's clock may be ahead
 		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || teams.yieldTo(r, former)) {
@@ -395,6 +461,14 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if r.SavedPosition, r.SavedBlock, err = p.named(former, tries); err != nil {
 		return nil, err
 	}
+	if r.Keyless = teams.Keyless; p.mayHaveRival() {
+		r.Unvouched = askFirst()
+	}
+	for _, g := range p.groups() {
+		if p.starts[g].position == 0 && p.ledger.LastEntries[g] > 0 {
+			r.Replayed = append(r.Replayed, g)
+		}
+	}
 	r.WholeBlock = min(r.SavedBlock, r.Block-1)
 	for _, unfinished := range p.ledger.Unfinished {
 		r.Unfinished += len(unfinished)
@@ -416,6 +490,9 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 		}
 	}
 	if r.Known, err = p.setSnapshotsAside(); err != nil {
+		return nil, err
+	}
+	if err := p.adoptHosts(ctx); err != nil {
 		return nil, err
 	}
 	if err := p.root().in(workFolder).remove(); err != nil { // saving the identity syncs that

@@ -125,6 +125,7 @@ func TestANetworkComesBackAfterHistoryWasDropped(t *testing.T) {
 	names, _ := b.FS.List(b.Dir)
 	snapshot := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-1-") })]
 	for name, why := range map[string]string{"ledger": "nonces only as of position 0", snapshot: "state of group 1 only as of position 0"} {
+		mustSucceed(t, b.FS.RemoveAll("/backup/"+name+".spare"))
 		if err := b.FS.Rename("/backup/"+name, "/away"); err != nil {
 			t.Fatal(err)
 		}

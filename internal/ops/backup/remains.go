@@ -9,8 +9,8 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/objects"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
-	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -45,9 +45,16 @@ func holdsLog(f folder) bool {
 	return f.in(archiveFolder).exists() || f.in(sequencer.RaftFolders[0]).exists()
 }
 
-// nodeFolders returns the folders of relays, sequencers and hosts: the given one, or else those of the machine that it is the folder of.
+// configOf is for reading what a stopped node's folder says of itself.
+func (b *Backup) configOf(f folder) node.Config {
+	return node.Config{Cluster: b.Cluster, FS: f.fs, Dir: f.path, Log: b.Log}
+}
+
+// nodeFolders returns the folders of nodes: the given one, or else those of the machine that it is the folder of.
 func nodeFolders(f folder) (found []folder, _ error) {
-	isNodes := func(f folder) bool { return holdsLog(f) || f.in(host.StateFolder).exists() }
+	isNodes := func(f folder) bool {
+		return holdsLog(f) || f.in(host.StateFolder).exists() || node.HasLabel(node.Config{FS: f.fs, Dir: f.path})
+	}
 	candidates := []folder{f}
 	if !isNodes(f) {
 		candidates = nodesOf(f) // without any, the error below says what is wrong
@@ -61,7 +68,7 @@ func nodeFolders(f folder) (found []folder, _ error) {
 		}
 	}
 	if found == nil {
-		return nil, fmt.Errorf("%s is not the folder of a relay, a sequencer or a host, nor of a machine that has one", f.path)
+		return nil, fmt.Errorf("%s is not the folder of a node, nor of a machine that has one", f.path)
 	}
 	return found, nil
 }
@@ -78,9 +85,13 @@ func nodesOf(machine folder) (found []folder) {
 	return found
 }
 
-// addStoresOf takes in the stores of a machine's history nodes. Nobody has named those, so one of another log is no error.
+// addStoresOf takes in the store of a history node, or those of a machine's. Nobody has named those, so one of another log is no error.
 func (r *recovery) addStoresOf(ctx context.Context, id identity, machine folder) {
-	for _, f := range nodesOf(machine) { // a node's own folder has none
+	folders := nodesOf(machine)
+	if node.HasLabel(r.configOf(machine)) {
+		folders = []folder{machine}
+	}
+	for _, f := range folders {
 		own := f.in(history.OwnStore)
 		if !own.exists() {
 			continue
@@ -104,24 +115,11 @@ func checkMounted(places ...folder) error {
 	return nil
 }
 
-// hearHost notes how far a host had followed the log. It has none of the log itself, so all that it can tell is how much was saved.
-func (r *recovery) hearHost(from folder) {
-	origin, err := store.OriginOf(from.fs, from.in(host.StateFolder).path)
-	if err != nil {
-		r.Log.Warn("can't tell how far a host had got", "folder", from.path, "error", err)
-		return
-	}
-	proof := origin.Reached
-	r.heard = append(r.heard, proof)
-	r.reached[proof.Log] = max(r.reached[proof.Log], proof.Position)
-}
-
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
 // Damage may be why the log was lost, so one damaged part does not keep the other from being read.
 func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant, err error) {
-	labelled := node.Config{Cluster: b.Cluster, FS: from.fs, Dir: from.path, Log: b.Log}
 	r = &remnant{origin: from.path, raft: &sequencer.Remains{}}
-	if r.log, err = node.LogOfFolder(labelled); err != nil {
+	if r.log, err = node.LogOfFolder(b.configOf(from)); err != nil {
 		return nil, err
 	}
 	for _, name := range append([]string{archiveFolder}, sequencer.RaftFolders...) {
@@ -203,6 +201,25 @@ func (all remnants) hold(seq, hash uint64) bool {
 	return slices.ContainsFunc(all, func(r *remnant) bool {
 		return slices.ContainsFunc(r.raft.Batches, func(b *entry.Batch) bool { return b.Seq == seq && b.Hash == hash })
 	})
+}
+
+// lastPruned returns the end of the block before the oldest that some archive has, or nil if none can be read.
+func (all remnants) lastPruned() (end *segment.Block) {
+	for _, r := range all {
+		var own *segment.Block
+		err := r.archive.Read(func(v *logstore.View) error {
+			batches, err := v.Batches(v.OldestSeq() - 1)
+			if len(batches) > 0 {
+				own = &segment.Block{Seq: batches[0].Seq - 1, Hash: batches[0].Parent, Tenures: v.Tenures(batches[0].Seq - 1)}
+				own.Number, own.Last = v.Pruned()
+			}
+			return err
+		})
+		if err == nil && own != nil && (end == nil || own.Seq < end.Seq) {
+			end = own
+		}
+	}
+	return end
 }
 
 // errUnreachable means that some survivor has transactions which nothing leads up to.

@@ -22,26 +22,42 @@ func (p *plan) findLedger(ctx context.Context) error {
 	p.rescued = nil
 	if p.saved.Head.Block > p.certain.LastBlock {
 		if !p.UntilGap {
-			return fmt.Errorf("%w; or %s", checkLedger(p.sealed, p.saved, p.certain), giveUpAdvice)
+			return askUntilGap(checkLedger(p.sealed, p.saved, p.certain))
 		}
 		p.Log.Warn("going without the backup's ledger, which is beyond history's end", "block", p.saved.Head.Block, "position", p.saved.Head.Position)
 		p.ledgerReached = max(p.ledgerReached, p.saved.Head.Position)
 		p.saved, p.fromGenesis = ledger.New(p.Cluster), true
 	}
 	err := checkLedger(p.sealed, p.saved, p.certain)
-	if _, isGap := errors.AsType[*gapError](err); !isGap {
+	_, isGap := errors.AsType[*gapError](err)
+	side := p.checkLedgerSide(ctx, p.sealed, p.saved)
+	isUnlinked := errors.Is(side, errUnlinked)
+	switch {
+	case side != nil && !isUnlinked:
+		return side
+	case !isGap && !isUnlinked:
 		return err
 	}
+	err = cmp.Or(err, side)
 	for _, r := range p.remnants.withLedger() {
-		l, failure := p.rescueLedger(ctx, r)
+		l := p.copyOfSaved()
+		if isUnlinked {
+			l = ledger.New(p.Cluster)
+		}
+		failure := p.rescueLedger(ctx, r, l)
 		if failure == nil {
-			p.rescued = l
+			if p.rescued = l; isUnlinked { // nor does it say which groups were idle
+				p.saved, p.fromGenesis = ledger.New(p.Cluster), true
+			}
 			return nil
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		p.Log.Warn("can't take the nonces from a survivor", "survivor", r, "error", failure)
+	}
+	if isGap {
+		err = fmt.Errorf("%w, or give a sequencer's folder with --log", err)
 	}
 	if p.ledgerSearched || p.saved.Head.Block > 0 {
 		return err
@@ -75,7 +91,7 @@ func (p *plan) setLedgerAside() error {
 	if err := aside.writeCheckedTwice(l); err != nil {
 		return err
 	}
-	return errors.Join(file.remove(), file.spare().remove()) // saving the teams syncs that, before the identity changes
+	return errors.Join(file.spare().remove(), file.remove()) // saving the teams syncs that, before the identity changes
 }
 
 // withLedger returns the sequencers among them, the furthest first.
@@ -85,32 +101,39 @@ func (all remnants) withLedger() remnants {
 	return all
 }
 
-// rescueLedger returns the ledger at history's end.
-func (p *plan) rescueLedger(ctx context.Context, r *remnant) (*ledger.Ledger, error) {
+// rescueLedger takes a ledger to history's end.
+func (p *plan) rescueLedger(ctx context.Context, r *remnant, l *ledger.Ledger) error {
 	left, err := r.ledger()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if left.Head.Block > p.sealed.End().LastBlock || left.Head.Position > p.sealed.End().Last {
-		return nil, errors.New("it has them only as of a block that the recovery does not reach")
+		return errors.New("it has them only as of a block that the recovery does not reach")
 	}
 	if differs, err := contradictsBatch(ctx, p.sealed, left.Head.Proof()); differs || err != nil {
-		return nil, cmp.Or(err, entry.ErrFork)
+		return cmp.Or(err, entry.ErrFork)
 	}
-	l := p.copyOfSaved()
+	if err := p.past().checkLinked(ctx, left.Head.Proof()); err != nil {
+		return err
+	}
 	l.Code = p.knownCode()
 	for _, account := range left.Table.Nonces {
 		l.Nonces[account.Address] = account.Nonce
 	}
-	return l, p.skipTo(ctx, l, left.LedgerExport, len(p.groups()), p.sealed, p.all)
+	return p.skipTo(ctx, l, left.LedgerExport, len(p.groups()), p.sealed, p.all)
 }
 
 // knownCode returns that of the backup's ledger and, if a gap follows that, the survivors' too.
 func (p *plan) knownCode() map[common.Hash][]byte {
-	known := map[common.Hash][]byte{}
-	if maps.Copy(known, p.saved.Code); checkWhole(p.sealed, p.saved.Head.Position) == nil {
-		return known
+	if checkWhole(p.sealed, p.saved.Head.Position) == nil {
+		return maps.Clone(p.saved.Code)
 	}
+	return p.allCode()
+}
+
+// allCode returns that of the backup's ledger and of the survivors.
+func (p *plan) allCode() map[common.Hash][]byte {
+	known := maps.Clone(p.saved.Code)
 	for _, r := range p.remnants {
 		_ = r.archive.Read(func(v *logstore.View) error { // whoever needs code that can't be read will say so
 			maps.Insert(known, v.AllCode())

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +29,13 @@ import (
 // replicas copy it. It will follow no other log than the backup's. The backup is only read.
 // It deletes no store that it finds in the folder.
 func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir string) (entry.Position, error) {
-	return b.restoreHost(ctx, g, false, disk, dir)
+	return b.restoreHost(ctx, cluster.Node{Role: cluster.Host, Group: g}, folder{disk, dir}, folder{})
 }
 
-func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool, disk vfs.FS, dir string) (entry.Position, error) {
-	id, own, err := b.openFolder(cluster.Node{Role: cluster.Host, Group: g}, disk, dir)
+// restoreHost takes an archive host's old state from its own folder, or else from its old one if that is given.
+func (b *Backup) restoreHost(ctx context.Context, self cluster.Node, target, old folder) (entry.Position, error) {
+	g := self.Group
+	id, own, err := b.openFolder(cluster.Node{Role: cluster.Host, Group: g}, target.fs, target.path)
 	if err != nil {
 		return 0, err
 	}
@@ -44,24 +47,14 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	if b.Network != nil {
 		b.Network.SetLog(id.Log)
 	}
-	target := folder{disk, dir}
 	work := target.in("restoring")
 	defer work.remove()
 	state := work.in("state")
 	if err := work.make(); err != nil {
 		return 0, err
 	}
-	position, err := b.takeOut(ctx, g, state)
-	checkSide := func(original, copied folder) error {
-		known := past{b, sealed, id.lineage(), sealed.End()}
-		if err := known.checkSnapshot(ctx, g, original, copied); err != nil {
-			return err
-		}
-		return known.checkResults(ctx, id, g, original, copied)
-	}
-	if err == nil {
-		err = checkSide(b.root().snapshot(g, uint64(position)), state)
-	}
+	known := past{b, sealed, id.lineage(), sealed.End(), true}
+	position, err := known.takeOut(ctx, id, g, state)
 	if err == nil {
 		err = b.checkPassed(ctx, id, sealed, g, position)
 	}
@@ -76,42 +69,66 @@ func (b *Backup) restoreHost(ctx context.Context, g entry.Group, isArchive bool,
 	}
 	present := target.in(host.StateFolder)
 	if present.exists() {
-		if err := present.stat(); err != nil { // it may be further than the backup
-			return 0, err
-		}
-		p, _, damage := inspect(ctx, present)
-		if damage != nil && (errors.Is(damage, compat.ErrUnknown) || !isDamagedSnapshot(ctx, damage)) { // the store may be whole, and further
-			return 0, damage
-		} else if damage == nil && p > position {
-			return 0, fmt.Errorf("%s already has position %d, and the backup only %d: nothing was changed", dir, p, position)
-		}
-		if isArchive && mayReachFurtherBack(present, state) {
-			if damage == nil {
-				damage = checkSide(present, present)
-			}
-			if damage == nil {
-				_, damage = checkGroupFrom(sealed, b.loadLedger(id), g, p)
-			}
-			if damage == nil { // it keeps its old state, and needs no history node to get as far as the backup
-				if err := own.Adopt(present.path); err != nil {
-					return 0, err
-				}
-				return b.replay(ctx, id, sealed, g, present, p)
-			}
-			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
-				"to do without it, move it away and run this again. The trouble: %w", present.path, damage)
-		}
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
-		if err := present.moveTo(target.nextAside()); err != nil {
+		if err := known.checkNotFurther(ctx, present, position); err != nil {
 			return 0, err
 		}
 	}
-	if err := own.Adopt(state.path); err != nil {
+	archives := []folder{present}
+	if old.path != "" {
+		archives = append(archives, old.in(host.StateFolder))
+	}
+	isReplaced := false // the present store holds nothing that the new one lacks
+	for _, archive := range archives {
+		if !self.Archive || !archive.exists() || !mayReachFurtherBack(archive, state) {
+			continue
+		}
+		copied := work.in("archive")
+		isRewound, err := known.carryArchive(ctx, id, g, archive, copied, state)
+		if err != nil {
+			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
+				"to do without it, move it away and run this again. The trouble: %w", archive.path, err)
+		}
+		if err := errors.Join(state.remove(), copied.moveTo(state)); err != nil {
+			return 0, err
+		}
+		isReplaced = isReplaced || archive == present && !isRewound
+	}
+	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
-	return position, state.moveTo(present)
+	// From the first move on, a restore that is run again finds the new store, with any old state.
+	aside, copied := target.nextAside(), target.in(host.CopyFolder)
+	if err := own.MarkAdopted(state.path); err != nil {
+		return 0, err
+	}
+	if err := state.moveTo(copied); err != nil {
+		return 0, err
+	}
+	if err := target.adoptCopy(); err != nil {
+		return 0, err
+	}
+	if err := own.Bind(); err != nil || !isReplaced {
+		return position, err
+	}
+	return position, aside.remove()
+}
+
+// checkNotFurther refuses to replace a store that has more of the log than the backup, or may have.
+func (p past) checkNotFurther(ctx context.Context, present folder, end entry.Position) error {
+	if err := present.stat(); err != nil {
+		return err
+	}
+	position, _, damage := inspect(ctx, present)
+	if damage != nil && (errors.Is(damage, compat.ErrUnknown) || !isDamagedSnapshot(ctx, damage)) { // the store may be whole, and further
+		return damage
+	} else if damage != nil || position <= end {
+		return nil
+	}
+	origin, err := store.OriginOf(present.fs, present.path)
+	if _, isEnded := p.lineage.Past[origin.Reached.Log]; err != nil || isEnded { // a recovery has given up the rest of that log
+		return err
+	}
+	return fmt.Errorf("%s already has position %d, and the backup only %d: nothing was changed", present.fs.PathDir(present.path), position, end)
 }
 
 // nextAside returns where in a host's folder a store can be set aside. An earlier run may have put the last copy of something in the usual place.
@@ -139,25 +156,6 @@ func (f folder) adoptCopy() error {
 	return copied.moveTo(present)
 }
 
-// mayReachFurtherBack reports whether a store has older state than another, or it can't be told.
-func mayReachFurtherBack(f, other folder) bool {
-	var oldest [2]entry.Position
-	for i, f := range []folder{f, other} {
-		s, err := store.Open(f.fs, f.path, store.Options{})
-		if err != nil {
-			return true
-		}
-		_, started := s.Position()
-		if oldest[i] = s.Oldest(); s.Close() != nil {
-			return true
-		}
-		if !started {
-			return false
-		}
-	}
-	return oldest[0] < oldest[1]
-}
-
 // history returns the segments of the backup's log.
 func (b *Backup) history(ctx context.Context, id identity) (*catalog.Catalog, error) {
 	store, err := b.segments(id)
@@ -180,8 +178,8 @@ type gapError struct {
 
 func (e *gapError) Error() string {
 	if e.first >= e.before.First {
-		return fmt.Sprintf("history lacks blocks %d to %d, so nothing shows that the entries before them are of the same log as its end: put their segments back or, if the log has never "+
-			`forked or gone back, vouch for it: add --join-gaps to "weft recover", or set history.vouchedBeforeBlock to %d`, e.after.LastBlock+1, e.before.FirstBlock-1, e.before.FirstBlock)
+		why := fmt.Errorf("history lacks blocks %d to %d, so nothing shows that the entries before them are of the same log as its end", e.after.LastBlock+1, e.before.FirstBlock-1)
+		return askOneSide(why, e.before.FirstBlock, "put their segments back").Error()
 	}
 	return fmt.Sprintf("history lacks positions %d to %d, which came before block %d: put their segments back", e.first, e.before.First-1, e.before.FirstBlock)
 }
@@ -212,24 +210,42 @@ func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, st
 }
 
 // takeOut copies the group's newest snapshot that is whole or can be mended, or else makes its store at the genesis. It returns the position.
-func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
-	root := b.root()
+// It passes over snapshots that no hash links to history, and asks about the first if history does not lead on from an earlier state.
+func (p past) takeOut(ctx context.Context, id identity, g entry.Group, state folder) (entry.Position, error) {
+	root, l := p.root(), p.loadLedger(id)
 	positions, err := root.snapshots(g)
 	if err != nil {
 		return 0, err
 	}
-	for _, number := range positions {
-		b.Log.Info("copying the snapshot", "group", g, "position", number)
+	var unlinked error
+	position, err := lastWhole(positions, entry.Forever, func(number uint64) (bool, error) {
+		p.Log.Info("copying the snapshot", "group", g, "position", number)
 		snapshot := root.snapshot(g, number)
-		whole, err := b.copyOrMend(ctx, snapshot, state)
+		whole, err := p.copyOrMend(ctx, snapshot, state)
 		if published := root.snapshot(g, number); !whole && published != snapshot { // by a backup that runs beside this
-			whole, err = b.copyOrMend(ctx, published, state)
+			whole, err = p.copyOrMend(ctx, published, state)
 		}
-		if whole || err != nil {
-			return entry.Position(number), err
+		if !whole || err != nil {
+			return false, err
 		}
+		if err = p.checkSnapshot(ctx, g, snapshot, state); !errors.Is(err, errUnlinked) {
+			if err == nil {
+				err = p.checkResults(ctx, l, g, snapshot, state)
+			}
+			return true, err
+		}
+		p.Log.Warn("looking for an earlier state", "why", err)
+		if _, gap := checkGroupFrom(p.sealed, l, g, entry.Position(number)); gap == nil {
+			unlinked = cmp.Or(unlinked, err)
+		}
+		return false, nil
+	})
+	if _, gap := checkGroupFrom(p.sealed, l, g, position); err != nil || gap != nil {
+		return 0, cmp.Or(err, unlinked, gap)
+	} else if position > 0 {
+		return position, nil
 	}
-	b.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
+	p.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
 	if err := state.remove(); err != nil {
 		return 0, err
 	}
@@ -237,7 +253,7 @@ func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entr
 	if err != nil {
 		return 0, err
 	}
-	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close())
+	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: p.Cluster.GenesisOutcome(g)}}, 0), s.Close())
 }
 
 // replay brings a store from its position to the end of history, and returns that.

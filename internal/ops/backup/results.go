@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 )
 
 // comparedPositions bounds how far back a routine check runs entries again. A host that computes wrongly is usually found within seconds.
@@ -26,12 +27,12 @@ func (p otherResult) Error() string {
 
 // checkResults runs a store's entries again, and refuses the store if a result differs. It opens a copy, which it may change.
 // If history's hashes confirm the store's last batch, it runs only those that no second node had confirmed.
-func (p past) checkResults(ctx context.Context, id identity, g entry.Group, original, copied folder) error {
-	return p.checkLastResults(ctx, id, g, original, copied, entry.Forever)
+func (p past) checkResults(ctx context.Context, l *ledger.Ledger, g entry.Group, original, copied folder) error {
+	return p.checkLastResults(ctx, l, g, original, copied, entry.Forever)
 }
 
 // checkLastResults is checkResults for only so many positions.
-func (p past) checkLastResults(ctx context.Context, id identity, g entry.Group, original, copied folder, positions entry.Position) (err error) {
+func (p past) checkLastResults(ctx context.Context, l *ledger.Ledger, g entry.Group, original, copied folder, positions entry.Position) (err error) {
 	origin, err := store.OriginOf(copied.fs, copied.path)
 	if err != nil || origin.LastResult == 0 {
 		return err
@@ -51,7 +52,7 @@ func (p past) checkLastResults(ctx context.Context, id identity, g entry.Group, 
 
 	last := min(origin.LastResult, p.end.Last)
 	after := pastGaps(p.sealed, max(confirmed, s.Oldest(), last-min(last, positions)))
-	for runners, shown := p.newRunners(p.sealed, p.loadLedger(id)), time.Now(); after < last; {
+	for runners, shown := p.newRunners(p.sealed, l), time.Now(); after < last; {
 		records, through, err := p.sealed.Share(ctx, g, after)
 		records = slices.DeleteFunc(records, func(r *segment.Record) bool { return r.Entry.Position > last })
 		// A record of version 1 may be wrong though the hosts were right.
@@ -95,6 +96,9 @@ func (k *keeper) rejectMiscomputed(ctx context.Context) (failures error) {
 	for g := range entry.Group(k.net.Groups()) {
 		waiting, _ := k.work.numbers(groupPrefix(g)) // publishing reports that
 		for _, position := range waiting[firstUpTo(waiting, k.ledgerHead.Position):] {
+			if !k.isReached(g, position) {
+				continue
+			}
 			err := k.compareWaiting(ctx, g, position)
 			if other, differs := errors.AsType[otherResult](err); differs {
 				k.changing.Lock()
@@ -124,5 +128,5 @@ func (k *keeper) compareWaiting(ctx context.Context, g entry.Group, position uin
 	if side, _ := k.sealed.SideOfHash(ctx, origin.Reached.Block, origin.Reached.Hash); side == segment.OtherSide {
 		return nil
 	}
-	return past{k.Backup, k.sealed, k.id.lineage(), k.sealed.End()}.checkLastResults(ctx, k.id, g, snapshot, scratch, comparedPositions)
+	return k.past().checkLastResults(ctx, k.loadLedger(k.id), g, snapshot, scratch, comparedPositions)
 }

@@ -46,6 +46,9 @@ func (p *plan) named(ran identity, tries []identity) (position entry.Position, b
 		end := p.sealed.Before(unshared)
 		position, block = min(position, end.Last), min(block, end.LastBlock)
 	}
+	if p.mayHaveRival() {
+		return 0, 0, nil
+	}
 	if p.rivalFrom > 0 {
 		stopBefore(p.rivalFrom)
 	}
@@ -64,6 +67,13 @@ func (p *plan) named(ran identity, tries []identity) (position entry.Position, b
 		stopBefore(shared + 1)
 	}
 	return position, block, nil
+}
+
+// mayHaveRival reports whether a recovery from another folder could have left no trace here. That one may have ended the log anywhere.
+// Every recovery marks history's shared store, and no other.
+func (r *recovery) mayHaveRival() bool {
+	hasSharedStore := !r.copiesHistory() || len(r.takenOver) > 1 || r.rivalFrom > 0
+	return !hasSharedStore && !r.First
 }
 
 // findRival looks in history's shared folder for a log that a recovery has made from another copy of this backup.

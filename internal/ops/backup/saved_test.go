@@ -56,7 +56,7 @@ func TestARecoveryVouchesOnlyForWhatIsKnownToBeSaved(t *testing.T) {
 func TestARepeatedRecoveryNamesNothingWhereARestoredLogMayHaveGivenReceipts(t *testing.T) {
 	const try = 9
 	b := &Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: &cluster.File{}}
-	p := &plan{recovery: &recovery{Backup: b}, ledger: new(ledger.Ledger)}
+	p := &plan{recovery: &recovery{Backup: b, RecoverOptions: RecoverOptions{First: true}}, ledger: new(ledger.Ledger)}
 	p.sealed = catalog.New(holding{segments: [][2]uint64{{1, 10}, {11, 20}}}.store(t), b.Cluster)
 	if err := errors.Join(b.root().make(), p.sealed.Refresh(t.Context(), true)); err != nil {
 		t.Fatal(err)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -41,6 +43,8 @@ type savedTeams struct {
 	ChangesFrom entry.Position
 	// LastNumber is the highest of a team that a recovery has seen to pay for anything. Export lacks that team if its addition is lost.
 	LastNumber uint16
+	// Keyless says that a recovery had to go without the teams. A later one looks for them again.
+	Keyless bool
 }
 
 // saveSettings writes the cluster file, with the nodes that the network has now, and the teams. From then on the backup asks those nodes.
@@ -50,7 +54,10 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	defer cancel()
 	roster, _, err := peers.AskLeader(ctx, k.net, protocol.ChangeNodes, &protocol.ChangeRequest{})
 	if err != nil {
-		return fmt.Errorf("asking for the list of nodes: %w", err)
+		if err = fmt.Errorf("asking for the list of nodes: %w", err); !k.root().in(cluster.FileName).exists() { // a recovery takes any newer list from survivors
+			err = errors.Join(err, k.saveGiven(k.edited))
+		}
+		return err
 	}
 	k.useNodes(roster)
 	stale := k.rereadSettings()
@@ -59,12 +66,7 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	if file.Validate() != nil { // the leader may have another node at such a port
 		file.Nodes = roster.Nodes
 	}
-	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
-		if file.History.Store, err = filepath.Abs(k.Cluster.HistoryStore()); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(k.saveInside(k.edited), k.saveCluster(&file), k.saveQuarantines(quarantinesByLog{k.id.Log: roster.Quarantines})); err != nil {
+	if err := errors.Join(k.saveGiven(&file), k.saveQuarantines(quarantinesByLog{k.id.Log: roster.Quarantines})); err != nil {
 		return err
 	}
 	teams := savedTeams{Time: time.Now(), Log: k.id.Log}
@@ -89,6 +91,24 @@ func (k *keeper) withServedPorts(listed []cluster.Node) []cluster.Node {
 	return nodes
 }
 
+// saveGiven is saveCluster for a file that lies elsewhere.
+func (b *Backup) saveGiven(given *cluster.File) error {
+	file, err := withWholePath(given)
+	if err != nil {
+		return err
+	}
+	return errors.Join(b.saveInside(given), b.saveCluster(file))
+}
+
+// withWholePath returns a cluster file that names the same store of history, wherever it is put.
+func withWholePath(given *cluster.File) (_ *cluster.File, err error) {
+	file := *given
+	if file.History.Store != "" && !strings.Contains(file.History.Store, "://") {
+		file.History.Store, err = filepath.Abs(given.HistoryStore())
+	}
+	return &file, err
+}
+
 // saveCluster writes the backup's own cluster file, and what vouches for it.
 func (b *Backup) saveCluster(file *cluster.File) error {
 	groups := map[string]entry.Group{}
@@ -102,9 +122,9 @@ func (b *Backup) saveCluster(file *cluster.File) error {
 }
 
 // WithNewestNodes returns the cluster file from which a recovery with these survivors begins.
-func (b *Backup) WithNewestNodes(survivors []NodeFolder) *cluster.File {
-	id, _ := b.identity() // the recovery reports that
-	file, _ := b.newestList(id, survivors)
+func (b *Backup) WithNewestNodes(ctx context.Context, survivors RecoverOptions) *cluster.File {
+	id, _, _ := b.identify(ctx, survivors) // the recovery reports that
+	file, _ := b.newestList(id, survivors.Logs)
 	return file
 }
 
@@ -116,7 +136,7 @@ func (b *Backup) newestList(id identity, survivors []NodeFolder) (file *cluster.
 	for _, given := range survivors {
 		folders, _ := nodeFolders(folder{given.FS, given.Dir}) // the recovery reports that
 		for _, f := range folders {
-			roster := node.RosterOfFolder(node.Config{Cluster: b.Cluster, FS: f.fs, Dir: f.path, Log: b.Log})
+			roster := node.RosterOfFolder(b.configOf(f))
 			if roster == nil || roster.Log != id.Log || roster.Version <= file.Version {
 				continue
 			}
@@ -192,6 +212,15 @@ func (k *keeper) useNodes(roster *protocol.Roster) {
 
 func (b *Backup) saveTeams(teams savedTeams) error {
 	return b.root().in(teamsFile).writeCheckedTwice(teams)
+}
+
+// knownTeams is loadTeams for a recovery.
+func (b *Backup) knownTeams() (savedTeams, error) {
+	teams, err := b.loadTeams()
+	if teams.Keyless {
+		return savedTeams{}, fmt.Errorf("the backup's teams: an earlier recovery went without them: %w", fs.ErrNotExist)
+	}
+	return teams, err
 }
 
 func (b *Backup) loadTeams() (teams savedTeams, _ error) {

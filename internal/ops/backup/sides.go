@@ -100,9 +100,10 @@ type past struct {
 	sealed  *catalog.Catalog
 	lineage catalog.Lineage
 	end     segment.Ref
+	goesOn  bool // the log keeps its name, unlike in a recovery
 }
 
-func (p *plan) past() past { return past{p.Backup, p.sealed, p.base.lineage(), p.certain} }
+func (p *plan) past() past { return past{p.Backup, p.sealed, p.base.lineage(), p.certain, false} }
 
 // contradicts reports whether history can't be of the same side as a batch that a node has seen.
 func (p past) contradicts(ctx context.Context, seen protocol.Proof) (bool, error) {
@@ -150,7 +151,8 @@ func (p past) contradictsState(ctx context.Context, g entry.Group, o store.Origi
 	return false, cmp.Or(err1, err2, err3)
 }
 
-// checkSnapshot refuses one whose host had followed another side than history has. It reads that from a copy, which may be the snapshot itself.
+// checkSnapshot refuses one whose host had followed another side than history has, or may have: that is errUnlinked.
+// It reads that from a copy, which may be the snapshot itself.
 func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied folder) error {
 	origin, err := store.OriginOf(copied.fs, copied.path)
 	if err != nil {
@@ -160,45 +162,31 @@ func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied
 }
 
 func (p past) checkOrigin(ctx context.Context, g entry.Group, snapshot folder, origin store.Origin) error {
-	if differs, err := p.contradictsState(ctx, g, origin); isDamage(err) { // what a restore needs is checked when it is read
-		p.Log.Warn("can't tell whether a snapshot is of history's side of the log", "snapshot", snapshot.path, "error", err)
-	} else if err != nil {
+	if differs, err := p.contradictsState(ctx, g, origin); err != nil && !isDamage(err) { // the link does not need all that this reads
 		return err
 	} else if differs {
 		return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
 	}
-	return nil
+	return p.checkStoreLinked(ctx, snapshot, origin)
 }
 
-// checkLedgerSide refuses a ledger that was read from another side than history has now.
+// checkLedgerSide refuses a ledger that was read from another side than history has now, or may have been: that is errUnlinked.
 func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
+	last := l.Head.Proof()
+	last.Tenure = cmp.Or(last.Tenure, l.Tenures.At(last.Seq))
 	differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash())
 	if err == nil && !differs {
-		last := l.Head.Proof()
-		last.Tenure = cmp.Or(last.Tenure, l.Tenures.At(last.Seq))
 		differs, err = contradictsBatch(ctx, sealed, last)
 	}
 	if differs {
-		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
-	} else if isDamage(err) {
-		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
-		return nil
+		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q and its spare to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
+	} else if err != nil && !isDamage(err) {
+		return err
 	}
-	return err
-}
-
-// checkStartsSide compares history with the ledger, and with the snapshots that a restore will begin from.
-func (p *plan) checkStartsSide(ctx context.Context) error {
-	for _, g := range p.groups() {
-		start, err := p.startOf(ctx, g)
-		if snapshot := p.root().snapshot(g, uint64(start)); err == nil && p.snapshots[snapshot] {
-			err = p.past().checkOrigin(ctx, g, snapshot, p.origins[snapshot])
-		}
-		if err != nil {
-			return err
-		}
+	if err := (past{Backup: b, sealed: sealed, end: sealed.End()}).checkLinked(ctx, last); err != nil {
+		return fmt.Errorf("the backup's ledger: %w", err)
 	}
-	return p.checkLedgerSide(ctx, p.sealed, p.saved)
+	return nil
 }
 
 // warnOfOtherSides names the survivors whose side is given up. One that reaches beyond history has been refused already.

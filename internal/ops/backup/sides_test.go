@@ -121,8 +121,12 @@ func TestALedgerOfAnotherSideIsRefused(t *testing.T) {
 			t.Errorf("blocks %v of the other side give %v", blocks, err)
 		}
 		same, _ := catalogOf(holding{segments: [][2]uint64{blocks}})
-		if err := b.checkLedgerSide(t.Context(), same, l); err != nil {
-			t.Errorf("blocks %v of the same side give %v", blocks, err)
+		var want error
+		if blocks[0] > 1 { // the ledger ends in the gap
+			want = errUnlinked
+		}
+		if err := b.checkLedgerSide(t.Context(), same, l); !errors.Is(err, want) {
+			t.Errorf("blocks %v of the same side give %v, not %v", blocks, err, want)
 		}
 	}
 }

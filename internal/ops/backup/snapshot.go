@@ -29,22 +29,31 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	if !current { // what they have is still worth copying
 		defer func() { err = errors.Join(err, errors.New("no host has a state from which the log goes on")) }()
 	}
-	if before, ok := k.results[g]; had && ok && before == results && !k.needsSnapshot(g) {
+	if before, ok := k.results[g]; had && ok && before == results && !k.needsSnapshot(ctx, g) {
 		return nil // the group has run nothing since
 	}
 	k.damaged.Delete(g)
 	delete(k.results, g)
 	fetched := k.work.in(groupPrefix(g) + "new")
-	var position entry.Position
+	var origin store.Origin
 	err = k.fetch(ctx, sources, fetched, func() (err error) {
-		position, results, err = inspect(ctx, fetched)
+		if _, results, err = inspect(ctx, fetched); err == nil {
+			origin, err = store.OriginOf(fetched.fs, fetched.path)
+		}
 		return err
 	})
+	position := origin.Position
 	switch {
 	case err != nil:
 		return err
 	case had && uint64(position) < old:
 		return fmt.Errorf("the snapshot at position %d is too old", position)
+	case had && uint64(position) == old && k.isCutOff(ctx, g, old) && origin.Reached.Block > k.proofOf(g, old).Block:
+		k.changing.Lock()
+		err := k.root().setAside(g, old, lostPrefix)
+		if k.changing.Unlock(); err != nil {
+			return err
+		}
 	case had && uint64(position) == old:
 		k.results[g] = results
 		return fetched.remove()
@@ -53,6 +62,7 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	if err := fetched.moveTo(k.work.numbered(groupPrefix(g), uint64(position))); err != nil {
 		return err
 	}
+	k.noteProof(g, uint64(position), origin.Reached)
 	k.results[g] = results
 	return unprotected
 }
@@ -62,11 +72,14 @@ func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
 	k.changing.Lock()
 	defer k.changing.Unlock()
 	for g := range entry.Group(k.net.Groups()) {
-		published, err := k.root().publish(g, through)
-		for _, position := range published {
-			k.Log.Info("took a snapshot", "group", g, "position", position)
+		if last, isAny := k.publishable(g, through); isAny {
+			published, err := k.root().publish(g, last)
+			for _, position := range published {
+				k.Log.Info("took a snapshot", "group", g, "position", position)
+			}
+			failures = errors.Join(failures, err)
 		}
-		failures = errors.Join(failures, err, k.root().removeNeedless(g, through))
+		failures = errors.Join(failures, k.root().removeNeedless(g, through))
 	}
 	return failures
 }
@@ -74,16 +87,16 @@ func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
 // awaitsLedger reports whether history has passed a snapshot that is not published yet.
 func (k *keeper) awaitsLedger() bool {
 	return slices.ContainsFunc(k.knownGroups(), func(g entry.Group) bool {
-		waiting, _ := k.work.numbers(groupPrefix(g)) // the ledger's next round reports that
-		return firstUpTo(waiting, k.sealed.End().Last) < len(waiting)
+		_, isAny := k.publishable(g, k.sealed.End().Last)
+		return isAny
 	})
 }
 
-// needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged or before a gap.
-func (k *keeper) needsSnapshot(g entry.Group) bool {
+// needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged, before a gap or cut off.
+func (k *keeper) needsSnapshot(ctx context.Context, g entry.Group) bool {
 	_, damaged := k.damaged.Load(g)
 	newest, had, _ := k.root().newest(g) // taking one will fail in the same way
-	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil
+	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil || k.isCutOff(ctx, g, newest)
 }
 
 // fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,7 +30,7 @@ func (k *keeper) aimSpares(ctx context.Context) error {
 	if !k.copiesHistory() || len(gapsOf(k.sealed)) == 0 {
 		return nil
 	}
-	start, err := k.checkStarts()
+	start, err := k.checkStarts(ctx)
 	if err != nil { // check says so
 		return nil
 	}
@@ -119,6 +117,9 @@ func Open(dir string, log *slog.Logger) (*Backup, error) {
 		}
 		b := &Backup{FS: vfs.Default, Dir: dir, Cluster: file, ClusterFile: path, Log: log}
 		_, err = b.identity()
+		if _, isRefused := errors.AsType[refusal](err); !isRefused { // a recovery can do without the identity
+			err = nil
+		}
 		return b, err
 	}
 	path := filepath.Join(dir, cluster.FileName)
@@ -140,6 +141,20 @@ func Open(dir string, log *slog.Logger) (*Backup, error) {
 	return b, err
 }
 
+// OpenWith returns the backup in a folder, which may be new, with a cluster file from elsewhere. A recovery saves that in place of the backup's own.
+// Any newer list of nodes in the backup still counts.
+func OpenWith(dir, clusterFile string, log *slog.Logger) (*Backup, error) {
+	given, err := cluster.Load(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	if saved, err := cluster.Load(filepath.Join(dir, cluster.FileName)); err == nil && saved.Version > given.Version && saved.GenesisHash() == given.GenesisHash() {
+		given.Version, given.Nodes = saved.Version, saved.Nodes
+	}
+	file, err := withWholePath(given)
+	return &Backup{FS: vfs.Default, Dir: dir, Cluster: file, Log: log, given: given}, err
+}
+
 // openUnflipped returns nil unless one bit makes the cluster file valid, and this network's, in just one way.
 func openUnflipped(dir string, log *slog.Logger) *Backup {
 	b := &Backup{FS: vfs.Default, Dir: dir, Log: log}
@@ -155,20 +170,11 @@ func openUnflipped(dir string, log *slog.Logger) *Backup {
 			err = errors.New("it is that of another network")
 		}
 		return file, err
-	}, hasPairedPorts)
+	})
 	if b.Cluster == nil {
 		return nil
 	}
 	return b
-}
-
-// hasPairedPorts reports whether each node has two ports in a row, as "weft init" gives them out.
-func hasPairedPorts(file *cluster.File) bool {
-	return !slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool {
-		machine, digits, _ := net.SplitHostPort(n.Addr) // the file is valid
-		port, _ := strconv.Atoi(digits)
-		return n.Ops != net.JoinHostPort(machine, strconv.Itoa(port+1))
-	})
 }
 
 func haveSameBytes(a, b string) bool {

@@ -78,7 +78,6 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBit(t *testing.T) {
 }
 
 func TestABackupWithoutHistorysStartOutlivesTheLossOfItsLedger(t *testing.T) {
-	known.Bug(t, 531).FailsWith("nonces only as of position 0")
 	if clocktest.Run(t, TestABackupWithoutHistorysStartOutlivesTheLossOfItsLedger) {
 		return
 	}

@@ -284,7 +284,7 @@ func TestARecoveryGivesUpDamagedBlocksOnlyIfToldTo(t *testing.T) {
 	second := 1 + slices.IndexFunc(segments[1:], func(ref segment.Ref) bool { return ref.First <= ref.Last })
 	for _, i := range []int{second, len(segments) - 1} {
 		b := afterPowerLoss(b)
-		mustSucceed(t, b.FS.RemoveAll("/backup/ledger"))
+		mustSucceed(t, errors.Join(b.FS.RemoveAll("/backup/ledger"), b.FS.RemoveAll("/backup/ledger.spare")))
 		flipBit(t, b.FS, "/backup/history/"+segments[i].Name())
 		_, err := b.Recover(t.Context(), nil)
 		mustFail(t, err, "--until-gap")

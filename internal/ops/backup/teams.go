@@ -2,8 +2,8 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,15 +15,21 @@ import (
 	"weft.dev/weft/internal/sequencer"
 )
 
-// firstTeams returns the teams at the genesis in place of damaged ones, if history has every change since. Otherwise it returns the damage.
-func (p *plan) firstTeams(ctx context.Context, damage error) (savedTeams, error) {
+// firstTeams returns the teams at the genesis in place of lost ones. Unless history has every change since, that takes the operator's word,
+// and they get no keys: a key's revocation may be among what is missing.
+func (p *plan) firstTeams(ctx context.Context, loss error) (savedTeams, error) {
 	_, hasAll, err := p.sealedTeams(ctx, 0)
-	// An earlier recovery may have taken a revocation from beyond its log's end, which no segment has.
-	if err != nil || !hasAll || !p.recordsTeams() || len(p.base.Past) > 0 {
-		return savedTeams{}, errors.Join(damage, err)
+	if err != nil {
+		return savedTeams{}, err
 	}
-	p.Log.Warn("making the teams again from all of history", "why", damage)
-	return savedTeams{Export: sequencer.FirstTeams(p.Cluster), Log: p.base.Log}, nil
+	// An earlier recovery may have taken a revocation from beyond its log's end, which no segment has.
+	hadRecovery := slices.ContainsFunc(slices.Collect(maps.Values(p.base.Past)), func(last uint64) bool { return last > 0 })
+	isKnown := hasAll && p.recordsTeams() && !hadRecovery
+	if !isKnown && !p.WithoutTeams {
+		return savedTeams{}, askWithoutTeams(loss)
+	}
+	p.Log.Info("making the teams again from history", "why", loss)
+	return savedTeams{Export: sequencer.FirstTeams(p.Cluster), Log: p.base.Log, Keyless: !isKnown}, nil
 }
 
 // recordsTeams is false under rules 1, whose batches have no settings. The next batch has those of every team.
@@ -34,7 +40,7 @@ func (p *plan) recordsTeams() bool { return p.ledger.Head.Rules > compat.Version
 func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, error) {
 	from := teams.Export.Position
 	var later []entry.TeamSettings
-	if saved, err := p.loadTeams(); err == nil { // a survivor's export may be further than the backup's
+	if saved, err := p.knownTeams(); err == nil { // a survivor's export may be further than the backup's
 		if from = min(from, saved.Export.Position); saved.ChangesFrom != 0 {
 			from = min(from, saved.ChangesFrom-1)
 		}
@@ -52,6 +58,9 @@ func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, e
 		return teams, err
 	}
 	if teams.Later = entry.MergeTeams(later, slices.Concat(sealed, unsealed)...); teams.Later != nil {
+		for i := 0; i < len(teams.Later) && teams.Keyless; i++ {
+			teams.Later[i].Keys = nil
+		}
 		var leftOut []string
 		if teams.Export, leftOut, err = sequencer.UpdateTeams(teams.Export, teams.Later); err != nil {
 			return teams, err

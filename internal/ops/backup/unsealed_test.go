@@ -71,7 +71,7 @@ func TestABackupKeepsWhatFollowsAnUnsettledEntry(t *testing.T) {
 			for _, n := range r.File.Nodes {
 				r.Stop(n.Name)
 			}
-			recovery, err := b.Recover(t.Context(), nil)
+			recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{First: true})
 			mustSucceed(t, err)
 			if recovery.SavedPosition != saved {
 				t.Errorf("from the backup alone, a recovery names position %d, not %d", recovery.SavedPosition, saved)

@@ -165,9 +165,8 @@ func (e *Env) checkStores(log uint64) (uint64, error) {
 	return log, nil
 }
 
-// Adopt marks a host's store with the folder's log, in place of any other, and then does Bind.
-// The caller has checked the store against that log's history.
-func (f *Folder) Adopt(dir string) error {
+// MarkAdopted marks a host's store with the folder's log, in place of any other. The caller has checked the store against that log's history.
+func (f *Folder) MarkAdopted(dir string) error {
 	e := f.Env
 	if err := e.MarkCopy(StateStore, dir); err != nil {
 		return err
@@ -179,11 +178,8 @@ func (f *Folder) Adopt(dir string) error {
 			err = errors.Join(err, e.FS.Remove(e.FS.PathJoin(dir, m.name())))
 		}
 	}
-	if err == nil {
-		err = markStore(e.FS, dir, own)
-	}
 	if err != nil {
 		return err
 	}
-	return f.Bind()
+	return markStore(e.FS, dir, own)
 }

@@ -44,7 +44,8 @@ func TestDamageInABucketThatNoRestoreNeedsDoesNotStopARecovery(t *testing.T) {
 }
 
 // The network has been idle since the backup, so the damaged segment has no position that a restore needs.
-func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
+// But unless an index covers it, no hash links the snapshot and the ledger to history's end.
+func TestADamagedSegmentOfEmptyBlocksInABucketTakesAtMostTheOperatorsWord(t *testing.T) {
 	t.Run("whether or not an index covers it", func(t *testing.T) { damageEmptyBlocks(t, false) })
 	t.Run("before any does", func(t *testing.T) { damageEmptyBlocks(t, true) })
 }
@@ -71,8 +72,9 @@ func damageEmptyBlocks(t *testing.T, isUnmerged bool) {
 				n.Must(bucket.Delete(t.Context(), o.Name))
 			}
 		}
+		n.Refuses("add --join-gaps", "recover", "--from", backup, "--out", t.TempDir())
 	}
-	n.recoverFrom(backup)
+	n.recoverFrom(backup, "--join-gaps")
 	n.count(counter)
 	n.expectCount(counter, 2)
 }

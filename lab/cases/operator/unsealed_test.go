@@ -54,7 +54,7 @@ func TestABackupHasAllThatACutOffHistoryLacks(t *testing.T) {
 			n.Do(launch.Kill, launch.All)
 			n.Stop()
 			n.Must(os.RemoveAll(n.Dir))
-			if said := n.Weft("recover", "--from", backup, "--out", t.TempDir()); !strings.Contains(said, fmt.Sprintf("up to position %d,", last.Position)) {
+			if said := n.Weft("recover", "--from", backup, "--out", t.TempDir(), "--first-recovery"); !strings.Contains(said, fmt.Sprintf("up to position %d,", last.Position)) {
 				t.Errorf("the backup lacks position %d, whose receipt was given before it began: %s", last.Position, said)
 			}
 		})
@@ -68,7 +68,7 @@ func TestARecoveryKeepsWhatAKilledProcessHadGot(t *testing.T) {
 			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Relays: 1, Groups: 1, Replicas: 1}, Retention: 10 * time.Minute})
 			backup := filepath.Join(t.TempDir(), "backup")
 			n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
-			command, stop := []string{"recover", "--from", backup, "--out", t.TempDir()}, func() {}
+			command, stop := []string{"recover", "--from", backup, "--out", t.TempDir(), "--first-recovery"}, func() {}
 			files := filepath.Join(n.store(), "unsealed", "*")
 			switch survivor {
 			case "relay":

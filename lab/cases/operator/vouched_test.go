@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/lab/known"
 )
 
 var smallest = devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1}}
@@ -57,7 +56,11 @@ func recoverFromTwoCopies(t *testing.T, losesHistory bool) {
 		n.Must(os.RemoveAll(n.store()))
 	}
 	said := n.Weft("recover", "--from", copied, "--out", t.TempDir(), "--log", survivor)
-	if !strings.Contains(said, "Recovered up to position 1. ") {
+	isRight := strings.Contains(said, "Recovered up to position 1. ")
+	if losesHistory { // the other recovery may have ended the log anywhere
+		isRight = !strings.Contains(said, "Recovered up to") && strings.Contains(said, "None of them is confirmed") && strings.Contains(said, "follows block 0.")
+	}
+	if !isRight {
 		t.Errorf("it vouches for a position at which a client has another receipt:\n%s", said)
 	}
 }
@@ -68,6 +71,6 @@ func TestHistorysFolderTellsOfARecoveryFromAnotherCopy(t *testing.T) {
 }
 
 func TestARecoveryFromAnotherCopyVouchesForNoReplacedReceipt(t *testing.T) {
-	known.Bug(t, 313).FailsWith("it vouches for a position at which a client has another receipt")
+	t.Parallel()
 	recoverFromTwoCopies(t, true)
 }

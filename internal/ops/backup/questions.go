@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A Question is what a recovery or a restore can't tell, and will not guess. A flag of "weft recover" is the answer "yes".
+//
+// Returned as an error, it means that nothing was changed. It has the parts of a node's protocol.Question, after the reason for asking.
+type Question struct {
+	Why     error  // what is missing
+	Unknown string // completes "can't tell"
+	Yes     string // how to say so
+	Risk    string // what a wrong "yes" costs
+	Instead string // what else settles it
+}
+
+func (q *Question) Error() string {
+	return fmt.Sprintf("%v. So this can't tell %s. If so, %s. If that is wrong, %s. Or else %s", q.Why, q.Unknown, q.Yes, q.Risk, q.Instead)
+}
+
+func (q *Question) Unwrap() error { return q.Why }
+
+// askUntilGap is answered by RecoverOptions.UntilGap.
+func askUntilGap(why error) *Question {
+	return &Question{why, "whether what is missing is lost for good", "add --until-gap to give up all that follows",
+		"transactions that had receipts are lost for nothing", "give the folders of more survivors"}
+}
+
+// askRecompute is answered by RecoverOptions.Recompute.
+func askRecompute(why error) *Question {
+	return &Question{why, "whether this machine is the one that computes rightly", "add --recompute",
+		"a right receipt is replaced by a wrong one", "see first what another machine says"}
+}
+
+// askWithoutTeams is answered by RecoverOptions.WithoutTeams.
+func askWithoutTeams(why error) *Question {
+	return &Question{
+		Why:     fmt.Errorf("no sequencer's folder has the teams, and history may lack some of their changes: %w", why),
+		Unknown: "whether you can do without the teams' API keys",
+		Yes:     "add --without-teams, and give out new keys",
+		Risk:    "teams are locked out until then. Quotas and sponsors, also those for clients without a key, are the last that history or the cluster file has",
+		Instead: "give a sequencer's folder with --log, or another backup",
+	}
+}
+
+// askFirst is answered by RecoverOptions.First. It stops nothing, since a recovery can say less instead.
+func askFirst() *Question {
+	return &Question{
+		Why:     errors.New("history has no shared folder or bucket here, which would show another recovery"),
+		Unknown: "whether this is the first recovery of this log that has been started",
+		Yes:     "run this again with --first-recovery and another --out, before any restore",
+		Risk:    "clients hold other receipts for positions that it calls confirmed",
+		Instead: "recover from the other recovery's folder, or have clients check all their receipts",
+	}
+}
+
+// errUnlinked is about a snapshot, a ledger or a host's store that history neither contradicts nor confirms.
+var errUnlinked = errors.New("no hash links it to history")
+
+// askOneSide is answered by RecoverOptions.JoinGaps, or by a setting that covers the blocks before one.
+func askOneSide(why error, before uint64, instead string) *Question {
+	return &Question{why, "whether the log has never forked or gone back",
+		fmt.Sprintf(`add --join-gaps to "weft recover", or set history.vouchedBeforeBlock to %d`, before),
+		"the state of one side meets the receipts of the other", instead}
+}
