@@ -10,7 +10,7 @@ import (
 var (
 	slowTag = regexp.MustCompile(`(?m)^//go:build (.* )?slow( |$)`)
 	// startsNodes matches the calls that build the program of a node, or start it.
-	startsNodes = regexp.MustCompile(`\b(devnet\.(Build\w*|Start|Launch)|testnet\.(Start|Init|Launch\w*|UnderLoad)|plant\.Build)\(`)
+	startsNodes = regexp.MustCompile(`\b(devnet\.(Build\w*|Start|Launch)|testnet\.(Start|Init|Launch\w*)|plant\.Build)\(`)
 )
 
 // Such tests run on the real clock, so they need the cores of their own that scripts/slow.sh gives them.

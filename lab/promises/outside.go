@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"flag"
@@ -39,7 +40,7 @@ func loadOnly(ctx context.Context, o options) (*Record, error) {
 			together(
 				func() {
 					if o.duration == 0 {
-						_, _ = io.Copy(io.Discard, os.Stdin) // an error ends it too
+						r.hearOfDeaths(os.Stdin)
 					}
 					s.wait(o.duration)
 				},
@@ -70,6 +71,18 @@ func loadOnly(ctx context.Context, o options) (*Record, error) {
 		return nil, err
 	}
 	return r, r.save(o.record)
+}
+
+// hearOfDeaths reads until the input ends. A line "killed NODE FROM TO", in nanoseconds from 1970, says when a node was killed.
+func (r *Record) hearOfDeaths(input io.Reader) {
+	for lines := bufio.NewScanner(input); lines.Scan(); {
+		var name string
+		var from, to int64
+		if _, err := fmt.Sscanf(lines.Text(), "killed %s %d %d", &name, &from, &to); err == nil {
+			death := Death{[]string{name}, time.Unix(0, from).Sub(r.Start), time.Unix(0, to).Sub(r.Start)}
+			r.add(func() { r.Deaths = append(r.Deaths, death) })
+		}
+	}
 }
 
 // windowFlag adds a flag that tells the judge of a time in which only one thing was wrong.

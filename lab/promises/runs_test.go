@@ -97,7 +97,7 @@ func TestReceiptsOutlastHistorysStore(t *testing.T) { // two nodes that share a 
 func TestALoadOnANetworkThatOthersBreak(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Gateways: 2}})
 	n.Client(0).Call("eth_sendRawTransactionSync", testnet.Call(purse(0), nil))
-	testnet.UnderLoad(t, n.ClusterFile, func() { n.Do(launch.Kill, launch.Leader) }, "-shared", "-scale", "0.3", "-rovers", "-flood", "40", "-duration", "3s")
+	n.UnderLoad(func() { n.Do(launch.Kill, launch.Leader) }, "-shared", "-scale", "0.3", "-rovers", "-flood", "40", "-duration", "3s")
 }
 
 // The judge passes a run without faults, and notices each of the lies that are then told in its record.

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
@@ -76,12 +75,14 @@ func ServeIfNode(adjust func(*node.Config)) {
 
 // UnderLoad has lab/promises load a running network while faults runs, and then judge every answer. The flags are its own.
 // Calls may wait or fail until faults returns, and by then the network must be whole again.
-func UnderLoad(t *testing.T, clusterFile string, faults func(), flags ...string) {
+// The judge is told of each node that Do kills meanwhile.
+func (n *Net) UnderLoad(faults func(), flags ...string) {
+	t := n.T
 	t.Helper()
-	must, dir := (&Net{T: t}).Must, t.TempDir()
+	must, dir := n.Must, t.TempDir()
 	program, err := devnet.BuildPackage(t.Context(), dir, "weft.dev/weft/lab/promises")
 	must(err)
-	load := exec.CommandContext(t.Context(), program, append([]string{"-load", clusterFile, "-record", filepath.Join(dir, "record.json.gz")}, flags...)...)
+	load := exec.CommandContext(t.Context(), program, append([]string{"-load", n.ClusterFile, "-record", filepath.Join(dir, "record.json.gz")}, flags...)...)
 	load.Stderr = t.Output()
 	input, err := load.StdinPipe()
 	must(err)
@@ -91,7 +92,9 @@ func UnderLoad(t *testing.T, clusterFile string, faults func(), flags ...string)
 	report := bufio.NewReader(output)
 	_, err = report.ReadString('\n') // it prints its first line when the load has begun
 	must(err)
+	n.deaths = input
 	faults()
+	n.deaths = nil
 	input.Close()
 	verdicts, err := io.ReadAll(report)
 	if err = errors.Join(err, load.Wait()); err != nil {

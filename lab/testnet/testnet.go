@@ -12,6 +12,7 @@ package testnet
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -49,6 +50,7 @@ type Net struct {
 	nodes      string        // the program that the nodes run
 	mayExit    func(launch.Process) bool
 	machines   map[string]*launch.Control // only in a network from Init
+	deaths     io.Writer                  // the input of lab/promises, during UnderLoad
 	unattended bool
 }
 
@@ -186,8 +188,14 @@ func (n *Net) Do(action launch.Action, targets ...string) []launch.Process {
 	if n.machines != nil {
 		control = n.machines[n.Node(targets[0]).Machine()]
 	}
+	began := time.Now()
 	processes, err := control.Do(context.Background(), action, strings.Join(targets, ","))
 	n.Must(err)
+	if n.deaths != nil && (action == launch.Kill || action == launch.Wipe) {
+		for _, p := range processes {
+			fmt.Fprintln(n.deaths, "killed", p.Name, began.UnixNano(), time.Now().UnixNano()) // a load with a -duration does not read it
+		}
+	}
 	return processes
 }
 

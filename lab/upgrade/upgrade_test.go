@@ -59,7 +59,7 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 
 // upgradeUnderLoad takes the name by which the status calls one of the two releases, and more flags for the check of the promises.
 func (r *rehearsal) upgradeUnderLoad(release string, flags ...string) {
-	testnet.UnderLoad(r.T, r.ClusterFile, func() {
+	r.UnderLoad(func() {
 		// Half of the nodes get the new release, a sequencer of each leads, and they go back.
 		var half []string
 		for i := 0; i < len(r.File.Nodes); i += 2 {
