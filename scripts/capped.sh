@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
-# Runs a go test command with at most two tests at once for each core. By itself, Go runs a package on each core, and as many tests in each.
+# Runs a go test command with fewer tests at once. By itself, Go runs a package on each core, and as many tests in each.
+# Most packages run one test at a time. The few that run many are on the fake clock, and bear a crowd.
 #
 #   scripts/capped.sh go test ./...
 set -euo pipefail
 
-GOFLAGS="${GOFLAGS:-} -p=$((($(nproc) + 1) / 2)) -parallel=4" exec "$@"
+cores=$(nproc)
+GOFLAGS="${GOFLAGS:-} -p=$((cores / 3 + 1)) -parallel=$((cores < 8 ? cores : 8))" exec "$@"

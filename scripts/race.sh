@@ -13,5 +13,8 @@ slow='/internal/(evm|host/store|relay/logstore|history/catalog|ops/backup) '
 packages=$(go list -f '{{.ImportPath}} {{join .Imports " "}} ' ./internal/... |
 	grep -E ' sync(/atomic)? ' | grep -vE "^[^ ]*$slow" | cut -d' ' -f1)
 
+# These have most of the work, so they begin first.
+first=(./internal/host ./internal/ops/roles ./internal/sequencer ./internal/history)
+
 # shellcheck disable=SC2086
-scripts/capped.sh go test -race -short "$@" $packages
+scripts/capped.sh go test -race -short -timeout 30m "$@" "${first[@]}" $packages

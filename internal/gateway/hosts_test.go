@@ -1,5 +1,3 @@
-//go:build slow
-
 package gateway_test
 
 import (

@@ -1,5 +1,3 @@
-//go:build slow
-
 package catalog_test
 
 import (
