@@ -102,13 +102,7 @@ func (k *keeper) scrubSnapshot(ctx context.Context, g entry.Group, position uint
 	return k.root().setAside(g, position, damagedPrefix)
 }
 
-// isWhole reads a snapshot through. To open one is to change it, so that is done to a copy.
-func (b *Backup) isWhole(ctx context.Context, snapshot, scratch folder) (bool, error) {
-	defer scratch.remove()
-	return b.copyWhole(ctx, snapshot, scratch)
-}
-
-// copyWhole copies a snapshot, and reports whether the copy is whole.
+// copyWhole copies a snapshot, and reports whether the copy is whole. To open a snapshot is to change it, so that is done to a copy.
 func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, error) {
 	err := snapshot.copyTo(to)
 	if err != nil && !sector.IsBad(err) {
@@ -269,22 +263,44 @@ func (k *keeper) checkLinks(ctx context.Context) error {
 
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
 // It returns the first of those positions.
+func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failures error) {
 <<<<<<< HEAD
-func (k *keeper) checkStarts() (first entry.Position, failures error) {
 	l := k.loadLedger(k.id)
 ||||||| d9dab741
 func (k *keeper) checkStarts() (first entry.Position, failures error) {
 	l := k.loadLedger()
 =======
-func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failures error) {
 	l := k.loadLedger()
 >>>>>>> faster
 	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
+<<<<<<< HEAD
+	if failures == nil {
+		failures = k.checkLedgerSide(ctx, k.sealed, l)
+||||||| d9dab741
+=======
 	if err := checkNotCutOff(ctx, k.sealed, l.Head.Proof()); failures == nil && err != nil {
 		failures = fmt.Errorf("the backup's ledger: %w", err)
+>>>>>>> faster
 	}
 	for _, g := range k.knownGroups() {
+<<<<<<< HEAD
 		positions, err := k.root().snapshots(g)
+		var unlinked error
+		start, _ := lastWhole(positions, k.sealed.End().Last, func(position uint64) (bool, error) {
+			err := k.past().checkLinked(ctx, k.proofOf(g, position))
+			if err != nil && unlinked == nil {
+				unlinked = fmt.Errorf("%s: %w", k.root().snapshot(g, position).path, err)
+			}
+			return err == nil, nil
+		})
+||||||| d9dab741
+		positions, err := k.root().numbers(groupPrefix(g))
+		var start entry.Position
+		if i := firstUpTo(positions, k.sealed.End().Last); i < len(positions) {
+			start = entry.Position(positions[i])
+		}
+=======
+		positions, err := k.root().numbers(groupPrefix(g))
 		var start entry.Position
 		var cutOff error
 		for _, position := range positions[firstUpTo(positions, k.sealed.End().Last):] {
@@ -293,8 +309,11 @@ func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failure
 				break
 			}
 		}
+>>>>>>> faster
 		if err == nil {
-			start, err = checkGroupFrom(k.sealed, l, g, start)
+			if start, err = checkGroupFrom(k.sealed, l, g, start); err != nil {
+				err = cmp.Or(unlinked, err)
+			}
 		}
 		first, failures = min(first, start), errors.Join(failures, cmp.Or(err, cutOff))
 	}
