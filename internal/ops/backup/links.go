@@ -7,130 +7,124 @@ import (
 	"maps"
 	"sync"
 
-	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// errUnlinked is about a snapshot or a ledger that history neither contradicts nor confirms. The sides of a release's fork differ only in their hashes.
-var errUnlinked = errors.New("nothing shows that it is of history's side of the log")
+// The sides of a release's fork differ only in their hashes. So it is not enough that history does not contradict a snapshot, a ledger
+// or a host's store. It is used only if history has the hash of its last batch and leads from there to its end, or on the operator's word.
 
-func unlinked(why, remedy string, vouchedBefore uint64) error {
-	return fmt.Errorf(`%w, since %s: %s or, if the log has never forked or gone back, vouch for it: `+
-		`add --join-gaps to "weft recover", or set history.vouchedBeforeBlock to %d`, errUnlinked, why, remedy, vouchedBefore)
-}
-
-// checkNotCutOff fails if a gap without an index lies between a batch and history's end, unless the operator has vouched for that gap.
-func checkNotCutOff(ctx context.Context, sealed *catalog.Catalog, seen protocol.Proof) error {
-	gap := sealed.GapFrom(seen.Block)
-	if seen.Block == 0 || gap == (catalog.Gap{}) {
+// checkLinked fails with errUnlinked unless that holds for a batch. The caller has made sure that history does not contradict it.
+func (p past) checkLinked(ctx context.Context, seen protocol.Proof) error {
+	last, isEarlierLogs := p.lineage.Past[seen.Log]
+	if seen.Block == 0 || isEarlierLogs && seen.Block > last { // it stems from the genesis, or the recovery that ended that log has judged it
 		return nil
 	}
-	if seen.Block == gap.Last {
-		if next, err := sealed.Block(ctx, gap.Last+1); err == nil && next.Parent == seen.Hash {
+	if gap := p.sealed.GapFrom(seen.Block); gap.Last > 0 {
+		if gap.Last == seen.Block && p.isParent(ctx, seen) {
 			return nil
 		}
+		why := fmt.Errorf("%w: it ends in block %d, and history has neither segments nor an index of blocks %d to %d", errUnlinked, seen.Block, gap.First, gap.Last)
+		return askOneSide(why, gap.Last+1, "put those back")
 	}
-	why := fmt.Sprintf("it ends in block %d, and history has neither segments nor an index of blocks %d to %d", seen.Block, gap.First, gap.Last)
-	return unlinked(why, "put those back", gap.Last+1)
-}
-
-// isBeyond reports whether a batch is of this log, and after history's end. A recovery has judged the snapshots that it left of an earlier log.
-func (p past) isBeyond(seen protocol.Proof) bool {
-	return seen.Block > p.end.LastBlock && p.lineage.Has(segment.Ref{Log: seen.Log, LastBlock: seen.Block})
-}
-
-// checkLinked fails with errUnlinked unless history reaches the last batch that a store has seen, with no gap after that batch.
-func (p past) checkLinked(ctx context.Context, o store.Origin) error {
-	seen := o.Reached
+	side, err := p.sealed.SideOfHash(ctx, seen.Block, seen.Hash)
 	switch {
-	case !p.isBeyond(seen):
-		return checkNotCutOff(ctx, p.sealed, seen)
-	case p.goesOn && o.Position >= p.end.Last: // nothing is replayed, so the host keeps the proof, and the running log compares it
+	case side == segment.SameSide, p.sealed.IsVouchedFor(seen.Block), p.isParent(ctx, seen):
 		return nil
-	case p.sealed.IsVouchedFor(seen.Block):
-		return nil
+	case err != nil && !isDamage(err):
+		return err
+	case seen.Block > p.end.LastBlock:
+		why := fmt.Errorf("%w: it ends in block %d, and history in block %d", errUnlinked, seen.Block, p.end.LastBlock)
+		return askOneSide(why, seen.Block+1, `add history's later blocks, with "weft backup" or from a relay's or a sequencer's folder`)
 	}
-	if side, _ := p.sealed.SideOfHash(ctx, seen.Block, seen.Hash); side == segment.SameSide { // in a block that a recovery has sealed
-		return nil
-	}
-	// The first release's backups kept no older snapshot for this, and its blocks lack most hashes anyway.
-	if last, err := p.sealed.Block(ctx, p.end.LastBlock); err == nil && last.Rules == compat.Version1 {
-		return nil
-	}
-	why := fmt.Sprintf("it ends in block %d, and history at block %d", seen.Block, p.end.LastBlock)
-	return unlinked(why, `add history's later blocks, with "weft backup" or from a survivor,`, seen.Block+1)
+	why := fmt.Errorf("%w: it ends in block %d, whose hashes are damaged, or were not kept by the first release", errUnlinked, seen.Block)
+	return askOneSide(why, seen.Block+1, "give another store of history, or a newer backup")
 }
 
-// checkSamePast compares an archive host's store with the one that the backup gives, if that has the position at which the archive ends.
-// After a recovery the archive's proof shows nothing, since it is of the old log, and usually beyond that log's end.
-func checkSamePast(archive, restored folder) (err error) {
-	kept, err := store.Open(archive.fs, archive.path, store.Options{})
-	if err != nil {
-		return err
+// isParent reports whether the block after a batch's own goes on from that batch.
+func (p past) isParent(ctx context.Context, seen protocol.Proof) bool {
+	if !p.sealed.Has(seen.Block + 1) {
+		return false
 	}
-	defer func() { err = errors.Join(err, kept.Close()) }()
-	known, err := store.Open(restored.fs, restored.path, store.Options{})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, known.Close()) }()
-	at, _ := kept.Position()
-	if at < known.Oldest() {
-		return nil
-	}
-	got, err1 := kept.Tally(at)
-	want, err2 := known.Tally(at)
-	if err := errors.Join(err1, err2); err != nil || got == want {
-		return err
-	}
-	return fmt.Errorf("%w: up to position %d, %s has other results than the backup", entry.ErrFork, at, archive.path)
+	next, err := p.sealed.Block(ctx, seen.Block+1)
+	return err == nil && next.Parent == seen.Hash
 }
 
-// proofs remembers the last batch that each of a running backup's snapshots has seen.
+// checkStoreLinked is checkLinked for a host's store, or a snapshot of one.
+func (p past) checkStoreLinked(ctx context.Context, state folder, o store.Origin) error {
+	if p.goesOn && o.Position >= p.end.Last && o.Reached.Block > p.end.LastBlock {
+		return nil // nothing is replayed, so the host keeps its proof, and the running log compares that
+	}
+	if err := p.checkLinked(ctx, o.Reached); err != nil {
+		return fmt.Errorf("%s: %w", state.path, err)
+	}
+	return nil
+}
+
+// proofs remembers the last batch that each of a running backup's snapshots has seen. To read that takes a copy.
 type proofs struct {
-	mu    sync.Mutex // also keeps a snapshot from being opened twice at once
-	known map[folder]protocol.Proof
+	mu    sync.Mutex // also guards the scratch folder
+	known map[snapshotName]protocol.Proof
 }
 
-// of returns the zero proof for a snapshot that can't be read. The scrub sets such a snapshot aside.
-func (p *proofs) of(snapshot folder) protocol.Proof {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if proof, ok := p.known[snapshot]; ok {
+type snapshotName struct {
+	group    entry.Group
+	position uint64
+}
+
+// proofOf returns zero for a snapshot that can't be read. The scrub deals with that.
+func (k *keeper) proofOf(g entry.Group, position uint64) protocol.Proof {
+	k.proofs.mu.Lock()
+	defer k.proofs.mu.Unlock()
+	if proof, ok := k.proofs.known[snapshotName{g, position}]; ok {
 		return proof
 	}
-	origin, err := store.OriginOf(snapshot.fs, snapshot.path)
-	if err != nil {
+	scratch := k.work.in("proof")
+	defer scratch.remove()
+	if k.root().snapshot(g, position).copyTo(scratch) != nil {
 		return protocol.Proof{}
 	}
-	maps.DeleteFunc(p.known, func(f folder, _ protocol.Proof) bool { return !f.exists() })
-	if p.known == nil {
-		p.known = map[folder]protocol.Proof{}
+	origin, err := store.OriginOf(scratch.fs, scratch.path)
+	if err == nil {
+		k.proofs.known[snapshotName{g, position}] = origin.Reached
 	}
-	p.known[snapshot] = origin.Reached
 	return origin.Reached
 }
 
-// forget must follow when a snapshot has taken the name of another.
-func (p *proofs) forget(snapshot folder) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	delete(p.known, snapshot)
+// noteProof is for a snapshot that has just been given its name.
+func (k *keeper) noteProof(g entry.Group, position uint64, proof protocol.Proof) {
+	k.proofs.mu.Lock()
+	defer k.proofs.mu.Unlock()
+	maps.DeleteFunc(k.proofs.known, func(s snapshotName, _ protocol.Proof) bool {
+		return s.group == g && !k.root().snapshot(g, s.position).exists()
+	})
+	k.proofs.known[snapshotName{g, position}] = proof
+}
+
+func (k *keeper) past() past {
+	return past{Backup: k.Backup, sealed: k.sealed, lineage: k.id.lineage(), end: k.sealed.End()}
 }
 
 // isReached reports whether the backup's history has got as far as the last batch that a snapshot has seen.
-func (k *keeper) isReached(snapshot folder) bool {
-	return !past{lineage: k.id.lineage(), end: k.sealed.End()}.isBeyond(k.proofs.of(snapshot))
+func (k *keeper) isReached(g entry.Group, position uint64) bool {
+	seen := k.proofOf(g, position)
+	return seen.Log != k.id.Log || seen.Block <= k.sealed.End().LastBlock
 }
 
-// checkSnapshotNotCutOff is checkNotCutOff for one of the backup's snapshots.
-func (k *keeper) checkSnapshotNotCutOff(ctx context.Context, snapshot folder) error {
-	if err := checkNotCutOff(ctx, k.sealed, k.proofs.of(snapshot)); err != nil {
-		return fmt.Errorf("the snapshot %s: %w", snapshot.path, err)
+// isCutOff reports whether no hash links a snapshot to history, and later blocks will not change that.
+func (k *keeper) isCutOff(ctx context.Context, g entry.Group, position uint64) bool {
+	return k.isReached(g, position) && errors.Is(k.past().checkLinked(ctx, k.proofOf(g, position)), errUnlinked)
+}
+
+// publishable returns the position up to which a group's waiting snapshots can be published, if history and the ledger have reached one.
+func (k *keeper) publishable(g entry.Group, through entry.Position) (_ entry.Position, isAny bool) {
+	waiting, _ := k.work.numbers(groupPrefix(g)) // the next listing of snapshots reports that
+	for _, position := range waiting[firstUpTo(waiting, through):] {
+		if k.isReached(g, position) {
+			return entry.Position(position), true
+		}
 	}
-	return nil
+	return 0, false
 }

@@ -162,34 +162,66 @@ func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied
 }
 
 func (p past) checkOrigin(ctx context.Context, g entry.Group, snapshot folder, origin store.Origin) error {
-	if differs, err := p.contradictsState(ctx, g, origin); isDamage(err) { // what a restore needs is checked when it is read
-		p.Log.Warn("can't tell whether a snapshot is of history's side of the log", "snapshot", snapshot.path, "error", err)
-	} else if err != nil {
+	if differs, err := p.contradictsState(ctx, g, origin); err != nil && !isDamage(err) { // the link does not need all that this reads
 		return err
 	} else if differs {
 		return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
 	}
+<<<<<<< HEAD
+	return p.checkStoreLinked(ctx, snapshot, origin)
+||||||| d9dab741
+	return nil
+=======
 	if err := p.checkLinked(ctx, origin); err != nil {
 		return fmt.Errorf("the snapshot %s: %w", snapshot.path, err)
 	}
 	return nil
+>>>>>>> faster
 }
 
 // checkLedgerSide refuses a ledger that was read from another side than history has now, or may have been: that is errUnlinked.
 func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
+	last := l.Head.Proof()
+	last.Tenure = cmp.Or(last.Tenure, l.Tenures.At(last.Seq))
 	differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash())
 	if err == nil && !differs {
-		last := l.Head.Proof()
-		last.Tenure = cmp.Or(last.Tenure, l.Tenures.At(last.Seq))
 		differs, err = contradictsBatch(ctx, sealed, last)
 	}
 	if differs {
+<<<<<<< HEAD
+		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q and its spare to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
+	} else if err != nil && !isDamage(err) {
+||||||| d9dab741
+		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
+	} else if isDamage(err) {
+		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
+		return nil
+=======
 		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
 	} else if isDamage(err) {
 		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
 	} else if err != nil {
+>>>>>>> faster
 		return err
 	}
+<<<<<<< HEAD
+	if err := (past{Backup: b, sealed: sealed, end: sealed.End()}).checkLinked(ctx, last); err != nil {
+		return fmt.Errorf("the backup's ledger: %w", err)
+||||||| d9dab741
+	return err
+}
+
+// checkStartsSide compares history with the ledger, and with the snapshots that a restore will begin from.
+func (p *plan) checkStartsSide(ctx context.Context) error {
+	for _, g := range p.groups() {
+		start, err := p.startOf(ctx, g)
+		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
+			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
+		}
+		if err != nil {
+			return err
+		}
+=======
 	if err := checkNotCutOff(ctx, sealed, l.Head.Proof()); err != nil {
 		return fmt.Errorf("the backup's ledger: %w", err)
 	}
@@ -201,23 +233,16 @@ func (p *plan) checkStartsSide(ctx context.Context) error {
 	p.starts = map[entry.Group]entry.Position{}
 	for _, g := range p.groups() {
 		start, err := p.startOf(ctx, g)
-<<<<<<< HEAD
-		if snapshot := p.root().snapshot(g, uint64(start)); err == nil && p.snapshots[snapshot] {
-			err = p.past().checkOrigin(ctx, g, snapshot, p.origins[snapshot])
-||||||| d9dab741
-		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
-			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
-=======
 		p.starts[g] = start
 		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
 			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
->>>>>>> faster
 		}
 		if err != nil {
 			return err
 		}
+>>>>>>> faster
 	}
-	return p.checkLedgerSide(ctx, p.sealed, p.saved)
+	return nil
 }
 
 // warnOfOtherSides names the survivors whose side is given up. One that reaches beyond history has been refused already.

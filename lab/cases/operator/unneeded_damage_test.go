@@ -46,9 +46,9 @@ func TestDamageInABucketThatNoRestoreNeedsDoesNotStopARecovery(t *testing.T) {
 }
 
 // The network has been idle since the backup, so the damaged segment has no position that a restore needs.
-// A merged index links the snapshot to the later blocks. Without that index, the operator has to vouch for them.
-func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
 <<<<<<< HEAD
+// But unless an index covers it, no hash links the snapshot and the ledger to history's end.
+func TestADamagedSegmentOfEmptyBlocksInABucketTakesAtMostTheOperatorsWord(t *testing.T) {
 	t.Run("whether or not an index covers it", func(t *testing.T) { damageEmptyBlocks(t, false) })
 	t.Run("before any does", func(t *testing.T) { damageEmptyBlocks(t, true) })
 }
@@ -62,6 +62,7 @@ func damageEmptyBlocks(t *testing.T, isUnmerged bool) {
 	n.Do(launch.Kill, launch.All)
 	n.Stop()
 ||||||| d9dab741
+func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
 	store := objectstest.Bucket(t)
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: store})
 	backup, counter := n.backUpACall()
@@ -70,6 +71,8 @@ func damageEmptyBlocks(t *testing.T, isUnmerged bool) {
 	n.Do(launch.Kill, launch.All)
 	n.Stop()
 =======
+// A merged index links the snapshot to the later blocks. Without that index, the operator has to vouch for them.
+func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
 	for name, hasIndex := range map[string]bool{"with an index": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
 			store := objectstest.Bucket(t)
@@ -102,8 +105,9 @@ func damageEmptyBlocks(t *testing.T, isUnmerged bool) {
 				n.Must(bucket.Delete(t.Context(), o.Name))
 			}
 		}
+		n.Refuses("add --join-gaps", "recover", "--from", backup, "--out", t.TempDir())
 	}
-	n.recoverFrom(backup)
+	n.recoverFrom(backup, "--join-gaps")
 	n.count(counter)
 	n.expectCount(counter, 2)
 ||||||| d9dab741
