@@ -70,6 +70,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Shocks, timed](shocks.md): which targets are met, and a paced release that was left out.
 - [The keys behind a counter](keys-behind-a-counter.md), which a bundle's gateway now finds for the lane.
 - [Resends at other gateways](resends-at-other-gateways.md), which halved an overloaded network's rate.
+- [Merging the gateway](merging-the-gateway.md): what shards and inboxes would have broken, and how a waiting transaction is replaced.
 - [Why a backlog fed itself](overload.md): resends, credit, and two windows that we had not seen.
 - [Draining a pause](early-nonces.md): early nonces, and flows for what comes late.
 - [Contracts that hold a structure](structures.md), and a guess that a gateway had spoiled.

@@ -1,12 +1,6 @@
 # Bug 244: a lane that kept stopping stayed named
 
-<<<<<<< HEAD
-**Fixed,** for pauses of under 150 ms by [a second fix](#the-second-fix-the-lane-says-that-it-keeps-stopping).
-||||||| d9dab741
-**Open in part:** a lane whose pauses are all under 150 ms still stays. It costs time, and no answer is wrong or missing.
-=======
-**Fixed.** The fix below missed pauses under 150 ms, and has been replaced by [the meter and its probe](one-table-of-health.md#after-it-was-merged).
->>>>>>> faster
+**Fixed.** Both fixes below hold only for records of old rules. From rules 4 on, [the meter and its probe](one-table-of-health.md#after-it-was-merged) do their work.
 
 ## How it showed
 A tester of the core saw one wait of 5.2 s (L1) under a lane that was paused again and again. A developer of the pool repeated it with the check of the promises: a lane node was paused for 280 ms at a time, with breaks of 2 ms, beside four busy loops.
@@ -64,3 +58,7 @@ Under rules 3 each mark counts as a long gap, so the first fix does the rest, an
 On real processes, under 400 mints a second, the lane was paused for 120 ms at a time, with breaks of 3 ms. Over 15 s, the median wait was 726 ms with the second release and 11 ms with the fix, and the longest 3.0 and 1.2 s. Each is one run.
 
 **Cost:** an idle lane wakes ten more times a second. One whose stops are all under 40 ms counts as a slow machine, and keeps its role like any other.
+
+## The meter, and a lane that shares its core
+As feared above, the meter moved a lane that was stopped for 60 ms in each 100: `TestALaneStaysIfItOnlySharesItsCoreOrAllAreStarved` saw two changes of lane. It now has the second fix's rule.
+A stop of under 100 ms counts only if stops took four fifths of its slot. That also applies to the sequencers' meters. It was not run on real processes.

@@ -1,12 +1,7 @@
 # Bug 72: resends feed an overload
 
-<<<<<<< HEAD
-**Open in part.** Refusals give true reasons, and a backlog's resends no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse.
-||||||| d9dab741
-**Open in part.** Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse, or takes more than a minute to get back in.
-=======
-**Open in part.** [Its largest cause](resends-at-other-gateways.md) was found later. Refusals give true reasons, and a backlog's resends over a WebSocket no longer reach the pool. A network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse, or takes more than a minute to get back in.
->>>>>>> faster
+**Open in part.** [Its largest cause](resends-at-other-gateways.md) was found later, and the inbox and held answers of that page have [replaced the allowance](merging-the-gateway.md#resends) that this one describes.
+Refusals give true reasons, and a network that has room works its backlog off, also one of long chains of nonces out of order. But resends still have to be read, so a large enough backlog makes the rate collapse.
 
 ## How it showed
 

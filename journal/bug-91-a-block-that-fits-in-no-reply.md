@@ -57,7 +57,6 @@ No block that large came about in that trial, on four cores with one gateway.
 
 A block's full transactions have the same limit, at 32 MiB of calldata: see [bug 237](bug-237-a-block-with-much-calldata.md). Reverts' reasons no longer bring it about: see [bug 280](bug-280-long-revert-reasons.md).
 
-<<<<<<< HEAD
 ## A bound on each block's bytes
 The sequencers have since learnt who pays, and bound the number of a block's logs ([bug 322](bug-322-log-indices.md)). Under rules 3 they bound its bytes in the same way, to 59 MiB of JSON.
 An attempt counts for its receipt, its signed bytes, and its logs or a short revert reason. One payer gets four fifths of what the others leave, and the last 8 MiB are for ordinary transactions.
@@ -70,10 +69,8 @@ An attempt with large logs that is under way at that very switch is void once. L
 
 By arithmetic this caps the network at about 150,000 tx/s, or 100,000 with five logs each, and one client at 150 MB of calldata a second.
 
-**Still open.** Each new block can be read, which is what Ponder needs, and Subsquid if it is told to ask for one at a time. But several full blocks in one batch still pass `replyBytes`: `TestTheReceiptsOfSeveralBlocksFitInAReply` is expected to fail.
-No bound on blocks can end that, as said above, and ten full blocks are more than Node.js can hold in a string. Blocks of earlier rules never change, and may need a higher `replyBytes`.
-||||||| d9dab741
-=======
 ## Later: streamed
-Over HTTP, a block's transactions, receipts, logs and traces are now [streamed](standard-methods.md#streaming) if they fit in no reply, and `TestEveryBlockFitsInAReply` passes. The tools' own bounds, above, remain, and are listed with [bug 245](bug-245-a-trace-stops-indexers.md).
->>>>>>> faster
+Over HTTP, a block's transactions, receipts, logs and traces are now [streamed](standard-methods.md#streaming) if they fit in no reply. That serves blocks of earlier rules, and several full blocks in one batch.
+`TestEveryBlockFitsInAReply` reads over a WebSocket, so that it still tests the bound. The tools' own bounds, above, remain, and are listed with [bug 245](bug-245-a-trace-stops-indexers.md).
+
+**Still open** on a WebSocket, which streams nothing: `TestTheReceiptsOfSeveralBlocksFitInAReplyOnAWebSocket` is expected to fail.

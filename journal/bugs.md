@@ -96,8 +96,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [88](bug-88-a-removed-gateways-witness.md) | A lane used a removed gateway's false witness for others' transactions | fixed |
 | [89](bug-89-history-ready-on-an-empty-disk.md) | A history node on an empty disk was ready before it had a copy | fixed |
 | [90](bug-90-a-restart-drops-filters.md) | A rolling restart of gateways lost filters that were in use | fixed |
-| [91](bug-91-a-block-that-fits-in-no-reply.md) | One block with many logs stops Ponder and Subsquid | fixed for each block of rules 3; a batch of full ones is a [known issue](../docs/known-issues.md) |
-| [91](bug-91-a-block-that-fits-in-no-reply.md) | One block with many logs stops Ponder and Subsquid | fixed |
+| [91](bug-91-a-block-that-fits-in-no-reply.md) | One block with many logs stops Ponder and Subsquid | fixed over HTTP; several full blocks on a WebSocket are a [known issue](../docs/known-issues.md) |
 | [92](bug-92-a-code-on-which-viem-drops-its-filter.md) | A starting gateway's error made viem drop its filter | fixed |
 | [93](bug-93-pages-of-a-large-move.md) | After a large move, nobody could read that part of the log | fixed |
 | [94](bug-94-a-founder-dies-before-its-first-write.md) | A founder that died before its first write left the new log waiting for ever | fixed |
