@@ -99,16 +99,8 @@ func (r *replayer) next(ctx context.Context, env *node.Env, after entry.Position
 	if len(nodes) == 0 {
 		return nil, errNoHistory
 	}
-<<<<<<< HEAD
 	request := &protocol.ReplayRequest{Group: env.Self.Group, After: after}
 	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.source }), 0)
-||||||| d9dab741
-	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position()}
-	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.replayer }), 0)
-=======
-	request := &protocol.ReplayRequest{Group: r.env.Self.Group, After: r.position(), Reached: r.store.Reached()}
-	first := max(slices.IndexFunc(nodes, func(m *peers.Member) bool { return m.Name == r.replayer }), 0)
->>>>>>> faster
 	var refusals []string
 	for _, m := range slices.Concat(nodes[first:], nodes[:first]) {
 		page, err := askForReplay(ctx, m, request)

@@ -60,11 +60,6 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	}
 	peers := r.survey(ctx, at)
 	r.life.compared.Add(float64(len(peers)))
-	for _, p := range peers {
-		if p.agrees {
-			r.agree(p.At)
-		}
-	}
 	voters := peers
 	if i := slices.IndexFunc(peers, func(p peer) bool { return p.differs }); i >= 0 && peers[i].At != at {
 		at = peers[i].At
@@ -99,7 +94,6 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	return peers
 }
 
-<<<<<<< HEAD
 // seekVote compares at the store's end. For a while it tries again, if no replica has got that far but one yet may.
 func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 	for at, began := r.position(), time.Now(); ; {
@@ -112,50 +106,6 @@ func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 			if !p.Stranded {
 				behind = append(behind, p.Member)
 			}
-||||||| d9dab741
-// seekVote compares at the store's end. It tries again if some replica was too slow, and no other has got that far.
-func (r *replica) seekVote(ctx context.Context, tries int) []peer {
-	for at := r.position(); ; tries-- {
-		began := time.Now()
-		peers := r.compare(ctx, at)
-		if tries == 1 || time.Since(began) < surveyTimeout || slices.ContainsFunc(peers, func(p peer) bool { return p.Stored >= at }) {
-			return peers
-=======
-// agree notes that a second computation has had the store's results up to a position.
-func (r *replica) agree(p entry.Position) {
-	for old := r.agreed.Load(); old < uint64(p) && !r.agreed.CompareAndSwap(old, uint64(p)); {
-		old = r.agreed.Load()
-	}
-	r.checked() // which tells the outbox
-}
-
-// checked is protocol.StockReply.Checked.
-func (r *replica) checked() entry.Position {
-	e, agreed := r.engine.Load(), entry.Position(r.agreed.Load())
-	if e == nil || e.store != r.store {
-		return agreed
-	}
-	e.settlements.mu.Lock()
-	defer e.settlements.mu.Unlock()
-	e.settlements.outbox.Agreed(agreed)
-	return e.settlements.outbox.Checked()
-}
-
-// seekVote compares at the store's end. Until a replica has got that far, it tries again if one was too slow, or is following the log there.
-func (r *replica) seekVote(ctx context.Context, tries int) []peer {
-	at, deadline := r.position(), time.Now().Add(time.Duration(tries-1)*surveyTimeout)
-	for {
-		began := time.Now()
-		peers := r.compare(ctx, at)
-		hasVoted := slices.ContainsFunc(peers, func(p peer) bool { return p.Stored >= at || p.differs })
-		willVote := time.Now().Before(deadline) && slices.ContainsFunc(peers, func(p peer) bool { return p.Following })
-		if time.Since(began) >= surveyTimeout {
-			tries--
-			willVote = tries > 0
-		}
-		if hasVoted || !willVote || !wait.For(ctx, storeEvery) {
-			return peers
->>>>>>> faster
 		}
 		someSilent := len(replicas) < len(r.others()) // even one that refuses the connection may be about to start
 		worthWaiting := r.store.Count() > 0 && (someSilent || len(behind) > 0)

@@ -22,28 +22,10 @@ const (
 	fewResults = 50_000
 )
 
-// canRun reports whether this host can run its next entries itself. If so, it copies no result that only a
-// replica has computed: should that be wrong, the two of them would outvote a third replica that is right.
-func (r *replica) canRun() bool { return !r.stranded.Load() && !r.starved }
-
-// reachOf returns how far a peer's results may be copied.
-func (r *replica) reachOf(p peer) entry.Position {
-	if r.canRun() {
-		return p.Checked
-	}
-	return p.Stored
-}
-
 // catchUp brings the store close to the furthest peer's, or returns errCopied.
 // If no peer is of use it does nothing, which leaves the log.
 func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
-<<<<<<< HEAD
 	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() || r.mayHaveTheFault(ctx, p) })
-||||||| d9dab741
-	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
-=======
-	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || r.reachOf(p) <= r.position() })
->>>>>>> faster
 	if r.env.Self.Archive {
 		return r.catchUpArchive(ctx, replicas)
 	}
@@ -130,7 +112,7 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 	pages, after := make(chan *protocol.OutcomesReply), r.position()
 	tasks.Go(func() error {
 		defer close(pages)
-		return fetchResults(ctx, p.Peer, after, r.canRun(), pages)
+		return fetchResults(ctx, p.Peer, after, pages)
 	})
 	tasks.Go(func() error {
 		defer r.life.showProgress(0, 0, 0)
@@ -153,9 +135,6 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 			r.reach(r.store, page.Reached)
 			if err := r.store.Apply(page.Results, page.Through); err != nil {
 				return err
-			}
-			if r.canRun() {
-				r.agree(page.Through)
 			}
 			r.life.adopted.Add(float64(len(page.Results)))
 			r.metrics.stored.Set(float64(page.Through))

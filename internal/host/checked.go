@@ -5,7 +5,6 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
 // A replica that copied a wrong result would vote for it, and the two would outvote the one that is right. So it copies only
@@ -63,9 +62,7 @@ func (r *replica) checkedBy(ctx context.Context, p peer) (entry.Position, error)
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	reply, err := protocol.Checked.Call(ctx, p.Peer, &protocol.StockRequest{At: r.position()})
-	if rpc.IsUnserved(err) { // an earlier release can't tell
-		return entry.Forever, nil
-	} else if err != nil {
+	if err != nil {
 		return 0, err
 	}
 	return reply.Through, nil

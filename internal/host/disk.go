@@ -6,22 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-<<<<<<< HEAD
-||||||| d9dab741
-	"syscall"
-=======
 	"math/rand/v2"
-	"syscall"
->>>>>>> faster
 
 	"weft.dev/weft/internal/host/store"
-<<<<<<< HEAD
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
-||||||| d9dab741
-	"weft.dev/weft/internal/model/protocol"
-=======
->>>>>>> faster
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/sector"
@@ -80,25 +68,15 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	} else if err != nil {
 		return err
 	}
-<<<<<<< HEAD
-	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied, alarm: make(signal, 1)}
+	r := &replica{host: h, store: s, origin: rand.Uint64(), scrubber: scrubber, copied: copied, alarm: make(signal, 1)}
 	if err := r.claim(ctx); err != nil {
 		return errors.Join(err, s.Close())
 	}
-||||||| d9dab741
-=======
-	r := &replica{host: h, store: s, origin: rand.Uint64(), scrubber: scrubber, copied: copied}
->>>>>>> faster
 	if _, started := s.Position(); !started {
 		err = r.begin(ctx)
 	}
-<<<<<<< HEAD
 	h.noteStart(s.Oldest())
 	s.NoteKeeper(entry.NodeIDOf(h.env.Self.Name))
-||||||| d9dab741
-	r := &replica{host: h, store: s, scrubber: scrubber, copied: copied}
-=======
->>>>>>> faster
 	if err == nil {
 		err = r.run(ctx)
 	}

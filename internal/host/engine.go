@@ -103,16 +103,12 @@ func newEngine(ctx context.Context, h *host, s *store.Store, stored entry.Positi
 	e.readingAhead = make(chan struct{}, readAheadAtOnce)
 	e.lightAhead, e.heavyAhead = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.settlements.Comparer = compare.New(h.env.Self.Group)
-<<<<<<< HEAD
 	e.settlements.Self = entry.NodeIDOf(h.env.Self.Name)
 	e.settlements.began = stored
-||||||| d9dab741
-=======
 	e.settlements.outbox = runner.NewOutbox(stored, s.Lineage())
 	e.settlements.Found = e.settlements.outbox.Judge
 	e.graph.SetLineage(s.Lineage())
 	e.executed.Store(uint64(stored))
->>>>>>> faster
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.executors.New = func() any {
 		return &executor{Executor: execute.New(h.env.Cluster.ChainID), reader: codeReader{engine: e}}
@@ -163,264 +159,7 @@ func (e *engine) unlockAndAsk() []*schedule.Task {
 		e.ask(needs[0].Lead, needs[:n])
 		needs = needs[n:]
 	}
-<<<<<<< HEAD
-	var unhurried []*schedule.Task
-	for _, t := range ready {
-		if e.unhurried(t) {
-			unhurried = append(unhurried, t)
-		} else {
-			workers.Go(func() { e.execute(t, nil) })
-		}
-	}
-	for tasks := range slices.Chunk(unhurried, tasksAtOnce) {
-		workers.Go(func() { e.execute(tasks[0], tasks[1:]) })
-	}
-}
-
-// unhurried reports whether a task may wait for others on their goroutine, whose caches are warm.
-func (e *engine) unhurried(t *schedule.Task) bool { return e.follower.resting.Load() && !heavy(t) }
-
-// message decodes a transaction ahead of its turn. The gateway has checked it.
-func message(en *entry.Entry) *evm.Message {
-	tx, err := evm.Decode(en.Raw, en.Sender)
-	if err != nil {
-		return nil
-	}
-	return &tx.Message
-}
-
-// execute runs a task, and goes on with one that it made ready: a busy pool's
-// chain of swaps stays on one goroutine, with no hand-off between them. When there is none it takes one of later.
-func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
-	x := e.executors.Get().(*execute.Executor)
-	defer e.executors.Put(x)
-	var ready []*schedule.Task
-	var chores []chore
-	reader := &codeReader{engine: e}
-	for links := 0; t != nil; {
-		if !e.unhurried(t) { // a batch fills one core for a moment, and needs no more
-			workers.Review()
-		}
-		reader.begin(t.Entry, heavy(t))
-		outcome := e.longRuns.run(x, t, reader)
-		reader.end()
-		if x.Crash != nil {
-			e.leaveCrashed(t, x.Crash)
-			for _, t := range later {
-				chores = append(chores, chore{task: t})
-			}
-			e.do(chores)
-			return
-		} else if outcome == nil {
-			return // the engine has stopped
-		}
-		for _, code := range outcome.Code {
-			e.code.Add(crypto.Keccak256Hash(code), code)
-		}
-		if t.Depth == 0 {
-			e.metrics.executed[outcome.Verdict].Inc()
-		} else {
-			e.metrics.recomputed.Inc()
-			e.metrics.recomputeDepth.Observe(float64(t.Depth))
-		}
-
-		e.lockEagerly()
-		e.finish(t, outcome)
-		watchers := e.watchers.AnsweredBy(t)
-		ready = e.takeReady(ready)
-		t = nil
-		chains := 0
-		for _, r := range ready {
-			if chains += min(r.Waiters(), 1); t == nil || r.Waiters() > t.Waiters() {
-				t = r
-			}
-		}
-		if chains == 0 && len(later) > 0 { // or a long queue would keep those earlier tasks waiting
-			t = nil
-		}
-		e.mu.Unlock()
-
-		for _, r := range ready {
-			switch {
-			case r == t:
-			case e.unhurried(r) && len(later) < tasksAtOnce:
-				later = append(later, r)
-			default:
-				chores = append(chores, chore{task: r})
-			}
-		}
-		if t == nil && len(later) > 0 {
-			t, later = later[0], later[1:]
-		}
-		for _, w := range watchers {
-			chores = append(chores, chore{tell: w.Tell, outcome: outcome})
-		}
-		// Waking another thread takes as long as half a swap, so a chain does it once for several links.
-		if links++; t == nil {
-			e.do(chores)
-		} else if links%linksPerWake == 0 || chains > 1 || heavy(t) {
-			if e.unstored.raise(); len(chores) > 0 {
-				go e.do(chores)
-				chores = nil
-			}
-		}
-	}
-}
-
-// A chore is what a finished task leaves to do: start another, or tell a watcher.
-type chore struct {
-	task    *schedule.Task
-	tell    func(*entry.Outcome)
-	outcome *entry.Outcome
-}
-
-func (e *engine) do(chores []chore) {
-	for _, c := range chores {
-		if c.task != nil {
-			workers.Go(func() { e.execute(c.task, nil) })
-		} else {
-			c.tell(c.outcome)
-		}
-	}
-	e.unstored.raise()
-}
-
-// lockEagerly spins for the lock before it sleeps. Nobody holds it for long, and
-// a chain that sleeps has lost a few links by the time that it runs again.
-func (e *engine) lockEagerly() {
-	for range 20_000 {
-		if e.mu.TryLock() {
-			return
-		}
-	}
-	e.mu.Lock()
-||||||| d9dab741
-	var unhurried []*schedule.Task
-	for _, t := range ready {
-		if e.unhurried(t) {
-			unhurried = append(unhurried, t)
-		} else {
-			workers.Go(func() { e.execute(t, nil) })
-		}
-	}
-	for tasks := range slices.Chunk(unhurried, tasksAtOnce) {
-		workers.Go(func() { e.execute(tasks[0], tasks[1:]) })
-	}
-}
-
-// unhurried reports whether a task may wait for others on their goroutine, whose caches are warm.
-func (e *engine) unhurried(t *schedule.Task) bool { return e.follower.resting.Load() && !heavy(t) }
-
-// message decodes a transaction ahead of its turn. The gateway has checked it.
-func message(en *entry.Entry) *evm.Message {
-	tx, err := evm.Decode(en.Raw, en.Sender)
-	if err != nil {
-		return nil
-	}
-	return &tx.Message
-}
-
-// execute runs a task, and goes on with one that it made ready: a busy pool's
-// chain of swaps stays on one goroutine, with no hand-off between them. When there is none it takes one of later.
-func (e *engine) execute(t *schedule.Task, later []*schedule.Task) {
-	x := e.executors.Get().(*execute.Executor)
-	defer e.executors.Put(x)
-	var ready []*schedule.Task
-	var chores []chore
-	reader := &codeReader{engine: e}
-	for links := 0; t != nil; {
-		if !e.unhurried(t) { // a batch fills one core for a moment, and needs no more
-			workers.Review()
-		}
-		reader.begin(t.Entry, heavy(t))
-		outcome := e.longRuns.run(x, t, reader)
-		reader.end()
-		if outcome == nil {
-			return // the engine has stopped
-		}
-		for _, code := range outcome.Code {
-			e.code.Add(crypto.Keccak256Hash(code), code)
-		}
-		if t.Depth == 0 {
-			e.metrics.executed[outcome.Verdict].Inc()
-		} else {
-			e.metrics.recomputed.Inc()
-			e.metrics.recomputeDepth.Observe(float64(t.Depth))
-		}
-
-		e.lockEagerly()
-		e.finish(t, outcome)
-		watchers := e.watchers.AnsweredBy(t)
-		ready = e.takeReady(ready)
-		t = nil
-		chains := 0
-		for _, r := range ready {
-			if chains += min(r.Waiters(), 1); t == nil || r.Waiters() > t.Waiters() {
-				t = r
-			}
-		}
-		if chains == 0 && len(later) > 0 { // or a long queue would keep those earlier tasks waiting
-			t = nil
-		}
-		e.mu.Unlock()
-
-		for _, r := range ready {
-			switch {
-			case r == t:
-			case e.unhurried(r) && len(later) < tasksAtOnce:
-				later = append(later, r)
-			default:
-				chores = append(chores, chore{task: r})
-			}
-		}
-		if t == nil && len(later) > 0 {
-			t, later = later[0], later[1:]
-		}
-		for _, w := range watchers {
-			chores = append(chores, chore{tell: w.Tell, outcome: outcome})
-		}
-		// Waking another thread takes as long as half a swap, so a chain does it once for several links.
-		if links++; t == nil {
-			e.do(chores)
-		} else if links%linksPerWake == 0 || chains > 1 || heavy(t) {
-			if e.unstored.raise(); len(chores) > 0 {
-				go e.do(chores)
-				chores = nil
-			}
-		}
-	}
-}
-
-// A chore is what a finished task leaves to do: start another, or tell a watcher.
-type chore struct {
-	task    *schedule.Task
-	tell    func(*entry.Outcome)
-	outcome *entry.Outcome
-}
-
-func (e *engine) do(chores []chore) {
-	for _, c := range chores {
-		if c.task != nil {
-			workers.Go(func() { e.execute(c.task, nil) })
-		} else {
-			c.tell(c.outcome)
-		}
-	}
-	e.unstored.raise()
-}
-
-// lockEagerly spins for the lock before it sleeps. Nobody holds it for long, and
-// a chain that sleeps has lost a few links by the time that it runs again.
-func (e *engine) lockEagerly() {
-	for range 20_000 {
-		if e.mu.TryLock() {
-			return
-		}
-	}
-	e.mu.Lock()
-=======
 	return ready
->>>>>>> faster
 }
 
 // library finds code that an entry's witness names. The log has all of it.
@@ -471,69 +210,11 @@ func (e *engine) storeResults() error {
 	}
 }
 
-<<<<<<< HEAD
-		own, err := e.resultsToCompare(tasks)
-		if err != nil {
-			return err
-		}
-		if err := e.store.Apply(e.resultsOf(tasks), through); err != nil {
-			return err
-		}
-		e.compareSettlements(nil, own)
-		e.sample(tasks)
-		// In small steps, because the lock is on the hot chain's way.
-		for left := len(tasks); left > 0; left -= 16 {
-			e.mu.Lock()
-			e.graph.Stored(min(left, 16))
-			e.mu.Unlock()
-		}
-		e.mu.Lock()
-		e.graph.Shed()
-		e.announce()
-		e.metrics.backlog.Set(float64(e.graph.Backlog()))
-		e.unlockAndStart()
-		e.metrics.stored.Set(float64(through))
-		if len(tasks) >= fewEntries {
-			time.Sleep(storeEvery)
-			continue
-		}
-||||||| d9dab741
-		results := make([]protocol.Result, len(tasks))
-		for i, t := range tasks {
-			results[i] = protocol.ResultOf(t.Entry, t.Outcome, e.env.Self.Group)
-		}
-		own, err := e.resultsToCompare(tasks)
-		if err != nil {
-			return err
-		}
-		if err := e.store.Apply(results, through); err != nil {
-			return err
-		}
-		e.compareSettlements(nil, own)
-		e.sample(tasks)
-		// In small steps, because the lock is on the hot chain's way.
-		for left := len(tasks); left > 0; left -= 16 {
-			e.mu.Lock()
-			e.graph.Stored(min(left, 16))
-			e.mu.Unlock()
-		}
-		e.mu.Lock()
-		e.graph.Shed()
-		e.announce()
-		e.metrics.backlog.Set(float64(e.graph.Backlog()))
-		e.unlockAndStart()
-		e.metrics.stored.Set(float64(through))
-		if len(tasks) >= fewEntries {
-			time.Sleep(storeEvery)
-			continue
-		}
-=======
 // gather waits until the write after one of so many results is due. It comes before a write, so that an idle host sets no timer.
 func (e *engine) gather(storedAt time.Time, count int) {
 	if count >= fewEntries || e.standingBy() { // the latter has gathered its entries before it took them
 		time.Sleep(storeEvery - time.Since(storedAt))
 	} else if rest := fewStoredEvery - time.Since(storedAt); rest > 0 {
->>>>>>> faster
 		select {
 		case <-time.After(rest):
 		case <-e.storeNow:
@@ -556,10 +237,7 @@ func (e *engine) storePrefix() (int, error) {
 	diverged := e.graph.Diverged()
 	e.mu.Unlock()
 
-	results := e.storing[:0]
-	for _, t := range tasks {
-		results = append(results, *t.Result)
-	}
+	results := appendResults(e.storing[:0], tasks)
 	if cap(results) <= keptResults {
 		e.storing = results
 	}
@@ -592,10 +270,9 @@ func (e *engine) storePrefix() (int, error) {
 	return len(results), nil
 }
 
-func (e *engine) resultsOf(tasks []*schedule.Task) []protocol.Result {
-	results := make([]protocol.Result, len(tasks))
-	for i, t := range tasks {
-		results[i] = protocol.ResultOf(t.Entry, t.Outcome, e.env.Self.Group)
+func appendResults(results []protocol.Result, tasks []*schedule.Task) []protocol.Result {
+	for _, t := range tasks {
+		results = append(results, *t.Result)
 	}
 	return results
 }

@@ -280,12 +280,6 @@ func (e *engine) watermark() entry.Position {
 	return e.graph.Watermark()
 }
 
-func (e *engine) awaitsInput() bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.graph.AwaitsInput()
-}
-
 func isFull(g *schedule.Graph) bool {
 	return g.Backlog() > maxBacklog || g.BacklogBytes() > maxBacklogBytes || g.Creations() > maxCreations
 }

@@ -17,12 +17,8 @@ import (
 
 	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/store"
-<<<<<<< HEAD
-	"weft.dev/weft/internal/model/entry"
-||||||| d9dab741
-=======
 	"weft.dev/weft/internal/model/cluster"
->>>>>>> faster
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
@@ -65,7 +61,7 @@ type host struct {
 
 func newHost(env *node.Env) *host {
 	h := &host{env: env, metrics: newMetrics(env.Metrics), rota: rota{Rota: runner.NewRota(env.Self.Name)}}
-	h.late, h.code = make(signal, 1), codecache.New(codeCacheBytes)
+	h.late, h.code, h.differing = make(signal, 1), codecache.New(codeCacheBytes), make(chan entry.Position, 1)
 	h.thrift = newThrift(len(env.Cluster.WithRole(cluster.Host)))
 	h.life = newLifeMetrics(h)
 	return h
@@ -73,17 +69,9 @@ func newHost(env *node.Env) *host {
 
 // Run is the host's role.
 func Run(ctx context.Context, env *node.Env) error {
-<<<<<<< HEAD
-	h := &host{env: env, metrics: newMetrics(env.Metrics), differing: make(chan entry.Position, 1)}
-	h.life = newLifeMetrics(h)
-||||||| d9dab741
-	h := &host{env: env, metrics: newMetrics(env.Metrics)}
-	h.life = newLifeMetrics(h)
-=======
 	h := newHost(env)
 	env.MeasureLoop("receiving", func() time.Duration { return time.Duration(h.busy.receiving.Load()) })
 	env.MeasureLoop("storing", func() time.Duration { return time.Duration(h.busy.storing.Load()) })
->>>>>>> faster
 	h.serve()
 	env.OnHealth(h.describe)
 	env.ReadyUnless(h.notWhole)

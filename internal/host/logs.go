@@ -64,27 +64,21 @@ func (e *engine) search(request *protocol.LogsRequest, storedThrough entry.Posit
 	return page, nil
 }
 
-<<<<<<< HEAD
 // unstoredResults returns the results that the store may lack, and that may have events for a request. It waits for no other entry.
-func (e *engine) unstoredResults(ctx context.Context, request *protocol.LogsRequest) (results []protocol.Result, _ error) {
-	type finished struct {
-		entry   *entry.Entry
-		outcome *entry.Outcome
-	}
-	var found []finished
-	mayEmit, next := emittersFor(&request.Filter), request.First // found has all before next
+func (e *engine) unstoredResults(ctx context.Context, request *protocol.LogsRequest) (results []*protocol.Result, _ error) {
+	mayEmit, next := emittersFor(&request.Filter), request.First // results has all before next
 	err := e.until(ctx, func() (missing entry.Position) {
 		if request.Last > e.graph.Watermark() {
 			return request.Last
 		}
 		for _, t := range e.graph.Unstored(next, request.Last) {
-			switch p := t.Entry.Position; {
-			case t.Outcome == nil && slices.ContainsFunc(t.Entry.Claims, mayEmit):
+			switch {
+			case t.Outcome == nil && (t.Entry == nil || slices.ContainsFunc(t.Entry.Claims, mayEmit)): // one that the runner has told of has no entry
 				e.graph.Urge(t)
-				missing = p // the last is likely to end last
+				missing = t.Position // the last is likely to end last
 			case missing == 0:
-				if next = p + 1; t.Outcome != nil && len(t.Outcome.Logs) > 0 {
-					found = append(found, finished{t.Entry, t.Outcome})
+				if next = t.Position + 1; t.Outcome != nil && len(t.Outcome.Logs) > 0 {
+					results = append(results, t.Result)
 				}
 			}
 		}
@@ -94,46 +88,6 @@ func (e *engine) unstoredResults(ctx context.Context, request *protocol.LogsRequ
 		return nil, err
 	}
 	e.mu.Unlock()
-	for _, f := range found {
-		results = append(results, protocol.ResultOf(f.entry, f.outcome, e.env.Self.Group))
-||||||| d9dab741
-// unstoredResults returns the results with events, from first to last, that the store may lack.
-// If some entry up to last has yet to run, executed is false.
-func (e *engine) unstoredResults(first, last entry.Position) (results []protocol.Result, executed bool) {
-	type finished struct {
-		entry   *entry.Entry
-		outcome *entry.Outcome
-	}
-	var found []finished
-	e.mu.Lock()
-	tasks, through := e.graph.Prefix()
-	for _, t := range tasks {
-		if p := t.Entry.Position; first <= p && p <= last && len(t.Outcome.Logs) > 0 {
-			found = append(found, finished{t.Entry, t.Outcome})
-		}
-	}
-	e.mu.Unlock()
-	if through < last {
-		return nil, false
-	}
-	for _, f := range found {
-		results = append(results, protocol.ResultOf(f.entry, f.outcome, e.env.Self.Group))
-=======
-// unstoredResults returns the results with events, from first to last, that the store may lack.
-// If some entry up to last has yet to run, executed is false.
-func (e *engine) unstoredResults(first, last entry.Position) (results []*protocol.Result, executed bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	tasks, through := e.graph.Prefix()
-	if through < last {
-		return nil, false
-	}
-	for _, t := range tasks {
-		if first <= t.Position && t.Position <= last && len(t.Outcome.Logs) > 0 {
-			results = append(results, t.Result)
-		}
->>>>>>> faster
-	}
 	return results, nil
 }
 

@@ -13,12 +13,8 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
-<<<<<<< HEAD
 	"weft.dev/weft/internal/platform/rpc"
-||||||| d9dab741
-=======
 	"weft.dev/weft/internal/platform/snapshot"
->>>>>>> faster
 )
 
 const surveyTimeout = 500 * time.Millisecond
@@ -38,9 +34,8 @@ func (h *host) stock(ctx context.Context, request *protocol.StockRequest) (_ *pr
 		return nil, h.notReady()
 	}
 	reply := &protocol.StockReply{
-		Checked: r.checked(), Oldest: r.store.Oldest(), Stored: r.position(), Results: r.store.Count(),
+		Oldest: r.store.Oldest(), Stored: r.position(), Results: r.store.Count(),
 		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(), Stranded: r.stranded.Load(), Damaged: r.scrubber.Damage() != nil,
-		Following: h.engine.Load() != nil,
 	}
 	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
 	if r.abstains(reply.At) && rpc.CallerRole(ctx) == cluster.Host {
@@ -62,9 +57,6 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 		}
 	}
 	end := r.position()
-	if request.OnlyChecked {
-		end = r.checked()
-	}
 	reply := &protocol.OutcomesReply{Through: request.After, Stored: end, Reached: r.store.Reached()}
 	var err error
 	switch last := min(end, cmp.Or(request.Last, end)); {
@@ -80,7 +72,6 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 	return reply, err
 }
 
-<<<<<<< HEAD
 // isOnTrial reports whether the replica is disputed, and the caller is the operator, who must read its store to judge it.
 func (r *replica) isOnTrial(ctx context.Context) bool {
 	return r != nil && r.disputed.Load() && rpc.CallerRole(ctx) == cluster.Operator
@@ -93,13 +84,8 @@ func (r *replica) scanOnTrial(ctx context.Context, request *protocol.ScanRequest
 	return r.store.Scan(request)
 }
 
-func (h *host) checkpoint(dir string) error {
-||||||| d9dab741
-func (h *host) checkpoint(dir string) error {
-=======
-// checkpoint makes a snapshot. Its copy will have a vote, so the replicas that are up first vote on any unchecked results in it.
+// checkpoint makes a snapshot. The replicas that are up first vote on any unchecked results in it.
 func (h *host) checkpoint(ctx context.Context, dir string) error {
->>>>>>> faster
 	r := h.replica.Load()
 	if r == nil || r.disputed.Load() || r.scrubber.Damage() != nil {
 		return h.notReady()
@@ -107,32 +93,20 @@ func (h *host) checkpoint(ctx context.Context, dir string) error {
 	if err := r.store.Checkpoint(dir); err != nil {
 		return err
 	}
-<<<<<<< HEAD
-	if err := r.voteOnUnchecked(context.Background()); err != nil { // each of its questions has a deadline
+	if err := r.voteOnUnchecked(ctx); err != nil {
 		return err
 	}
-	return h.env.MarkCopy(StateFolder, dir)
-||||||| d9dab741
-	return r.store.Checkpoint(dir)
-=======
 	if err := snapshot.MarkOrigin(h.env.FS, dir, r.origin); err != nil {
 		return err
 	}
-	if end := r.position(); r.checked() < end {
-		r.seekVote(ctx, firstSurveys)
-	}
-	if r.disputed.Load() || r.store.Err() != nil {
-		return h.notReady()
-	}
-	return nil
->>>>>>> faster
+	return h.env.MarkCopy(StateFolder, dir)
 }
 
 // A peer is another replica of the group, as it has just described itself.
 type peer struct {
 	*peers.Member
 	*protocol.StockReply
-	agrees, differs bool // with this one, at At; neither if this one lacks that position
+	differs bool // from this one, at At
 }
 
 func (p peer) usable() bool { return !p.Disputed && !p.differs }
@@ -149,7 +123,7 @@ func (r *replica) survey(ctx context.Context, at entry.Position) (replicas []pee
 		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: at})
 	}) {
 		own, err := r.store.Tally(stock.At)
-		replicas = append(replicas, peer{m, stock, err == nil && own == stock.Tally, err == nil && own != stock.Tally})
+		replicas = append(replicas, peer{m, stock, err == nil && own != stock.Tally})
 	}
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	return replicas

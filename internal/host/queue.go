@@ -2,13 +2,9 @@ package host
 
 import (
 	"container/heap"
-<<<<<<< HEAD
 	"fmt"
-||||||| d9dab741
-=======
 	"sync/atomic"
 	"time"
->>>>>>> faster
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/schedule"
@@ -112,8 +108,8 @@ func (e *engine) finish(t *schedule.Task, outcome *entry.Outcome) {
 
 // leaveCrashed is finish for a task that has no outcome under this release. Whatever does not need it goes on.
 func (e *engine) leaveCrashed(t *schedule.Task, crash *evm.Result) {
-	e.env.Log.Error("an entry can't be run", "position", t.Entry.Position, "why", crash.Err, "stack", string(crash.Stack))
-	e.stuckAt(t.Entry.Position, fmt.Errorf("can't be run: %w", crash.Err))
+	e.env.Log.Error("an entry can't be run", "position", t.Position, "why", crash.Err, "stack", string(crash.Stack))
+	e.stuckAt(t.Position, fmt.Errorf("can't be run: %w", crash.Err))
 	e.change(func() { e.queueOf(t).running-- })
 }
 

@@ -24,20 +24,14 @@ import (
 // watchEvery is how often a host looks at its lag, and so about how much it puts up with.
 const watchEvery = time.Second
 
-<<<<<<< HEAD
 // An engine may take seconds to warm up. So each that follows one which never caught up may lag for twice as many looks, up to these.
 const mostLaggingLooks = 16
 
 // After outrunLooks in a row at which a host has not gained on the log, it copies even unchecked results.
 const outrunLooks = 3
-||||||| d9dab741
-=======
+
 // A host that is late runs its entries itself, unless a peer has worthCopying more results.
 const worthCopying = 200
-
-// An engine is starved if its next entry has lacked an input at so many looks in a row.
-const starvedLooks = 3
->>>>>>> faster
 
 var (
 	errCopied    = errors.New("a peer's store has been copied")
@@ -57,24 +51,12 @@ type replica struct {
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	linked   bool // see link
 	disputed atomic.Bool
-<<<<<<< HEAD
 	stranded atomic.Bool                // when last asked, the log did not reach back to the store
 	lent     atomic.Bool                // results have gone to someone who needs more
 	outrun   atomic.Bool                // the last engine did not gain on the log
 	refuted  atomic.Pointer[refutation] // why it is disputed, unless by a tie
 	alarm    signal                     // follows each setting of disputed
 	voting   wait.Mutex
-||||||| d9dab741
-	stranded atomic.Bool // when last asked, the log did not reach back to the store
-	lent     atomic.Bool // results have gone to someone who needs more
-	voting   sync.Mutex
-=======
-	stranded atomic.Bool // when last asked, the log did not reach back to the store
-	lent     atomic.Bool // results have gone to someone who needs more
-	voting   sync.Mutex
-	agreed   atomic.Uint64 // a position up to which a second computation has had the store's results
-	starved  bool          // the last engine could not get an input of its next entry
->>>>>>> faster
 
 	mayLagFor    int   // looks, before the engine is left for a peer's results
 	historyLacks error // why the last replay of history failed
@@ -126,14 +108,8 @@ func (r *replica) advance(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-<<<<<<< HEAD
 		r.copied = false
 		r.outrun.Store(false)
-||||||| d9dab741
-		r.copied = false
-=======
-		r.copied, r.starved = false, false
->>>>>>> faster
 		if r.stranded.Load() {
 			if err := r.findLog(ctx, r.position(), false); err != nil {
 				if err := r.bridge(ctx, rpc.CodeOf(err) == rpc.Pruned); err != nil {
@@ -215,7 +191,6 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.follow(ctx, r.store) })
 	tasks.Go(func() error { return r.watch(ctx) })
-<<<<<<< HEAD
 	tasks.Go(func() error {
 		for !r.disputed.Load() {
 			select {
@@ -226,10 +201,7 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 		}
 		return errDisputed
 	})
-||||||| d9dab741
-=======
 	tasks.Go(func() error { return r.watchReturns(ctx) })
->>>>>>> faster
 	return tasks.Wait()
 }
 
@@ -245,39 +217,20 @@ func (r *replica) watchReturns(ctx context.Context) error {
 		if e := r.engine.Load(); e == nil || !e.isLate() {
 			continue
 		}
-		for _, peer := range r.survey(ctx, r.position()) {
-			if peer.usable() && peer.Checked > r.position() && peer.Results > r.store.Count()+worthCopying {
-				return errBehind
-			}
+		if r.canCopy(ctx, func(p peer) bool { return p.Results > r.store.Count()+worthCopying }) {
+			return errBehind
 		}
 	}
 	return ctx.Err()
 }
 
 func (r *replica) watch(ctx context.Context) error {
-<<<<<<< HEAD
 	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(CopyFolder)) })
-	var due entry.Position // the log's end at the previous look
+	var due entry.Position // the engine's at the previous look
 	var lag entry.Position // behind that
 	var losing int         // the looks since the lag last shrank
 	var lagging int        // and since there was none
-	for wait.For(ctx, watchEvery) {
-||||||| d9dab741
-	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
-	var due entry.Position // the log's end at the previous look
-	for wait.For(ctx, watchEvery) {
-		if r.disputed.Load() {
-			return errDisputed
-		}
-=======
-	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(copyFolder)) })
-	var due, stored entry.Position // as of the previous look
-	lacking := 0
 	for range wait.Every(ctx, watchEvery) {
-		if r.disputed.Load() {
-			return errDisputed
-		}
->>>>>>> faster
 		e := r.engine.Load()
 		if e == nil {
 			continue
@@ -287,7 +240,6 @@ func (r *replica) watch(ctx context.Context) error {
 				return err
 			}
 		}
-<<<<<<< HEAD
 		before := lag
 		lag = due - min(due, r.position())
 		if losing++; lag == 0 || lag < before {
@@ -300,50 +252,27 @@ func (r *replica) watch(ctx context.Context) error {
 			r.mayLagFor = 0
 			if e.current() {
 				r.noteReplaced()
-||||||| d9dab741
-		// A peer that is no further is slow for the same reason, and of no help.
-		if p := r.position(); p < due {
-			for _, peer := range r.survey(ctx, p) {
-				if peer.Stored >= due && peer.usable() && r.position() < due {
-					return errBehind
-				}
-=======
-		if lacking++; r.position() != stored || !e.awaitsInput() {
-			stored, lacking = r.position(), 0
-		}
-		r.starved = lacking >= starvedLooks
-		// A peer that is no further is slow for the same reason, and of no help.
-		if stored < due {
-			for _, peer := range r.survey(ctx, stored) {
-				if r.reachOf(peer) >= due && peer.usable() && r.position() < due {
-					return errBehind
-				}
->>>>>>> faster
 			}
 		}
-<<<<<<< HEAD
-		if r.outrun.Store(losing >= outrunLooks); lagging > r.mayLagFor && r.canCopy(ctx, due) {
+		// A peer that is no further is slow for the same reason, and of no help.
+		isAhead := func(p peer) bool { return p.Stored >= due && r.position() < due }
+		if r.outrun.Store(losing >= outrunLooks); lagging > r.mayLagFor && r.canCopy(ctx, isAhead) {
 			r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
 			return errBehind
 		}
-		due = entry.Position(e.follower.last.Load())
-||||||| d9dab741
-		due = entry.Position(e.follower.last.Load())
-=======
 		due = e.due()
->>>>>>> faster
 	}
 	return ctx.Err()
 }
 
-// canCopy reports whether a peer has results that lead towards a position. One that is no further is slow for the same reason, and of no help.
-func (r *replica) canCopy(ctx context.Context, due entry.Position) bool {
+// canCopy reports whether a peer that is far enough ahead has results that this host may take.
+func (r *replica) canCopy(ctx context.Context, isAhead func(peer) bool) bool {
 	replicas := r.survey(ctx, r.position())
 	return slices.ContainsFunc(replicas, func(p peer) bool {
-		if p.Stored < due || !p.usable() || r.mayHaveTheFault(ctx, p) {
+		if !isAhead(p) || !p.usable() || r.mayHaveTheFault(ctx, p) {
 			return false
 		}
 		checked, _ := r.checkedBy(ctx, p) // 0 if it does not answer
-		return r.position() < due && (r.position() < checked || r.mustCopy())
+		return isAhead(p) && (r.position() < checked || r.mustCopy())
 	})
 }

@@ -9,8 +9,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"weft.dev/weft/internal/host/compare"
+	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -26,8 +28,12 @@ func (p refutation) Error() string {
 // store has the same results. It fails with a refutation, with rpc.Pruned if the log lacks the next entries, or with the context.
 func (r *replica) rerun(ctx context.Context, after, last entry.Position) (same entry.Position, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	// Nobody asks this engine, and it tells the operator nothing.
-	e := newEngine(ctx, &host{env: r.env, life: r.life, metrics: newMetrics(promauto.With(nil))}, r.store, after)
+	// Nobody asks this engine, and it tells the operator nothing. It follows no runner, and shares no code with the first run.
+	apart := &host{
+		env: r.env, life: r.life, thrift: r.thrift, metrics: newMetrics(promauto.With(nil)),
+		rota: rota{Rota: runner.NewRota(r.env.Self.Name)}, code: codecache.New(codeCacheBytes),
+	}
+	e := newEngine(ctx, apart, r.store, after)
 	e.loops.Go(e.fetchEntries)
 	e.loops.Go(e.forget)
 	for same = after; same < last && err == nil; {
@@ -45,15 +51,16 @@ func (e *engine) takePage(last entry.Position) error {
 	request := e.followRequest()
 	request.Need = last
 	reply, err := peers.Ask(e.ctx, e.env.Network.Relays(), protocol.Follow, request, 4*busyPatience)
-	if err == nil {
-		reply.Entries = slices.DeleteFunc(reply.Entries, func(en *entry.Entry) bool { return en.Position > last })
-		reply.Watermark = min(reply.Watermark, last)
+	if err != nil {
+		return err
 	}
-	_, err = e.receive(time.Now(), reply, err)
+	reply.Entries = slices.DeleteFunc(reply.Entries, func(en *entry.Entry) bool { return en.Position > last })
+	reply.Watermark = min(reply.Watermark, last)
+	e.receive(time.Now(), reply, nil, 0)
 	e.settlements.mu.Lock()
 	defer e.settlements.mu.Unlock()
 	e.settlements.Comparer = compare.New(e.env.Self.Group) // it is given no results, and would only fill up
-	return err
+	return nil
 }
 
 // matchRuns compares the results of all the engine's entries with the store's, as they come.
@@ -63,7 +70,7 @@ func (r *replica) matchRuns(e *engine, after entry.Position) (same entry.Positio
 		tasks, through := e.graph.Prefix()
 		stuck, why := e.readiness.stuck, e.readiness.why
 		e.mu.Unlock()
-		if err := r.match(e.resultsOf(tasks), same, through); err != nil {
+		if err := r.match(appendResults(nil, tasks), same, through); err != nil {
 			return same, err
 		}
 		e.change(func() {

@@ -65,13 +65,17 @@ func (e *engine) execute(batch []*schedule.Task) {
 		}
 		var outcomes [tasksAtOnce]*entry.Outcome
 		for i, t := range batch {
-			if outcomes[i] = e.runTask(x, t); outcomes[i] == nil {
+			if outcomes[i] = e.runTask(x, t); x.Crash != nil {
+				e.leaveCrashed(t, x.Crash)
+			} else if outcomes[i] == nil {
 				return
 			}
 		}
 		e.mu.Lock()
 		for i, t := range batch {
-			e.finish(t, outcomes[i])
+			if outcomes[i] != nil {
+				e.finish(t, outcomes[i])
+			}
 		}
 		ready := e.unlockAndAsk()
 		batch = e.firstBatch(ready)
@@ -79,7 +83,7 @@ func (e *engine) execute(batch []*schedule.Task) {
 	}
 }
 
-// runTask returns nil if the engine has stopped.
+// runTask returns nil if the engine has stopped, or the EVM has crashed.
 func (e *engine) runTask(x *executor, t *schedule.Task) *entry.Outcome {
 	x.reader.begin(t.Entry, heavy(t))
 	outcome := e.longRuns.run(x.Executor, t, &x.reader)

@@ -17,17 +17,9 @@ import (
 
 func (h *host) serve() {
 	handle(h, protocol.Witness, (*engine).witness)
-<<<<<<< HEAD
 	handleOld(h, protocol.Read, (*engine).read, (*replica).readStranded)
-	handleOld(h, protocol.Code, (*engine).ownCode, (*replica).storedCode)
-||||||| d9dab741
-	handle(h, protocol.Read, (*engine).read)
-	handle(h, protocol.Code, (*engine).ownCode)
-=======
-	handle(h, protocol.Read, (*engine).read)
 	handle(h, protocol.Reads, (*engine).reads)
-	handle(h, protocol.Code, (*engine).ownCode)
->>>>>>> faster
+	handleOld(h, protocol.Code, (*engine).ownCode, (*replica).storedCode)
 	handle(h, protocol.Logs, (*engine).logs)
 	handleOld(h, protocol.Scan, (*engine).scan, (*replica).scanOnTrial)
 	handle(h, protocol.Owners, (*engine).owners)

@@ -65,14 +65,10 @@ type pair struct {
 
 // A Comparer is not safe for concurrent use.
 type Comparer struct {
-<<<<<<< HEAD
 	// Self is the host. A settlement that passes on its own answer confirms nothing.
 	Self entry.NodeID
-||||||| d9dab741
-=======
 	// Found, unless it is nil, is called by Compare for each entry that has both accounts. It may be called again for one that differs.
 	Found func(entry.Position, Finding)
->>>>>>> faster
 
 	group     entry.Group
 	last      entry.Position // of the entries expected
@@ -166,21 +162,14 @@ func (c *Comparer) Compare() (compared int, differences []Difference) {
 	slices.SortFunc(c.complete, func(a, b *pair) int { return cmp.Compare(a.entry.Position, b.entry.Position) })
 	var postponed []*pair
 	for _, p := range c.complete {
-<<<<<<< HEAD
-		agrees := p.agrees()
-		if !agrees || p.note.Answerer != 0 && p.note.Answerer == c.Self {
-			c.noteUnconfirmed(p.entry.Position)
-		}
-		if !agrees {
-||||||| d9dab741
-		if !p.agrees() {
-=======
 		finding := p.finding()
 		if c.Found != nil {
 			c.Found(p.entry.Position, finding)
 		}
+		if finding == Differs || !p.isSecondRun(c.Self) {
+			c.noteUnconfirmed(p.entry.Position)
+		}
 		if finding == Differs {
->>>>>>> faster
 			if dependsOn(p.entry, func(source entry.Position) bool { return c.pairs[source] != nil }) {
 				postponed = append(postponed, p) // the difference may have begun there
 				continue
@@ -211,7 +200,6 @@ func (c *Comparer) Forget(before entry.Position) (abandoned int) {
 	return abandoned
 }
 
-<<<<<<< HEAD
 func (c *Comparer) noteUnconfirmed(p entry.Position) {
 	c.firstUnconfirmed, c.lastUnconfirmed = min(cmp.Or(c.firstUnconfirmed, p), p), max(c.lastUnconfirmed, p)
 }
@@ -237,12 +225,13 @@ func (c *Comparer) Confirmed(after entry.Position) entry.Position {
 	return through
 }
 
-func (p *pair) agrees() bool {
-||||||| d9dab741
-func (p *pair) agrees() bool {
-=======
+// isSecondRun reports whether a settlement whose checksums match tells of another node's run, and of no other outcome.
+func (p *pair) isSecondRun(self entry.NodeID) bool {
+	isOwnAnswer := p.note.Answerer != 0 && p.note.Answerer == self
+	return !isOwnAnswer && (p.note.Digest == 0 || p.note.Digest == p.digest)
+}
+
 func (p *pair) finding() Finding {
->>>>>>> faster
 	sameInputs := len(p.note.Inputs) == 0 || bytes.Equal(p.note.Inputs, p.inputs)
 	switch {
 	case !sameInputs || len(p.corrected) > 0 || !p.sums.Match(p.note):

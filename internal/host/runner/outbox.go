@@ -41,9 +41,6 @@ const (
 type Outbox struct {
 	lineage protocol.Lineage // of all that was added
 	added   entry.Position
-	agreed  entry.Position
-	// Every later result that no settlement has confirmed is either open, or lies after unconfirmedAfter and up to unconfirmedThrough.
-	unconfirmedAfter, unconfirmedThrough entry.Position
 
 	sealed step.FIFO[stretch]
 	open   step.FIFO[item] // all that were added after those
@@ -69,7 +66,7 @@ type stretch struct {
 
 // NewOutbox returns that of a host whose store has reached a position.
 func NewOutbox(stored entry.Position, lineage protocol.Lineage) *Outbox {
-	return &Outbox{added: stored, lineage: lineage, unconfirmedThrough: stored}
+	return &Outbox{added: stored, lineage: lineage}
 }
 
 // Add takes the group's next result, which must be Encoded, and what is known of it so far.
@@ -174,34 +171,8 @@ func (o *Outbox) dropOldest() {
 
 func (o *Outbox) popOpen() item {
 	it := o.open.Pop()
-	if o.bytes -= len(it.encoded); o.isUnchecked(&it) {
-		if o.unconfirmedThrough <= o.agreed {
-			o.unconfirmedAfter = it.position - 1
-		}
-		o.unconfirmedThrough = it.position
-	}
+	o.bytes -= len(it.encoded)
 	return it
-}
-
-func (o *Outbox) isUnchecked(it *item) bool {
-	return it.encoded != nil && it.finding != compare.Confirmed && it.position > o.agreed
-}
-
-// Agreed notes that another replica has the same results up to a position.
-func (o *Outbox) Agreed(p entry.Position) { o.agreed = max(o.agreed, p) }
-
-// Checked returns a position up to which two computations agree on every result: a settlement has
-// confirmed it, or another replica has it too. A replica that catches up copies results only up to there.
-func (o *Outbox) Checked() entry.Position {
-	if o.unconfirmedThrough > o.agreed {
-		return max(o.agreed, o.unconfirmedAfter)
-	}
-	for i, items := 0, o.open.All(); i < len(items); i++ {
-		if o.isUnchecked(&items[i]) {
-			return items[i].position - 1
-		}
-	}
-	return o.added
 }
 
 // Unpack returns what a page says of the entries after a position, in log order.

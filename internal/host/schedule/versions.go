@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"sort"
-
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -93,8 +91,7 @@ func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 
 // Unstored returns the group's own tasks from one position to another, finished or not, that the store may lack.
 func (g *Graph) Unstored(first, last entry.Position) []*Task {
-	tasks := g.own[sort.Search(len(g.own), func(i int) bool { return g.own[i].Entry.Position >= first }):]
-	return tasks[:sort.Search(len(tasks), func(i int) bool { return tasks[i].Entry.Position > last })]
+	return g.own[g.search(first):max(g.search(first), g.search(last+1))]
 }
 
 // Stored notes that the store has the first n tasks of Prefix, and takes them out of the list that it returned.
