@@ -1,3 +1,5 @@
+//go:build slow
+
 package gateway_test
 
 import (
