@@ -37,31 +37,7 @@ func Init(t *testing.T, flags ...string) *Net {
 
 	n.Must(os.CopyFS(filepath.Join(n.Dir, "etc"), os.DirFS(filepath.Join(out, "machines"))))
 	for _, machine := range machines {
-<<<<<<< HEAD
-		up := exec.Command(n.Binary(), "up", "--cluster", filepath.Join(out, "machines", machine, cluster.FileName), "--machine", machine, "--dir", filepath.Join(n.Dir, machine))
-		up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
-		n.Must(launch.Spawn(up))
-		t.Cleanup(func() {
-			if control := n.machines[machine]; control != nil {
-				_, _ = control.Do(context.Background(), launch.Kill, launch.All)
-			}
-			_ = up.Process.Signal(os.Interrupt)
-			_ = up.Wait()
-		})
-||||||| d9dab741
-		up := exec.Command(n.Binary(), "up", "--cluster", filepath.Join(out, "machines", machine, cluster.FileName), "--machine", machine, "--dir", filepath.Join(n.Dir, machine))
-		up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
-		n.Must(up.Start())
-		t.Cleanup(func() {
-			if control := n.machines[machine]; control != nil {
-				_, _ = control.Do(context.Background(), launch.Kill, launch.All)
-			}
-			_ = up.Process.Signal(os.Interrupt)
-			_ = up.Wait()
-		})
-=======
 		n.Up(machine, filepath.Join(n.Dir, "etc", machine))
->>>>>>> faster
 	}
 	for _, member := range file.Nodes {
 		n.AwaitReady(member.Name)
@@ -75,7 +51,7 @@ func (n *Net) Up(machine, home string) {
 	dir := filepath.Join(n.Dir, machine)
 	up := exec.Command(n.Binary(), "up", "--cluster", filepath.Join(home, cluster.FileName), "--machine", machine, "--dir", dir)
 	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
-	n.Must(up.Start())
+	n.Must(launch.Spawn(up))
 	n.machines[machine] = up
 	n.T.Cleanup(func() {
 		if control, err := launch.Attach(dir); err == nil && up.ProcessState == nil {

@@ -72,13 +72,7 @@ func mergeStore(into, from string) error {
 	if err := catalog.CopyDisputes(ctx, old, heir); err != nil {
 		return err
 	}
-<<<<<<< HEAD
-	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, catalog.DropNotes, segment.Segments, segment.Indexes} {
-||||||| d9dab741
-	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, segment.Segments, segment.Indexes} {
-=======
-	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, checkpoint.VowsDirectory, segment.Segments, segment.Indexes} {
->>>>>>> faster
+	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, catalog.DropNotes, checkpoint.VowsDirectory, segment.Segments, segment.Indexes} {
 		listed, err := heir.List(ctx, directory, "")
 		offered, other := old.List(ctx, directory, "")
 		if err = errors.Join(err, other); err != nil {

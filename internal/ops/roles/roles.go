@@ -63,18 +63,14 @@ func Run(ctx context.Context, env *node.Env) error {
 			return err
 		}
 	}
-<<<<<<< HEAD
-	if env.Self.Role == cluster.Sequencer && env.Cluster.Groups == 1 { // so that a gateway can tell being cut off from the only group being down
-		go env.WatchHosts(ctx, func() {}, func(int) {})
-	}
-||||||| d9dab741
-=======
 	release, err := env.OpenImport(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
->>>>>>> faster
+	if env.Self.Role == cluster.Sequencer && env.Cluster.Groups == 1 { // so that a gateway can tell being cut off from the only group being down
+		go env.WatchHosts(ctx, func() {}, func(int) {})
+	}
 	return byName[env.Self.Role](ctx, env)
 }
 
