@@ -27,17 +27,7 @@ func idleEngine(ctx context.Context, t testing.TB, c *nodetest.Cluster) *engine 
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { s.Close() })
-<<<<<<< HEAD
-	h := &host{env: env, metrics: newMetrics(env.Metrics)}
-	h.life = newLifeMetrics(h)
-	return newEngine(ctx, h, s, 0)
-||||||| d9dab741
-	h := &host{env: env, metrics: newMetrics(env.Metrics)}
-	h.life = newLifeMetrics(h)
-	return newEngine(ctx, h, s)
-=======
-	return newEngine(ctx, newHost(env), s)
->>>>>>> faster
+	return newEngine(ctx, newHost(env), s, 0)
 }
 
 func TestCodeThatManyRunsWantIsFetchedOnce(t *testing.T) {

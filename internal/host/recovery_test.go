@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -297,58 +297,38 @@ func TestAnOutvotedHostRebuilds(t *testing.T) {
 
 // On a busy machine, a host's first question to its replicas may take longer than it waits.
 func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
-<<<<<<< HEAD
 	if clocktest.Run(t, TestAHostAsksSlowReplicasAgainBeforeItAnswers) {
 		return
 	}
-||||||| d9dab741
-=======
-	expectVoteBeforeAnswers(t, func(stock *protocol.StockReply) { time.Sleep(700 * time.Millisecond) })
+	expectVoteBeforeAnswers(t, func(*protocol.StockReply) { time.Sleep(700 * time.Millisecond) })
 }
 
 // There its replicas' stores may also be behind its own, so that their first answers show no difference.
 func TestAHostWaitsForReplicasThatAreBehindBeforeItAnswers(t *testing.T) {
+	if clocktest.Run(t, TestAHostWaitsForReplicasThatAreBehindBeforeItAnswers) {
+		return
+	}
 	expectVoteBeforeAnswers(t, func(stock *protocol.StockReply) { stock.Stored, stock.At = 0, entry.Forever })
 }
 
-// expectVoteBeforeAnswers starts a host on a wrong store, and has each replica's first answer to it spoiled.
+// expectVoteBeforeAnswers starts a host on a wrong store, and has each replica's first answer to it spoiled. Later ones wait for that one.
 func expectVoteBeforeAnswers(t *testing.T, spoil func(*protocol.StockReply)) {
->>>>>>> faster
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	plant(t, r, first)
 	planted := storedEnd(t, r, first)
 	for _, name := range replicas[1:] {
-<<<<<<< HEAD
 		stock := stockAt(t, r, name, planted)
-		var slow sync.Once
+		var asked atomic.Bool
 		awake := make(chan struct{})
-||||||| d9dab741
-		var stock *protocol.StockReply
-		r.Until(name+" is further", func() bool {
-			stock, err = protocol.Stock.Call(t.Context(), r.Operator.Member(name).Peer, &protocol.StockRequest{At: planted})
-			return err == nil && stock.At == planted
-		})
-		var slow sync.Once
-=======
-		var stock *protocol.StockReply
-		r.Until(name+" is further", func() bool {
-			stock, err = protocol.Stock.Call(t.Context(), r.Operator.Member(name).Peer, &protocol.StockRequest{At: planted})
-			return err == nil && stock.At == planted
-		})
-		var once sync.Once
->>>>>>> faster
 		protocol.Stock.Handle(r.Env(name).Server, func(_ context.Context, request *protocol.StockRequest) (*protocol.StockReply, error) {
 			answer := *stock
 			if request.At == planted {
-<<<<<<< HEAD
-				slow.Do(func() { time.AfterFunc(700*time.Millisecond, func() { close(awake) }) })
+				if !asked.Swap(true) {
+					spoil(&answer)
+					close(awake)
+				}
 				<-awake
-||||||| d9dab741
-				slow.Do(func() { time.Sleep(700 * time.Millisecond) })
-=======
-				once.Do(func() { spoil(&answer) })
->>>>>>> faster
 			}
 			return &answer, nil
 		})

@@ -3,18 +3,11 @@ package host
 import (
 	"bytes"
 	"context"
-<<<<<<< HEAD
 	cryptorand "crypto/rand"
-	"math/rand/v2"
 	"net"
-	"sync/atomic"
-||||||| d9dab741
-	"math/rand/v2"
-	"sync/atomic"
-=======
 	"slices"
->>>>>>> faster
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,18 +22,6 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-<<<<<<< HEAD
-func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
-	if clocktest.Run(t, TestSpansOfResultsComeInOrderAndWithoutGaps) {
-		return
-	}
-	const atFirst, atLast, every = 30_000, 40_000, 3
-	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a span fails": 17_001} {
-||||||| d9dab741
-func TestSpansOfResultsComeInOrderAndWithoutGaps(t *testing.T) {
-	const atFirst, atLast, every = 30_000, 40_000, 3
-	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a span fails": 17_001} {
-=======
 func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
 	const atFirst, atLast, every, codeEvery = 30_000, 39_000, 3, 15_000
 	codeAt := func(p entry.Position) (code [][]byte) {
@@ -50,7 +31,6 @@ func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
 		return code
 	}
 	for name, hole := range map[string]entry.Position{"all": entry.Forever, "a page fails": 17_001} {
->>>>>>> faster
 		t.Run(name, func(t *testing.T) {
 			s, err := store.Open(vfs.NewMem(), "state", store.Options{})
 			if err != nil {
@@ -79,7 +59,7 @@ func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
 				return page, err
 			})
 			pages := make(chan *protocol.OutcomesReply, 100)
-			err = fetchResults(t.Context(), c.Dial(certs.Operator).Member("host-0-0").Peer, 0, false, pages)
+			err = fetchResults(t.Context(), c.Dial(certs.Operator).Member("host-0-0").Peer, 0, pages)
 			close(pages)
 			var last, through entry.Position
 			for page := range pages {
@@ -124,7 +104,7 @@ func TestAPageOfResultsMayTakeAsLongAsItsLineNeeds(t *testing.T) {
 	protocol.Outcomes.Handle(env.Server, func(context.Context, *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
 		return &protocol.OutcomesReply{Results: []protocol.Result{{Outcome: &entry.Outcome{Output: output}}}, Through: 1, Stored: 1}, nil
 	})
-	if err := fetchSpan(t.Context(), c.Dial(certs.Operator).Member("host-0-0").Peer, protocol.OutcomesRequest{}, make(chan *protocol.OutcomesReply, 1)); err != nil {
+	if err := fetchResults(t.Context(), c.Dial(certs.Operator).Member("host-0-0").Peer, 0, make(chan *protocol.OutcomesReply, 1)); err != nil {
 		t.Error(err)
 	}
 }

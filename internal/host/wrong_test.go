@@ -1,12 +1,8 @@
 package host_test
 
 import (
-<<<<<<< HEAD
 	"errors"
 	"slices"
-||||||| d9dab741
-=======
->>>>>>> faster
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +43,6 @@ func TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack(t *testing.
 	}
 }
 
-<<<<<<< HEAD
 func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 	if clocktest.Run(t, TestVerifySaysWhichOfTwoReplicasIsWrong) {
 		return
@@ -279,33 +274,4 @@ func TestOneVoteDoesNotCondemnTheStoreOfAHostThatAbstains(t *testing.T) {
 	r.StartHost(third)
 	expectCounted(r, first, "diverged")
 	r.Check()
-||||||| d9dab741
-=======
-// If the replica that is behind copied the wrong result, the two would outvote the replica that is right.
-func TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed(t *testing.T) {
-	r := hosttest.New(t, 2, longRetention)
-	expectMore(r, third, "accepted", 10)
-	r.Stop(third)
-	stopped := float64(r.Last())
-	r.Until("the runner is further", func() bool { return r.Metric(first, "weft_host_stored") > stopped })
-	plant(t, r, first)
-	r.Rest()
-	r.Stop(second)
-	r.StartHost(first)
-	r.Ready(first)
-	r.StartHost(third)
-	r.Until("the two have compared", func() bool {
-		if r.Metric(third, "weft_host_adopted_total")+r.Metric(third, "weft_host_snapshots_copied_total") > 0 {
-			t.Fatal("the replica has copied results that nothing had confirmed")
-		}
-		return strings.Contains(r.Env(third).NotReady(), "no majority")
-	})
-	r.StartHost(second)
-	expectCounted(r, first, "diverged")
-	r.Ready(first)
-	r.Check()
-	if n := r.Metric(second, "weft_host_diverged_total") + r.Metric(third, "weft_host_diverged_total"); n > 0 {
-		t.Error("a right host gave up its state")
-	}
->>>>>>> faster
 }

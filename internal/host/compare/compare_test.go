@@ -139,11 +139,11 @@ func TestAnEntryThatIsNeverSettledIsGivenUp(t *testing.T) {
 	}
 }
 
-<<<<<<< HEAD
 func TestOnlyAnotherNodesSettlementConfirmsAResult(t *testing.T) {
 	for name, change := range map[string]func(*entry.Settlement){
 		"it differs":            func(s *entry.Settlement) { s.GasUsed++ },
 		"the host had answered": func(s *entry.Settlement) { s.Answerer = replica },
+		"its digest differs":    func(s *entry.Settlement) { s.Digest++ },
 		"it has not come":       func(s *entry.Settlement) { s.Position = 9 },
 	} {
 		c := New(0)
@@ -160,8 +160,10 @@ func TestOnlyAnotherNodesSettlementConfirmsAResult(t *testing.T) {
 		}
 		if c.Compare(); c.Confirmed(0) != 1 || c.Confirmed(2) < 3 {
 			t.Errorf("%s at position 2, but results are confirmed up to %d, and after it up to %d", name, c.Confirmed(0), c.Confirmed(2))
-||||||| d9dab741
-=======
+		}
+	}
+}
+
 func TestOnlyASecondComputationConfirmsAResult(t *testing.T) {
 	for name, test := range map[string]struct {
 		change func(*entry.Settlement)
@@ -184,7 +186,6 @@ func TestOnlyASecondComputationConfirmsAResult(t *testing.T) {
 		c.Ran(Result{Outcome: run(e, 1, 1)})
 		if c.Compare(); got != test.want {
 			t.Errorf("%s: found %d, want %d", name, got, test.want)
->>>>>>> faster
 		}
 	}
 }

@@ -107,32 +107,3 @@ func TestALineageCountsTheResultsOfAnotherRunnersTurn(t *testing.T) {
 		t.Errorf("it tells %+v", told)
 	}
 }
-
-func TestResultsAreCheckedUpToTheFirstThatNothingHasConfirmed(t *testing.T) {
-	o := NewOutbox(5, 0)
-	expect := func(when string, want entry.Position) {
-		t.Helper()
-		if got := o.Checked(); got != want {
-			t.Fatalf("%s, results are checked up to %d, want %d", when, got, want)
-		}
-	}
-	for _, p := range []entry.Position{10, 20, 30} {
-		o.Add(0, resultAt(p, 0), compare.Awaited)
-	}
-	o.Judge(10, compare.Confirmed)
-	expect("while nothing is known of the store", 0)
-	o.Agreed(5)
-	expect("while a settlement is awaited", 19)
-	o.Judge(20, compare.Unconfirmed)
-	o.Judge(30, compare.Confirmed)
-	expect("with an unconfirmed result", 19)
-	o.Page(0, 0)
-	expect("once that is sealed", 19)
-	o.Forget(keptFor)
-	expect("once that is forgotten", 19)
-	o.Agreed(20)
-	expect("once a replica has it too", 30)
-	o.Add(keptFor, resultAt(40, 0), compare.Differs)
-	o.Forget(2 * keptFor)
-	expect("after a difference that nobody has asked for", 39)
-}

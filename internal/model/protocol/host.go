@@ -312,7 +312,6 @@ type StockReply struct {
 	DiskBytes      uint64
 	Disputed       bool // its replicas disagree, and none has a majority
 	Stranded       bool // the log no longer reaches back to Stored
-	Following      bool // the log, so that Stored will soon grow
 	Damaged        bool // so it gives no snapshot
 
 	At    entry.Position // as asked, but within Oldest and Stored

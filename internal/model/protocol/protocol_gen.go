@@ -19218,9 +19218,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 9
 	// string "Oldest"
-	o = append(o, 0x8a, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x89, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -19237,9 +19237,6 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Stranded"
 	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Stranded)
-	// string "Following"
-	o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Following)
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Damaged)
@@ -19323,12 +19320,6 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stranded")
 				return
 			}
-		case "Following":
-			z.Following, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Following")
-				return
-			}
 		case "Damaged":
 			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -19400,7 +19391,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 

@@ -118,18 +118,7 @@ func TestARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
 	counter := testnet.AddressIn(1, groups, "counter")
 	n := start(t, devnet.Config{Genesis: map[common.Address]cluster.Account{counter: {Code: counterCode()}}})
 	n.mustSend(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil))
-<<<<<<< HEAD
-	for _, host := range n.Operator.Hosts(1) { // from a replica that has stored nothing, no snapshot is taken
-		n.Until(host.Name+" has stored the result", func() bool {
-			stock, err := protocol.Stock.Call(t.Context(), host.Peer, &protocol.StockRequest{})
-			return err == nil && stock.Results > 0
-		})
-	}
-||||||| d9dab741
-	time.Sleep(time.Second)
-=======
 	n.AwaitChecked(1)
->>>>>>> faster
 	hung := n.hangTheNextSource()
 	n.StartAfter(launch.Wipe, "host-1-0")
 	n.Until("the source's disk hangs", hung)
