@@ -32,6 +32,8 @@ A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smalle
 share. Replicas never share a machine, and every role is spread over the zones. If no
 machine takes history nodes, they go to each zone's with the least on a transaction's way.`
 
+const safeSequencers = 5
+
 // anonymousQuota lets strangers try a network out, but not fill it.
 var anonymousQuota = cluster.Quota{GasPerSecond: 10_000_000, StateBytes: 64 << 20}
 
@@ -50,9 +52,10 @@ func initCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{Use: "init MACHINES", Short: "Lay a network out on a list of machines", Long: initHelp, Args: cobra.ExactArgs(1)}
 	flags := cmd.Flags()
+	// With three, one dead and one restarting leave no quorum: see docs/nodes.md.
+	shape.Sequencers = safeSequencers
 	shapeFlags(cmd, &shape)
 	retentionFlag(cmd, &retention, cluster.DefaultRetentionSeconds)
-	flags.Lookup("sequencers").DefValue = "6 if three zones can take two each, and otherwise 5"
 	flags.Lookup("history").DefValue = "3, if there are that many machines"
 	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
@@ -89,9 +92,6 @@ func initCommand() *cobra.Command {
 			shape.History = fitting
 		} else if shape.History == 0 {
 			return errors.New(`--history 0: a network needs a history node, or a group can be lost with two of its three disks. "weft history drop" bounds what history keeps`)
-		}
-		if !flags.Changed("sequencers") {
-			shape.Sequencers = deploy.Sequencers(machines)
 		}
 		if file.Nodes, err = deploy.Place(machines, shape, ports); err != nil {
 			if !flags.Changed("sequencers") && strings.Contains(err.Error(), "for sequencer-") {

@@ -18,20 +18,10 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-<<<<<<< HEAD
-	root.AddCommand(benchCommand(), verifyCommand())
+	root.AddCommand(benchCommand(), verifyCommand(), wellKnownCommand())
 	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand(), confirmCommand())
 	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), historyCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), timeCommand(), versionCommand())
-||||||| d9dab741
-	root.AddCommand(benchCommand(), verifyCommand())
-	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand())
-	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), timeCommand(), versionCommand())
-=======
-	root.AddCommand(benchCommand(), verifyCommand(), wellKnownCommand())
-	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand())
-	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), timeCommand(), versionCommand())
 	root.AddCommand(machineCommand(), machineJoinCommand(), healCommand(), restartCommand(), groupCommand(), balanceCommand())
->>>>>>> faster
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {

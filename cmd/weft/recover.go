@@ -38,20 +38,10 @@ func recoverCommand() *cobra.Command {
 	var from, out, clusterFile, machinesFile string
 	var folders, logs []string
 	var options backup.RecoverOptions
-<<<<<<< HEAD
-	var ports deploy.Ports
+	var ports layout.Ports
 	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network, from a backup or from surviving disks", Long: recoverHelp, Args: cobra.NoArgs}
 	requiredFlag(cmd, &from, "from", "the backup's folder, or a new one if there is no backup")
 	cmd.Flags().StringVar(&clusterFile, "cluster", "", "the lost network's cluster file, from any machine (default: the backup's)")
-||||||| d9dab741
-	var ports deploy.Ports
-	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network from a backup", Long: recoverHelp, Args: cobra.NoArgs}
-	requiredFlag(cmd, &from, "from", "the backup's folder")
-=======
-	var ports layout.Ports
-	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network from a backup", Long: recoverHelp, Args: cobra.NoArgs}
-	requiredFlag(cmd, &from, "from", "the backup's folder")
->>>>>>> faster
 	requiredFlag(cmd, &out, "out", "a new folder for the cluster file and the certificates")
 	cmd.Flags().StringVar(&machinesFile, "machines", "", `a list of other machines, as for "weft init" (default: the old names, addresses and ports)`)
 	cmd.Flags().StringSliceVar(&folders, "history", nil, "a history node's store that has survived, and may be further than the backup; may be repeated")
@@ -68,24 +58,8 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-<<<<<<< HEAD
 		for _, folder := range logs {
 			options.Logs = append(options.Logs, backup.NodeFolder{FS: vfs.Default, Dir: folder})
-||||||| d9dab741
-		next := *b.Cluster
-		if machinesFile != "" {
-			if next.Nodes, err = placeAgain(b.Cluster, machinesFile, ports); err != nil {
-				return err
-			}
-			options.Nodes = next.Nodes
-=======
-		next := *b.Cluster
-		if machinesFile != "" {
-			if next.Nodes, next.Machines, err = placeAgain(b.Cluster, machinesFile, ports); err != nil {
-				return err
-			}
-			options.Nodes = next.Nodes
->>>>>>> faster
 		}
 		for _, folder := range folders {
 			store, err := objects.Open(folder)
@@ -99,7 +73,7 @@ func recoverCommand() *cobra.Command {
 		}
 		next := *b.WithNewestNodes(cmd.Context(), options)
 		if machinesFile != "" {
-			if next.Nodes, err = placeAgain(&next, machinesFile, ports); err != nil {
+			if next.Nodes, next.Machines, err = placeAgain(&next, machinesFile, ports); err != nil {
 				return err
 			}
 			options.Nodes = next.Nodes
@@ -123,17 +97,11 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-<<<<<<< HEAD
 		if lowered := b.Cluster.History.DroppedBeforeBlock; lowered < next.History.DroppedBeforeBlock {
 			fmt.Printf("history.droppedBeforeBlock is lowered to %d, where the new log begins.\n", lowered)
 		}
 		next.Nodes, next.History = recovery.Nodes, b.Cluster.History
-||||||| d9dab741
-		next.Nodes, next.History.VouchedBeforeBlock = recovery.Nodes, b.Cluster.History.VouchedBeforeBlock
-=======
-		next.Nodes, next.History.VouchedBeforeBlock = recovery.Nodes, b.Cluster.History.VouchedBeforeBlock
 		next.RemovedGroups = slices.DeleteFunc(slices.Clone(next.RemovedGroups), func(g entry.Group) bool { return slices.Contains(recovery.NewGroups, g) })
->>>>>>> faster
 		if err := b.Rehome(context.WithoutCancel(cmd.Context()), &next, out); err != nil {
 			fmt.Printf("History could not be moved into %s: %v\nThe new network keeps it in %s, so don't delete that.\n", out, err, next.History.Store)
 		}

@@ -1,6 +1,7 @@
 // Package layout decides which machine a node runs on. A new network, the healer, a drain and a balance all plan with it.
 //
-// Replicas never share a machine, and are spread over as many zones as there are. Within that, each machine gets its weight's share.
+// Replicas never share a machine, and are spread evenly over the zones. Any other set has a node in each zone before it has two in one.
+// Within that, each machine gets its weight's share.
 package layout
 
 import (
@@ -163,13 +164,13 @@ func (l *Layout) cost(s *site, n cluster.Node) []float64 {
 	if len(l.sets[SetOf(n)]) > 0 {
 		firsts = -firsts
 	}
-	cost := []float64{load, inZone, float64(s.total), firsts}
+	cost := []float64{min(inZone, 1), load, inZone, float64(s.total), firsts}
 	if SetOf(n).AreReplicas() {
-		cost[0], cost[1] = inZone, load
+		cost[0] = inZone
 	}
 	if n.Role == cluster.History { // its large writes must not delay the syncs that every transaction waits for
 		busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Lane] + s.nodes[cluster.Relay]
-		cost = slices.Insert(cost, 0, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
+		cost = slices.Insert(cost, 1, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
 	}
 	return cost
 }

@@ -24,48 +24,12 @@ const (
 	pollPause      = 100 * time.Millisecond
 )
 
-<<<<<<< HEAD
 // scrubSnapshots reads every snapshot through. It sets the damaged ones aside, and mends them or has new ones taken.
 func (k *keeper) scrubSnapshots(ctx context.Context) (failures error) {
-	for g := range entry.Group(k.net.Groups()) {
+	for _, g := range k.net.Groups() {
 		positions, err := k.root().snapshots(g)
 		for i := 0; i < len(positions) && ctx.Err() == nil; i++ {
 			err = errors.Join(err, k.scrubSnapshot(ctx, g, positions[i]))
-||||||| d9dab741
-// scrubSnapshots reads every snapshot through, and sets the damaged ones aside, so that new ones are taken.
-func (k *keeper) scrubSnapshots(ctx context.Context) error {
-	root := k.root()
-	for g := range entry.Group(k.net.Groups()) {
-		positions, err := root.numbers(groupPrefix(g))
-		for i := 0; i < len(positions) && err == nil; i++ {
-			snapshot := root.numbered(groupPrefix(g), positions[i])
-			whole, failure := k.isWhole(ctx, snapshot, k.work.in("scrubbed"))
-			k.changing.Lock()
-			if snapshot.exists() { // otherwise it has become needless meanwhile
-				if err = failure; err == nil && !whole {
-					err = root.setAside(g, positions[i], damagedPrefix)
-					k.damaged.Store(g, true)
-				}
-			}
-			k.changing.Unlock()
-=======
-// scrubSnapshots reads every snapshot through, and sets the damaged ones aside, so that new ones are taken.
-func (k *keeper) scrubSnapshots(ctx context.Context) error {
-	root := k.root()
-	for _, g := range k.net.Groups() {
-		positions, err := root.numbers(groupPrefix(g))
-		for i := 0; i < len(positions) && err == nil; i++ {
-			snapshot := root.numbered(groupPrefix(g), positions[i])
-			whole, failure := k.isWhole(ctx, snapshot, k.work.in("scrubbed"))
-			k.changing.Lock()
-			if snapshot.exists() { // otherwise it has become needless meanwhile
-				if err = failure; err == nil && !whole {
-					err = root.setAside(g, positions[i], damagedPrefix)
-					k.damaged.Store(g, true)
-				}
-			}
-			k.changing.Unlock()
->>>>>>> faster
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("group %d: %w", g, err))
@@ -264,26 +228,12 @@ func (k *keeper) checkLinks(ctx context.Context) error {
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
 // It returns the first of those positions.
 func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failures error) {
-<<<<<<< HEAD
 	l := k.loadLedger(k.id)
-||||||| d9dab741
-func (k *keeper) checkStarts() (first entry.Position, failures error) {
-	l := k.loadLedger()
-=======
-	l := k.loadLedger()
->>>>>>> faster
 	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
-<<<<<<< HEAD
 	if failures == nil {
 		failures = k.checkLedgerSide(ctx, k.sealed, l)
-||||||| d9dab741
-=======
-	if err := checkNotCutOff(ctx, k.sealed, l.Head.Proof()); failures == nil && err != nil {
-		failures = fmt.Errorf("the backup's ledger: %w", err)
->>>>>>> faster
 	}
 	for _, g := range k.knownGroups() {
-<<<<<<< HEAD
 		positions, err := k.root().snapshots(g)
 		var unlinked error
 		start, _ := lastWhole(positions, k.sealed.End().Last, func(position uint64) (bool, error) {
@@ -293,29 +243,12 @@ func (k *keeper) checkStarts() (first entry.Position, failures error) {
 			}
 			return err == nil, nil
 		})
-||||||| d9dab741
-		positions, err := k.root().numbers(groupPrefix(g))
-		var start entry.Position
-		if i := firstUpTo(positions, k.sealed.End().Last); i < len(positions) {
-			start = entry.Position(positions[i])
-		}
-=======
-		positions, err := k.root().numbers(groupPrefix(g))
-		var start entry.Position
-		var cutOff error
-		for _, position := range positions[firstUpTo(positions, k.sealed.End().Last):] {
-			if snapshot := k.root().numbered(groupPrefix(g), position); k.isReached(snapshot) {
-				start, cutOff = entry.Position(position), k.checkSnapshotNotCutOff(ctx, snapshot)
-				break
-			}
-		}
->>>>>>> faster
 		if err == nil {
 			if start, err = checkGroupFrom(k.sealed, l, g, start); err != nil {
 				err = cmp.Or(unlinked, err)
 			}
 		}
-		first, failures = min(first, start), errors.Join(failures, cmp.Or(err, cutOff))
+		first, failures = min(first, start), errors.Join(failures, err)
 	}
 	return first, failures
 }

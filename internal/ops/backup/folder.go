@@ -112,132 +112,13 @@ func (f folder) numbers(prefix string) (numbers []uint64, err error) {
 	return numbers, err
 }
 
-<<<<<<< HEAD
-// copyTo copies the files of a database that nobody has open. Only its large files, which Pebble never changes, may be shared.
+// copyTo copies the files of a database that nobody has open. Only its large files, which are never changed, may be shared.
 func (f folder) copyTo(to folder) error { return f.copyThrough(f.fs, to) }
 
 // salvageTo is copyTo for a folder of which anything is better than nothing. Bad sectors become zeros.
 func (f folder) salvageTo(to folder) error { return f.copyThrough(sector.AsZeros(f.fs), to) }
 
 func (f folder) copyThrough(reader vfs.FS, to folder) error {
-||||||| d9dab741
-// groups returns those that have a snapshot.
-func (f folder) groups() (groups []entry.Group, _ error) {
-	names, err := f.list()
-	for _, name := range names {
-		var g entry.Group
-		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
-			groups = append(groups, g)
-		}
-	}
-	return groups, err
-}
-
-// newest returns the highest number with a prefix, if there is any.
-func (f folder) newest(prefix string) (n uint64, ok bool, err error) {
-	numbers, err := f.numbers(prefix)
-	if len(numbers) == 0 {
-		return 0, false, err
-	}
-	return numbers[0], true, err
-}
-
-// firstUpTo returns the index of the first of some positions, highest first, that is not after end. It is their count if all are.
-func firstUpTo(positions []uint64, end entry.Position) int {
-	return sort.Search(len(positions), func(i int) bool { return entry.Position(positions[i]) <= end })
-}
-
-// removeNeedless leaves a group's newest snapshot, and those just before and just after the end of history.
-// A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
-// The one just after it will be the next to serve, however often snapshots are taken.
-func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
-	prefix := groupPrefix(g)
-	positions, err := f.numbers(prefix)
-	covered := firstUpTo(positions, end)
-	for i, position := range positions {
-		if i == 0 || i == covered-1 || i == covered {
-			continue
-		}
-		// Renamed first, so that nobody takes what is left of it for the whole.
-		doomed := f.in(prefix + "removed")
-		err = errors.Join(err, doomed.remove(), f.numbered(prefix, position).moveTo(doomed), doomed.remove())
-	}
-	return err
-}
-
-// setAside renames one of a group's snapshots.
-func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
-	aside := f.numbered(prefix+groupPrefix(g), position)
-	if err := aside.remove(); err != nil {
-		return err
-	}
-	return f.numbered(groupPrefix(g), position).moveTo(aside)
-}
-
-// copyTo copies the files of a database that nobody has open. Only its large files, which Pebble never changes, may be shared.
-func (f folder) copyTo(to folder) error {
-=======
-// groups returns those that have a snapshot.
-func (f folder) groups() (groups []entry.Group, _ error) {
-	names, err := f.list()
-	for _, name := range names {
-		var g entry.Group
-		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
-			groups = append(groups, g)
-		}
-	}
-	return groups, err
-}
-
-// newest returns the highest number with a prefix, if there is any.
-func (f folder) newest(prefix string) (n uint64, ok bool, err error) {
-	numbers, err := f.numbers(prefix)
-	if len(numbers) == 0 {
-		return 0, false, err
-	}
-	return numbers[0], true, err
-}
-
-// firstUpTo returns the index of the first of some positions, highest first, that is not after end. It is their count if all are.
-func firstUpTo(positions []uint64, end entry.Position) int {
-	return sort.Search(len(positions), func(i int) bool { return entry.Position(positions[i]) <= end })
-}
-
-// removeNeedless leaves a group's newest snapshot, and those just before and just after the end of history.
-// A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
-// The one just after it will be the next to serve, however often snapshots are taken.
-// Earlier snapshots stay until history has reached the last batch that a later one has seen, since only that batch shows its side of the log.
-func (f folder) removeNeedless(g entry.Group, end entry.Position, isReached func(snapshot folder) bool) error {
-	prefix := groupPrefix(g)
-	positions, err := f.numbers(prefix)
-	covered := firstUpTo(positions, end)
-	oldest := covered
-	for oldest < len(positions)-1 && !isReached(f.numbered(prefix, positions[oldest])) {
-		oldest++
-	}
-	for i, position := range positions {
-		if i == 0 || covered-1 <= i && i <= oldest {
-			continue
-		}
-		// Renamed first, so that nobody takes what is left of it for the whole.
-		doomed := f.in(prefix + "removed")
-		err = errors.Join(err, doomed.remove(), f.numbered(prefix, position).moveTo(doomed), doomed.remove())
-	}
-	return err
-}
-
-// setAside renames one of a group's snapshots.
-func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
-	aside := f.numbered(prefix+groupPrefix(g), position)
-	if err := aside.remove(); err != nil {
-		return err
-	}
-	return f.numbered(groupPrefix(g), position).moveTo(aside)
-}
-
-// copyTo copies the files of a database that nobody has open. Only its large files, which are never changed, may be shared.
-func (f folder) copyTo(to folder) error {
->>>>>>> faster
 	names, err := f.list()
 	if err := errors.Join(err, to.remove(), to.make()); err != nil {
 		return err
@@ -247,16 +128,8 @@ func (f folder) copyTo(to folder) error {
 		if info, err := from.fs.Stat(from.path); err == nil && info.IsDir() {
 			continue
 		}
-<<<<<<< HEAD
-		if from.fs == to.fs && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
-			err = database.LinkOrCopy(reader, from.path, to.path)
-||||||| d9dab741
-		if from.fs == to.fs && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
-			err = vfs.LinkOrCopy(f.fs, from.path, to.path)
-=======
 		if from.fs == to.fs && slices.Contains([]string{".sst", ".blob", ".seg", ".idx"}, filepath.Ext(name)) {
-			err = vfs.LinkOrCopy(f.fs, from.path, to.path)
->>>>>>> faster
+			err = database.LinkOrCopy(reader, from.path, to.path)
 		} else {
 			err = vfs.CopyAcrossFS(reader, from.path, to.fs, to.path)
 		}

@@ -18,7 +18,7 @@ func TestSomeRecentSnapshotIsAlwaysWithinHistory(t *testing.T) {
 		if err := root.numbered(groupPrefix(0), position).make(); err != nil {
 			t.Fatal(err)
 		}
-		if err := root.removeNeedless(0, end, func(folder) bool { return true }); err != nil {
+		if err := root.removeNeedless(0, end); err != nil {
 			t.Fatal(err)
 		}
 		kept, _ := root.numbers(groupPrefix(0))
@@ -26,18 +26,5 @@ func TestSomeRecentSnapshotIsAlwaysWithinHistory(t *testing.T) {
 		if len(kept) > 3 || kept[0] != position || end > 0 && entry.Position(oldest) > end || oldest+2*trail < position {
 			t.Fatalf("with history at %d, it keeps %v", end, kept)
 		}
-	}
-}
-
-func TestASnapshotStaysUntilHistoryHasReachedTheProofOfALaterOne(t *testing.T) {
-	root := folder{vfs.NewMem(), "/backup"}
-	for position := range uint64(5) {
-		if err := root.numbered(groupPrefix(0), position+1).make(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	err := root.removeNeedless(0, 4, func(snapshot folder) bool { return snapshot == root.numbered(groupPrefix(0), 2) })
-	if kept, _ := root.numbers(groupPrefix(0)); err != nil || !slices.Equal(kept, []uint64{5, 4, 3, 2}) {
-		t.Errorf("it keeps %v: %v", kept, err)
 	}
 }

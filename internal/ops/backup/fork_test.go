@@ -122,20 +122,8 @@ func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing
 			head := headAt(forkedSide, 20, firstBatch)
 			for _, word := range []uint64{0, c.word - 1, c.word} {
 				p := c.vouchedBefore(t, word)
-<<<<<<< HEAD
 				for _, err := range []error{p.checkSnapshotAt(t, head), p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head})} {
 					if (err == nil) != (word == c.word) || err != nil && !strings.Contains(err.Error(), fmt.Sprintf("vouchedBeforeBlock to %d.", c.word)) {
-||||||| d9dab741
-			if h.past(t).checkSnapshotAt(t, headAt(forkedSide, 20, firstBatch)) == nil {
-				t.Error("the snapshot passes")
-=======
-				failures := []error{p.checkSnapshotAt(t, head)}
-				if head.Block <= p.end.LastBlock { // checkLedger refuses any other ledger
-					failures = append(failures, p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head}))
-				}
-				for _, err := range failures {
-					if (err == nil) != (word == c.word) || err != nil && !strings.HasSuffix(err.Error(), fmt.Sprint("vouchedBeforeBlock to ", c.word)) {
->>>>>>> faster
 						t.Errorf("with the operator's word before block %d, it gives %v", word, err)
 					}
 				}

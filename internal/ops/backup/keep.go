@@ -113,7 +113,6 @@ type Schedule struct {
 type keeper struct {
 	*Backup
 	Schedule
-<<<<<<< HEAD
 	net       *peers.Network
 	held      io.Closer // the folder's lock
 	id        identity
@@ -126,28 +125,6 @@ type keeper struct {
 	damaged   sync.Map   // of the groups whose snapshot the scrub has set aside
 	changing  wait.Mutex // is held to follow history, and to remove or rename a snapshot
 	spareFrom uint64     // the first block whose segment gets a spare, or 0 if none does; changing guards it
-||||||| d9dab741
-	net      *peers.Network
-	id       identity
-	store    objects.Store
-	sealed   *catalog.Catalog
-	work     folder
-	results  map[entry.Group]uint64 // how many each snapshot of this run has
-	rounds   map[entry.Group]round
-	damaged  sync.Map   // of the groups whose snapshot the scrub has set aside
-	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
-=======
-	net      *peers.Network
-	id       identity
-	store    objects.Store
-	sealed   *catalog.Catalog
-	work     folder
-	results  map[entry.Group]uint64 // how many each snapshot of this run has
-	rounds   map[entry.Group]round
-	proofs   proofs
-	damaged  sync.Map   // of the groups whose snapshot the scrub has set aside
-	changing sync.Mutex // is held to follow history, and to remove or rename a snapshot
->>>>>>> faster
 
 	nodesVersion uint64        // of the newest list of nodes that saveSettings has seen
 	edited       *cluster.File // the last good content of ClusterFile
@@ -278,7 +255,7 @@ func (k *keeper) follow(ctx context.Context) error {
 	}
 	if end := k.sealed.End(); end.LastBlock > 0 { // otherwise the bucket may not have been listed yet
 		for _, g := range k.net.Groups() {
-			err = errors.Join(err, k.root().removeNeedless(g, end.Last, k.isReached))
+			err = errors.Join(err, k.root().removeNeedless(g, end.Last))
 		}
 	}
 	return err
@@ -303,15 +280,9 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	every := min(k.Every, ledgerEvery)
 	if k.ledgerRound.failed {
 		every = min(every, patience)
-<<<<<<< HEAD
 	} else if k.ledgerHead.Block == 0 || !k.root().in(ledgerFile).exists() || k.isLedgerCutOff(ctx) {
 		every = 0
 	} else if !k.takingSnapshots.Load() && k.awaitsLedger() {
-||||||| d9dab741
-	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil {
-=======
-	} else if k.ledgerHead.Block == 0 || checkWhole(k.sealed, k.ledgerHead.Position) != nil || checkNotCutOff(ctx, k.sealed, k.ledgerHead.Proof()) != nil {
->>>>>>> faster
 		every = 0
 	}
 	if time.Since(k.ledgerRound.began) < every {
@@ -350,17 +321,7 @@ func (k *keeper) renewLedger(ctx context.Context) error {
 	if err == nil {
 		err = k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
 	}
-<<<<<<< HEAD
 	if errors.Is(err, errUnlinked) && l.Head.Block <= k.sealed.End().LastBlock { // only its code is the same on every side
-||||||| d9dab741
-	if err := k.checkLedgerSide(ctx, k.sealed, l); err != nil {
-		return err
-	}
-	err := k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
-	if _, isGap := errors.AsType[*gapError](err); !isGap {
-=======
-	if errors.Is(err, errUnlinked) { // only its code is the same on every side
->>>>>>> faster
 		code := l.Code
 		l = ledger.New(k.Cluster)
 		l.Code = code
@@ -441,7 +402,7 @@ func (k *keeper) scheduled(ctx context.Context) (groups []entry.Group, err error
 	return k.knownGroups(), err
 }
 
-func (k *keeper) knownGroups() (groups []entry.Group) {
+func (k *keeper) knownGroups() []entry.Group {
 	if k.Groups != nil {
 		return k.Groups
 	}

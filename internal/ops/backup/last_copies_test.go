@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
@@ -20,7 +19,6 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/sequencer"
 )
@@ -64,34 +62,14 @@ func TestARecoveryKeepsWhatHistoryHadNotSealed(t *testing.T) {
 	}
 }
 
-// outrunHistoryWithoutASnapshot is outrunHistory for a sequencer whose Raft log stays whole, however long that takes.
-func outrunHistoryWithoutASnapshot(t *testing.T, r *hosttest.Rig, b *backup.Backup) *vfs.MemFS {
-	const name = "sequencer-0"
-	r.Run(1) // so that the log has been founded
-	r.Stop(name)
-	disk, stopping := r.FS(name), make(chan struct{})
-	r.SetFS(name, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasPrefix(disk.PathBase(op.Path), "snapshot-") {
-			<-stopping
-		}
-		return nil
-	})))
-	r.Start(name, func(ctx context.Context, env *node.Env) error {
-		context.AfterFunc(ctx, func() { close(stopping) })
-		return sequencer.Run(ctx, env)
-	})
-	r.SetFS(name, disk) // which is copied
-	return outrunHistory(t, r, b)[0].FS.(*vfs.MemFS)
-}
-
-// Damage may be why the log was lost. A sequencer has the log since its snapshot twice, so one damaged file costs nothing.
+// Damage may be why the log was lost. A sequencer has the log twice, so one damaged file costs nothing.
 func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
 	if clocktest.Run(t, TestASurvivorWithADamagedArchiveStillGivesItsRaftLog) {
 		return
 	}
 	r := hosttest.NewWithWholeRaftLog(t, 2, 600)
 	original := newBackup(t, r)
-	survivor := outrunHistoryWithoutASnapshot(t, r, original)
+	survivor := outrunHistory(t, r, original)[0].FS.(*vfs.MemFS)
 	names, err := survivor.List(nodetest.Dir + "/relay")
 	mustSucceed(t, err)
 	damaged := 0

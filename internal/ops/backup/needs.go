@@ -47,7 +47,7 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 		first = min(first, accounts.Position)
 	}
 	var unsaved []entry.Group
-	for g := range entry.Group(net.Groups()) {
+	for _, g := range net.Groups() {
 		saved, err := past{b, sealed, id.lineage(), sealed.End(), false}.lastUsable(ctx, g)
 		if err != nil {
 			return Need{}, err

@@ -40,14 +40,8 @@ type plan struct {
 	certain segment.Ref
 	// snapshots says of each that has been read whether a restore gets a whole copy of it.
 	snapshots map[folder]bool
-<<<<<<< HEAD
 	origins   map[folder]store.Origin // of those copies
 	starts    map[entry.Group]start
-||||||| d9dab741
-=======
-	// starts has the position of the snapshot that each group will be restored from.
-	starts map[entry.Group]entry.Position
->>>>>>> faster
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
@@ -112,19 +106,13 @@ func (p *plan) groups() (groups []entry.Group) {
 	for _, n := range p.Cluster.WithRole(cluster.Host) {
 		count = max(count, int(n.Group)+1)
 	}
-<<<<<<< HEAD
 	for _, h := range p.hosts {
 		if h.log == p.base.Log {
 			count = max(count, int(h.group)+1)
 		}
 	}
-	for g := range cmp.Or(p.ledger, p.rescued, p.saved).LastEntries {
-||||||| d9dab741
-	for g := range cmp.Or(p.ledger, p.saved).LastEntries {
-=======
-	l := cmp.Or(p.ledger, p.saved)
+	l := cmp.Or(p.ledger, p.rescued, p.saved)
 	for g := range l.LastEntries {
->>>>>>> faster
 		count = max(count, int(g)+1)
 	}
 	placed := placement.New(p.Cluster.Groups).With(l.Placements...)
@@ -297,101 +285,6 @@ func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {
 	return gaps
 }
 
-<<<<<<< HEAD
-||||||| d9dab741
-// checkStarts makes sure that history leads from the ledger, and from a whole snapshot of each group or its beginning, to the end.
-// It returns the first of those positions.
-func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
-	if err := checkLedger(p.sealed, p.saved, p.certain); err != nil {
-		return 0, err
-	}
-	first := p.saved.Head.Position
-	for _, g := range p.groups() {
-		start, err := p.startOf(ctx, g)
-		if err != nil {
-			return 0, err
-		}
-		if start, err = checkGroupFrom(p.sealed, p.saved, g, start); err != nil {
-			return 0, err
-		}
-		first = min(first, start)
-	}
-	return first, nil
-}
-
-// startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
-func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
-	positions, err := p.root().numbers(groupPrefix(g))
-	if err != nil {
-		return 0, err
-	}
-	for _, position := range positions[firstUpTo(positions, p.certain.Last):] {
-		snapshot := p.root().numbered(groupPrefix(g), position)
-		if _, read := p.snapshots[snapshot]; !read {
-			if p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot")); err != nil {
-				return 0, err
-			}
-		}
-		if p.snapshots[snapshot] {
-			return entry.Position(position), nil
-		}
-	}
-	return 0, nil
-}
-
-=======
-// checkStarts makes sure that history leads from the ledger, and from a whole snapshot of each group or its beginning, to the end.
-// It returns the first of those positions.
-func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
-	if err := checkLedger(p.sealed, p.saved, p.certain); err != nil {
-		return 0, err
-	}
-	first := p.saved.Head.Position
-	for _, g := range p.groups() {
-		start, err := p.startOf(ctx, g)
-		if err != nil {
-			return 0, err
-		}
-		if start, err = checkGroupFrom(p.sealed, p.saved, g, start); err != nil {
-			return 0, err
-		}
-		first = min(first, start)
-	}
-	return first, nil
-}
-
-// startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
-// It passes over those that no hash links to history, if history leads on from an earlier state.
-func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
-	var start entry.Position
-	var passedOver []entry.Position
-	positions, err := p.root().numbers(groupPrefix(g))
-	if err != nil {
-		return 0, err
-	}
-	for _, position := range positions[firstUpTo(positions, p.certain.Last):] {
-		snapshot := p.root().numbered(groupPrefix(g), position)
-		if _, read := p.snapshots[snapshot]; !read {
-			if p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot")); err != nil {
-				return 0, err
-			}
-		}
-		if !p.snapshots[snapshot] {
-			continue
-		}
-		if !errors.Is(p.past().checkSnapshot(ctx, g, snapshot, snapshot), errUnlinked) { // checkStartsSide reports any other error
-			start = entry.Position(position)
-			break
-		}
-		passedOver = append(passedOver, entry.Position(position))
-	}
-	if _, err := checkGroupFrom(p.sealed, p.saved, g, start); err != nil && passedOver != nil {
-		return passedOver[0], nil
-	}
-	return start, nil
-}
-
->>>>>>> faster
 // next returns the new log's lineage.
 func (p *plan) next() catalog.Lineage {
 	ends := catalog.Ends{p.base.Log: p.certain.LastBlock}
@@ -459,20 +352,9 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		}
 		for _, position := range positions {
 			furthest = max(furthest, entry.Position(position))
-<<<<<<< HEAD
 			at, chosen := entry.Position(position), p.starts[g]
 			switch whole, read := p.snapshots[root.snapshot(g, position)]; {
 			case at <= p.certain.Last && read && !whole:
-||||||| d9dab741
-			if entry.Position(position) > p.certain.Last {
-				err = root.setAside(g, position, lostPrefix)
-			} else if whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]; read && !whole {
-=======
-			whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]
-			if entry.Position(position) > p.certain.Last || whole && entry.Position(position) > p.starts[g] {
-				err = root.setAside(g, position, lostPrefix)
-			} else if read && !whole {
->>>>>>> faster
 				err = root.setAside(g, position, damagedPrefix)
 			case at > chosen.position, at == chosen.position && chosen.host != nil:
 				err = root.setAside(g, position, lostPrefix)

@@ -130,15 +130,8 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		}
 	}
 	if work.in(sequencer.RaftFolders[0]).exists() {
-<<<<<<< HEAD
-		env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
-		r.ledger = func() (*sequencer.LedgerRemains, error) { return sequencer.ReadLedger(ctx, env) }
-		raft, err := sequencer.ReadRemains(ctx, env)
-||||||| d9dab741
-		raft, err := sequencer.ReadRemains(ctx, &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log})
-=======
-		raft, err := b.readRaft(ctx, work)
->>>>>>> faster
+		r.ledger = func() (*sequencer.LedgerRemains, error) { return readRaft(ctx, b, work, sequencer.ReadLedger) }
+		raft, err := readRaft(ctx, b, work, sequencer.ReadRemains)
 		switch {
 		case err == nil:
 			r.raft = raft
@@ -164,12 +157,23 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		if err != nil {
 			return nil, errors.Join(err, r.archive.Close())
 		}
-		if err := r.archive.Write(batches); err != nil { // which writes only to memory, but reads the archive
+		if err := r.archive.Append(batches); err != nil { // which reads the archive too
 			b.Log.Warn("going without the rest of a survivor's journal", "folder", from.path, "error", err)
 			break
 		}
 	}
 	return r, nil
+}
+
+// readRaft has a sequencer's code read a copy of its folder.
+func readRaft[T any](ctx context.Context, b *Backup, work folder, read func(context.Context, *node.Env) (*T, error)) (*T, error) {
+	env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
+	release, err := b.lendImport(ctx, env)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return read(ctx, env)
 }
 
 // fromRaft returns the batches of the Raft log after one, up to another.
@@ -283,25 +287,4 @@ func (all remnants) next(head protocol.Head, unsealed ...[]*entry.Batch) (_ []*e
 }
 
 // isFurther compares two Raft logs as an election does.
-<<<<<<< HEAD
 func isFurther(a, b protocol.LogEnd) bool { return b.Behind(a) }
-||||||| d9dab741
-func isFurther(a, b protocol.LogEnd) bool {
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
-}
-=======
-func isFurther(a, b protocol.LogEnd) bool {
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
-}
-
-// readRaft derives the batches in a copy of a sequencer's folder.
-func (b *Backup) readRaft(ctx context.Context, work folder) (*sequencer.Remains, error) {
-	env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
-	release, err := b.lendImport(ctx, env)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	return sequencer.ReadRemains(ctx, env)
-}
->>>>>>> faster

@@ -54,19 +54,10 @@ func (b *Backup) restoreHost(ctx context.Context, self cluster.Node, target, old
 		return 0, err
 	}
 	known := past{b, sealed, id.lineage(), sealed.End(), true}
-<<<<<<< HEAD
 	position, err := known.takeOut(ctx, id, g, state)
 	if err == nil {
 		err = b.checkPassed(ctx, id, sealed, g, position)
 	}
-||||||| d9dab741
-	position, err := b.takeOut(ctx, g, state)
-	if err == nil {
-		err = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, b.root().numbered(groupPrefix(g), uint64(position)), state)
-	}
-=======
-	position, err := known.takeOut(ctx, g, state)
->>>>>>> faster
 	if err == nil {
 		position, err = b.replay(ctx, id, sealed, g, state, position)
 	}
@@ -91,68 +82,13 @@ func (b *Backup) restoreHost(ctx context.Context, self cluster.Node, target, old
 		if !self.Archive || !archive.exists() || !mayReachFurtherBack(archive, state) {
 			continue
 		}
-<<<<<<< HEAD
 		copied := work.in("archive")
 		isRewound, err := known.carryArchive(ctx, id, g, archive, copied, state)
 		if err != nil {
-||||||| d9dab741
-		if isArchive && mayReachFurtherBack(present, state) {
-			if damage == nil {
-				damage = past{b, sealed, id.lineage(), sealed.End()}.checkSnapshot(ctx, g, present, present)
-			}
-			if damage == nil {
-				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
-			}
-			if damage == nil { // it keeps its old state, and needs no history node to get as far as the backup
-				if err := own.Bind(); err != nil {
-					return 0, err
-				}
-				return b.replay(ctx, id, sealed, g, present, p)
-			}
-=======
-		if isArchive && mayReachFurtherBack(present, state) {
-			if damage == nil {
-				damage = known.checkSnapshot(ctx, g, present, present)
-			}
-			if damage == nil {
-				_, damage = checkGroupFrom(sealed, b.loadLedger(), g, p)
-			}
-			if damage == nil {
-				damage = checkSamePast(present, state)
-			}
-			if damage == nil { // it keeps its old state, and needs no history node to get as far as the backup
-				if err := own.Bind(); err != nil {
-					return 0, err
-				}
-				if position, err = b.replay(ctx, id, sealed, g, present, p); err != nil {
-					return 0, err
-				}
-				if err = checkSamePast(present, state); errors.Is(err, entry.ErrFork) { // it was too far behind to be compared
-					err = errors.Join(err, present.moveTo(target.unusedAside()))
-				}
-				return position, err
-			}
->>>>>>> faster
 			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
 				"to do without it, move it away and run this again. The trouble: %w", archive.path, err)
 		}
-<<<<<<< HEAD
 		if err := errors.Join(state.remove(), copied.moveTo(state)); err != nil {
-||||||| d9dab741
-		aside := target.in(host.AsideFolder)
-		for n := uint64(2); aside.stat() == nil; n++ { // an earlier run may have put the last copy of something there
-			aside = target.numbered(host.AsideFolder+"-", n)
-		}
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
-		if err := present.moveTo(aside); err != nil {
-=======
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
-		if err := present.moveTo(target.unusedAside()); err != nil {
->>>>>>> faster
 			return 0, err
 		}
 		isReplaced = isReplaced || archive == present && !isRewound
@@ -177,7 +113,6 @@ func (b *Backup) restoreHost(ctx context.Context, self cluster.Node, target, old
 	return position, aside.remove()
 }
 
-<<<<<<< HEAD
 // checkNotFurther refuses to replace a store that has more of the log than the backup, or may have.
 func (p past) checkNotFurther(ctx context.Context, present folder, end entry.Position) error {
 	if err := present.stat(); err != nil {
@@ -192,48 +127,6 @@ func (p past) checkNotFurther(ctx context.Context, present folder, end entry.Pos
 	origin, err := store.OriginOf(present.fs, present.path)
 	if _, isEnded := p.lineage.Past[origin.Reached.Log]; err != nil || isEnded { // a recovery has given up the rest of that log
 		return err
-||||||| d9dab741
-// mayReachFurtherBack reports whether a store has older state than another, or it can't be told.
-func mayReachFurtherBack(f, other folder) bool {
-	var oldest [2]entry.Position
-	for i, f := range []folder{f, other} {
-		s, err := store.Open(f.fs, f.path, store.Options{})
-		if err != nil {
-			return true
-		}
-		_, started := s.Position()
-		if oldest[i] = s.Oldest(); s.Close() != nil {
-			return true
-		}
-		if !started {
-			return false
-		}
-=======
-// unusedAside returns where a host's folder can set its store aside. An earlier run may have put the last copy of something in the usual place.
-func (f folder) unusedAside() folder {
-	aside := f.in(host.AsideFolder)
-	for n := uint64(2); aside.stat() == nil; n++ {
-		aside = f.numbered(host.AsideFolder+"-", n)
-	}
-	return aside
-}
-
-// mayReachFurtherBack reports whether a store has older state than another, or it can't be told.
-func mayReachFurtherBack(f, other folder) bool {
-	var oldest [2]entry.Position
-	for i, f := range []folder{f, other} {
-		s, err := store.Open(f.fs, f.path, store.Options{})
-		if err != nil {
-			return true
-		}
-		_, started := s.Position()
-		if oldest[i] = s.Oldest(); s.Close() != nil {
-			return true
-		}
-		if !started {
-			return false
-		}
->>>>>>> faster
 	}
 	return fmt.Errorf("%s already has position %d, and the backup only %d: nothing was changed", present.fs.PathDir(present.path), position, end)
 }
@@ -316,28 +209,14 @@ func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, st
 	return start, nil
 }
 
-<<<<<<< HEAD
 // takeOut copies the group's newest snapshot that is whole or can be mended, or else makes its store at the genesis. It returns the position.
 // It passes over snapshots that no hash links to history, and asks about the first if history does not lead on from an earlier state.
 func (p past) takeOut(ctx context.Context, id identity, g entry.Group, state folder) (entry.Position, error) {
 	root, l := p.root(), p.loadLedger(id)
 	positions, err := root.snapshots(g)
-||||||| d9dab741
-// takeOut copies the group's newest snapshot that is whole, or else makes its store at the genesis. It returns the position.
-func (b *Backup) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
-	root := b.root()
-	positions, err := root.numbers(groupPrefix(g))
-=======
-// takeOut copies the group's newest snapshot that is whole, or else makes its store at the genesis. It returns the position.
-// It passes over snapshots that no hash links to history, and fails if history does not lead on from an earlier state.
-func (p past) takeOut(ctx context.Context, g entry.Group, state folder) (entry.Position, error) {
-	root, l := p.root(), p.loadLedger()
-	positions, err := root.numbers(groupPrefix(g))
->>>>>>> faster
 	if err != nil {
 		return 0, err
 	}
-<<<<<<< HEAD
 	var unlinked error
 	position, err := lastWhole(positions, entry.Forever, func(number uint64) (bool, error) {
 		p.Log.Info("copying the snapshot", "group", g, "position", number)
@@ -354,32 +233,8 @@ func (p past) takeOut(ctx context.Context, g entry.Group, state folder) (entry.P
 				err = p.checkResults(ctx, l, g, snapshot, state)
 			}
 			return true, err
-||||||| d9dab741
-	for _, number := range positions {
-		b.Log.Info("copying the snapshot", "group", g, "position", number)
-		if whole, err := b.copyWhole(ctx, root.numbered(groupPrefix(g), number), state); whole || err != nil {
-			return entry.Position(number), err
-=======
-	var passedOver error // why the newest snapshot won't do
-	for _, number := range positions {
-		p.Log.Info("copying the snapshot", "group", g, "position", number)
-		snapshot := root.numbered(groupPrefix(g), number)
-		if whole, err := p.copyWhole(ctx, snapshot, state); err != nil {
-			return 0, err
-		} else if !whole {
-			continue
-		}
-		err := p.checkSnapshot(ctx, g, snapshot, state)
-		isUnlinked := errors.Is(err, errUnlinked)
-		if _, gap := checkGroupFrom(p.sealed, l, g, entry.Position(number)); gap != nil && (isUnlinked || passedOver != nil) {
-			return 0, cmp.Or(passedOver, gap)
-		}
-		if !isUnlinked {
-			return entry.Position(number), err
->>>>>>> faster
 		}
 		p.Log.Warn("looking for an earlier state", "why", err)
-<<<<<<< HEAD
 		if _, gap := checkGroupFrom(p.sealed, l, g, entry.Position(number)); gap == nil {
 			unlinked = cmp.Or(unlinked, err)
 		}
@@ -389,13 +244,6 @@ func (p past) takeOut(ctx context.Context, g entry.Group, state folder) (entry.P
 		return 0, cmp.Or(err, unlinked, gap)
 	} else if position > 0 {
 		return position, nil
-||||||| d9dab741
-=======
-		passedOver = cmp.Or(passedOver, err)
-	}
-	if _, gap := checkGroupFrom(p.sealed, l, g, 0); gap != nil && passedOver != nil {
-		return 0, passedOver
->>>>>>> faster
 	}
 	p.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
 	if err := state.remove(); err != nil {
@@ -405,13 +253,7 @@ func (p past) takeOut(ctx context.Context, g entry.Group, state folder) (entry.P
 	if err != nil {
 		return 0, err
 	}
-<<<<<<< HEAD
-	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: p.Cluster.GenesisOutcome(g)}}, 0), s.Close())
-||||||| d9dab741
-	return 0, errors.Join(s.Apply([]protocol.Result{{Outcome: b.Cluster.GenesisOutcome(g)}}, 0), s.Close())
-=======
 	return 0, errors.Join(s.Begin(ctx, p.Cluster, g, p.imported()), s.Close())
->>>>>>> faster
 }
 
 // replay brings a store from its position to the end of history, and returns that.

@@ -93,7 +93,7 @@ func (p past) endOfSegment(position entry.Position) entry.Position {
 // rejectMiscomputed sets aside the snapshots that are about to be published, and have a result that differs from history's.
 // Their host was faulty, and had no replica to outvote it. The snapshot before must stay, since history may be dropped up to there.
 func (k *keeper) rejectMiscomputed(ctx context.Context) (failures error) {
-	for g := range entry.Group(k.net.Groups()) {
+	for _, g := range k.net.Groups() {
 		waiting, _ := k.work.numbers(groupPrefix(g)) // publishing reports that
 		for _, position := range waiting[firstUpTo(waiting, k.ledgerHead.Position):] {
 			if !k.isReached(g, position) {

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/sequencer"
 )
@@ -58,30 +57,22 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	if err != nil {
 		return "", err
 	}
-	if l.Head.Rules >= compat.Version3 { // before that, an earlier release may restore the other sequencers
-		if teams.Export, err = sequencer.ReserveTeams(teams.Export, teams.LastNumber); err != nil {
-			return "", err
-		}
+	if teams.Export, err = sequencer.ReserveTeams(teams.Export, teams.LastNumber); err != nil {
+		return "", err
 	}
 	quarantines, err := b.loadQuarantines()
 	if err != nil {
 		return "", err
 	}
-	if err := b.useUpSeed(id, own.Env.Self.Name, seeding); err != nil {
-		return "", err
-	}
-<<<<<<< HEAD
-	if err := sequencer.Seed(ctx, own, l, teams.Export, quarantines[id.Log]); err != nil {
-||||||| d9dab741
-	if err := sequencer.Seed(ctx, own, l, teams.Export); err != nil {
-=======
 	release, err := b.lendImport(ctx, own.Env)
 	if err != nil {
 		return "", err
 	}
 	defer release()
-	if err := sequencer.Seed(ctx, own, l, teams.Export); err != nil {
->>>>>>> faster
+	if err := b.useUpSeed(id, own.Env.Self.Name, seeding); err != nil {
+		return "", err
+	}
+	if err := sequencer.Seed(ctx, own, l, teams.Export, quarantines[id.Log]); err != nil {
 		return "", err
 	}
 	if err := own.Bind(); err != nil {

@@ -62,23 +62,10 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	k.useNodes(roster)
 	stale := k.rereadSettings()
 	file := *k.edited
-<<<<<<< HEAD
-	file.Version, file.Nodes = roster.Version, k.withServedPorts(roster.Nodes)
+	roster.CopyTo(&file)
+	file.Nodes = k.withServedPorts(roster.Nodes)
 	if file.Validate() != nil { // the leader may have another node at such a port
 		file.Nodes = roster.Nodes
-||||||| d9dab741
-	file.Version, file.Nodes = roster.Version, roster.Nodes
-	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
-		if file.History.Store, err = filepath.Abs(k.Cluster.HistoryStore()); err != nil {
-			return err
-		}
-=======
-	roster.CopyTo(&file)
-	if file.History.Store != "" && k.copiesHistory() { // it may be relative to the original
-		if file.History.Store, err = filepath.Abs(k.Cluster.HistoryStore()); err != nil {
-			return err
-		}
->>>>>>> faster
 	}
 	if err := errors.Join(k.saveGiven(&file), k.saveQuarantines(quarantinesByLog{k.id.Log: roster.Quarantines})); err != nil {
 		return err
@@ -155,7 +142,8 @@ func (b *Backup) newestList(id identity, survivors []NodeFolder) (file *cluster.
 				continue
 			}
 			newer := *b.Cluster
-			newer.Version, newer.Nodes = roster.Version, slices.Clone(roster.Nodes)
+			roster.CopyTo(&newer)
+			newer.Nodes = slices.Clone(roster.Nodes)
 			for i, n := range newer.Nodes {
 				if saved, err := b.Cluster.Node(n.Name); err == nil && saved.Addr == n.Addr {
 					newer.Nodes[i].RPC = saved.RPC // see withServedPorts

@@ -167,16 +167,7 @@ func (p past) checkOrigin(ctx context.Context, g entry.Group, snapshot folder, o
 	} else if differs {
 		return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
 	}
-<<<<<<< HEAD
 	return p.checkStoreLinked(ctx, snapshot, origin)
-||||||| d9dab741
-	return nil
-=======
-	if err := p.checkLinked(ctx, origin); err != nil {
-		return fmt.Errorf("the snapshot %s: %w", snapshot.path, err)
-	}
-	return nil
->>>>>>> faster
 }
 
 // checkLedgerSide refuses a ledger that was read from another side than history has now, or may have been: that is errUnlinked.
@@ -188,59 +179,12 @@ func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l
 		differs, err = contradictsBatch(ctx, sealed, last)
 	}
 	if differs {
-<<<<<<< HEAD
 		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q and its spare to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
 	} else if err != nil && !isDamage(err) {
-||||||| d9dab741
-		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
-	} else if isDamage(err) {
-		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
-		return nil
-=======
-		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
-	} else if isDamage(err) {
-		b.Log.Warn("can't tell whether the ledger is of history's side of the log", "error", err)
-	} else if err != nil {
->>>>>>> faster
 		return err
 	}
-<<<<<<< HEAD
 	if err := (past{Backup: b, sealed: sealed, end: sealed.End()}).checkLinked(ctx, last); err != nil {
 		return fmt.Errorf("the backup's ledger: %w", err)
-||||||| d9dab741
-	return err
-}
-
-// checkStartsSide compares history with the ledger, and with the snapshots that a restore will begin from.
-func (p *plan) checkStartsSide(ctx context.Context) error {
-	for _, g := range p.groups() {
-		start, err := p.startOf(ctx, g)
-		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
-			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
-		}
-		if err != nil {
-			return err
-		}
-=======
-	if err := checkNotCutOff(ctx, sealed, l.Head.Proof()); err != nil {
-		return fmt.Errorf("the backup's ledger: %w", err)
-	}
-	return nil
-}
-
-// checkStartsSide compares history with the ledger, and with the snapshots that a restore will begin from.
-func (p *plan) checkStartsSide(ctx context.Context) error {
-	p.starts = map[entry.Group]entry.Position{}
-	for _, g := range p.groups() {
-		start, err := p.startOf(ctx, g)
-		p.starts[g] = start
-		if snapshot := p.root().numbered(groupPrefix(g), uint64(start)); err == nil && p.snapshots[snapshot] {
-			err = p.past().checkSnapshot(ctx, g, snapshot, snapshot)
-		}
-		if err != nil {
-			return err
-		}
->>>>>>> faster
 	}
 	return nil
 }

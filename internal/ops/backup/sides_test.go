@@ -101,34 +101,32 @@ func TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord(t *testing.T) {
 }
 
 func TestALedgerOfAnotherSideIsRefused(t *testing.T) {
-	for _, vouchedBefore := range []uint64{0, 401} { // no word makes up for a difference
-		b := &Backup{Cluster: &cluster.File{History: cluster.HistorySettings{VouchedBeforeBlock: vouchedBefore}}}
-		catalogOf := func(h holding) (*catalog.Catalog, objects.Store) {
-			store := h.store(t)
-			c := catalog.New(store, b.Cluster)
-			if err := c.Refresh(t.Context(), true); err != nil {
-				t.Fatal(err)
-			}
-			return c, store
-		}
-		l := ledger.New(b.Cluster)
-		own, store := catalogOf(holding{segments: [][2]uint64{{1, 20}}})
-		if err := errors.Join(b.advanceLedger(t.Context(), l, own, store, nil), b.checkLedgerSide(t.Context(), own, l)); err != nil {
+	b := &Backup{Cluster: &cluster.File{}}
+	catalogOf := func(h holding) (*catalog.Catalog, objects.Store) {
+		store := h.store(t)
+		c := catalog.New(store, b.Cluster)
+		if err := c.Refresh(t.Context(), true); err != nil {
 			t.Fatal(err)
 		}
-		for _, blocks := range [][2]uint64{{1, 30}, {401, 410}} {
-			other, _ := catalogOf(holding{side: segmenttest.Side{Name: 1, LateSeconds: 5}, segments: [][2]uint64{blocks}})
-			if err := b.checkLedgerSide(t.Context(), other, l); !errors.Is(err, entry.ErrFork) {
-				t.Errorf("blocks %v of the other side give %v", blocks, err)
-			}
-			same, _ := catalogOf(holding{segments: [][2]uint64{blocks}})
-			var want error
-			if blocks[0] > 1 && vouchedBefore == 0 { // the ledger ends in the gap
-				want = errUnlinked
-			}
-			if err := b.checkLedgerSide(t.Context(), same, l); !errors.Is(err, want) {
-				t.Errorf("blocks %v of the same side give %v, not %v", blocks, err, want)
-			}
+		return c, store
+	}
+	l := ledger.New(b.Cluster)
+	own, store := catalogOf(holding{segments: [][2]uint64{{1, 20}}})
+	if err := errors.Join(b.advanceLedger(t.Context(), l, own, store, nil), b.checkLedgerSide(t.Context(), own, l)); err != nil {
+		t.Fatal(err)
+	}
+	for _, blocks := range [][2]uint64{{1, 30}, {401, 410}} {
+		other, _ := catalogOf(holding{side: segmenttest.Side{Name: 1, LateSeconds: 5}, segments: [][2]uint64{blocks}})
+		if err := b.checkLedgerSide(t.Context(), other, l); !errors.Is(err, entry.ErrFork) {
+			t.Errorf("blocks %v of the other side give %v", blocks, err)
+		}
+		same, _ := catalogOf(holding{segments: [][2]uint64{blocks}})
+		var want error
+		if blocks[0] > 1 { // the ledger ends in the gap
+			want = errUnlinked
+		}
+		if err := b.checkLedgerSide(t.Context(), same, l); !errors.Is(err, want) {
+			t.Errorf("blocks %v of the same side give %v, not %v", blocks, err, want)
 		}
 	}
 }

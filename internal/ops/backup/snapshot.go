@@ -42,52 +42,27 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 		}
 		return err
 	})
-<<<<<<< HEAD
 	position := origin.Position
-||||||| d9dab741
-=======
-	kept := k.root().numbered(groupPrefix(g), uint64(position))
-	defer k.proofs.forget(fetched)
->>>>>>> faster
 	switch {
 	case err != nil:
 		return err
 	case had && uint64(position) < old:
 		return fmt.Errorf("the snapshot at position %d is too old", position)
-<<<<<<< HEAD
 	case had && uint64(position) == old && k.isCutOff(ctx, g, old) && origin.Reached.Block > k.proofOf(g, old).Block:
 		k.changing.Lock()
 		err := k.root().setAside(g, old, lostPrefix)
 		if k.changing.Unlock(); err != nil {
-||||||| d9dab741
-=======
-	case had && uint64(position) == old && k.checkSnapshotNotCutOff(ctx, kept) != nil && k.checkSnapshotNotCutOff(ctx, fetched) == nil:
-		k.changing.Lock()
-		defer k.changing.Unlock()
-		if err := k.root().setAside(g, old, lostPrefix); err != nil {
->>>>>>> faster
 			return err
 		}
 	case had && uint64(position) == old:
 		k.results[g] = results
 		return fetched.remove()
 	}
-<<<<<<< HEAD
 	unprotected := fetched.protect(ctx) // the snapshot is worth keeping without, and the scrub tries again
 	if err := fetched.moveTo(k.work.numbered(groupPrefix(g), uint64(position))); err != nil {
-||||||| d9dab741
-	if err := fetched.moveTo(k.root().numbered(groupPrefix(g), uint64(position))); err != nil {
-=======
-	if err := fetched.moveTo(kept); err != nil {
->>>>>>> faster
 		return err
 	}
-<<<<<<< HEAD
 	k.noteProof(g, uint64(position), origin.Reached)
-||||||| d9dab741
-=======
-	k.proofs.forget(kept)
->>>>>>> faster
 	k.results[g] = results
 	return unprotected
 }
@@ -96,7 +71,7 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	for g := range entry.Group(k.net.Groups()) {
+	for _, g := range k.net.Groups() {
 		if last, isAny := k.publishable(g, through); isAny {
 			published, err := k.root().publish(g, last)
 			for _, position := range published {
@@ -117,26 +92,11 @@ func (k *keeper) awaitsLedger() bool {
 	})
 }
 
-<<<<<<< HEAD
 // needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged, before a gap or cut off.
-||||||| d9dab741
-// needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged or before a gap.
-func (k *keeper) needsSnapshot(g entry.Group) bool {
-=======
-// needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged, or in or before a gap.
->>>>>>> faster
 func (k *keeper) needsSnapshot(ctx context.Context, g entry.Group) bool {
 	_, damaged := k.damaged.Load(g)
-<<<<<<< HEAD
 	newest, had, _ := k.root().newest(g) // taking one will fail in the same way
 	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil || k.isCutOff(ctx, g, newest)
-||||||| d9dab741
-	newest, had, _ := k.root().newest(groupPrefix(g)) // taking one will fail in the same way
-	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil
-=======
-	newest, had, _ := k.root().newest(groupPrefix(g)) // taking one will fail in the same way
-	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil || k.checkSnapshotNotCutOff(ctx, k.root().numbered(groupPrefix(g), newest)) != nil
->>>>>>> faster
 }
 
 // fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.

@@ -234,7 +234,6 @@ func TestLanesGoToTheirOwnMachines(t *testing.T) {
 	}
 }
 
-<<<<<<< HEAD
 // Quarantines go by names, so a recovery on other machines would otherwise end one, or pass it to another node.
 func TestNodesThatArePlacedAgainKeepTheirNames(t *testing.T) {
 	const list = "a\nb\nc\n"
@@ -249,17 +248,5 @@ func TestNodesThatArePlacedAgainKeepTheirNames(t *testing.T) {
 	nodes, err := PlaceAgain(machines, file, Ports{Base: 7100, RPC: 8545})
 	if err != nil || !slices.Equal(nodes, file.Nodes) {
 		t.Errorf("got %v, %v; want %v", nodes, err, file.Nodes)
-||||||| d9dab741
-=======
-func TestSixSequencersOnlyWhereALostZoneWouldLeaveFiveNoneToSpare(t *testing.T) {
-	for zones, want := range map[string]int{"aabbcc": 6, "aaaabbcc": 6, "aabbcd": 6, "aaabbc": 5, "aaabbb": 5, "aabcde": 5} {
-		var machines []cluster.Machine
-		for _, zone := range zones {
-			machines = append(machines, cluster.Machine{Zone: string(zone), Weights: map[cluster.Role]float64{cluster.Sequencer: 1}})
-		}
-		if got := Sequencers(machines); got != want {
-			t.Errorf("machines in the zones %s get %d sequencers", zones, got)
-		}
->>>>>>> faster
 	}
 }

@@ -5,17 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/durable"
 )
 
-// serviceUnit leaves a node only these to write: its own folder, /dev/shm for its memos, and the folder of founding tokens.
-// A history node whose store is a folder gets a unit of its own, which adds that. A role that comes to write elsewhere needs a line too.
+// machineUnit runs "weft up", on a machine that the cluster file lists. It may write the nodes' folders, /dev/shm for their memos,
+// and the machine's files, since the log changes those.
+//
+//go:embed weft.service
+var machineUnit string
+
+// nodeUnit runs one node, on any other machine. It may write only its own folder, /dev/shm, and the folder of founding tokens.
+// A role that comes to write elsewhere needs a line in both units.
 //
 //go:embed weft@.service
-var serviceUnit string
+var nodeUnit string
 
 // unitHome is where the units expect a machine's files.
 const unitHome = "/etc/weft"
@@ -23,15 +30,27 @@ const unitHome = "/etc/weft"
 // systemd can make only a folder writable that is there, and some ways of copying leave out an empty one.
 const foundingReadme = "A sequencer writes in this folder, so that it never begins a second log. Keep it, and let the nodes' user own it.\n"
 
-// writeUnits gives a machine's files their systemd units, and each folder among those files that a unit lets a node write.
-func writeUnits(home string, nodes []cluster.Node, historyStore string) error {
+// WriteUnits gives a machine's files their systemd units, and each folder among those files that a unit lets a node write.
+// Whatever runs a history node whose store is a folder may write that too.
+func WriteUnits(home string, file *cluster.File, machine string) error {
 	target := "[Unit]\nDescription=This machine's Weft nodes\n"
-	files := map[string]string{"systemd/weft@.service": serviceUnit, cluster.FoundingReadme: foundingReadme}
-	for _, n := range nodes {
-		unit := "weft@" + n.Name + ".service"
-		target += "Wants=" + unit + "\n"
-		if n.Role == cluster.History { // even without such a store, so that it replaces the unit of an earlier one
-			files["systemd/"+unit] = serviceUnit + storeLines(historyStore)
+	files := map[string]string{cluster.FoundingReadme: foundingReadme}
+	nodes, store := ByMachine(file.Nodes)[machine], storeLines(file.History.Store)
+	if m, isListed := file.MachineAt(machine); isListed {
+		target += "Wants=weft.service\n"
+		files["systemd/weft.service"] = strings.Replace(machineUnit, "MACHINE", machine, 1)
+		// Healing may give it a history node while the unit runs.
+		if m.Weights[cluster.History] > 0 || slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.History }) {
+			files["systemd/weft.service"] += store
+		}
+	} else {
+		files["systemd/weft@.service"] = nodeUnit
+		for _, n := range nodes {
+			unit := "weft@" + n.Name + ".service"
+			target += "Wants=" + unit + "\n"
+			if n.Role == cluster.History { // even without such a store, so that it replaces the unit of an earlier one
+				files["systemd/"+unit] = nodeUnit + store
+			}
 		}
 	}
 	files["systemd/weft.target"] = target + "\n[Install]\nWantedBy=multi-user.target\n"

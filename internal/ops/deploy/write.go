@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -19,23 +19,6 @@ import (
 	"weft.dev/weft/internal/platform/durable"
 )
 
-<<<<<<< HEAD
-||||||| d9dab741
-//go:embed weft@.service
-var serviceUnit []byte
-
-=======
-// machineUnit runs "weft up".
-//
-//go:embed weft.service
-var machineUnit string
-
-// nodeUnit runs one node, on a machine that the cluster file does not list.
-//
-//go:embed weft@.service
-var nodeUnit string
-
->>>>>>> faster
 // Write fills a folder with a new network's files:
 //
 //	cluster.json, certs/   the operator's copy, with every key
@@ -116,34 +99,21 @@ func Refresh(path string) error {
 	if err := certs.Make(certs.Beside(path), file.Nodes); err != nil {
 		return err
 	}
-<<<<<<< HEAD
-	if err := bindTokens(dir, file.Nodes); err != nil { // an earlier release made them empty
-		return err
-	}
-	machines := ByMachine(file.Nodes)
-	for _, machine := range written(dir) {
-		if machines[machine] == nil {
-			machines[machine] = []cluster.Node{} // its units must not start its last node again
-		}
-	}
-	for machine, nodes := range machines {
-		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes, file.History.Store); err != nil {
-||||||| d9dab741
-	for machine, nodes := range ByMachine(file.Nodes) {
-		if err := writeMachine(dir, filepath.Join(dir, "machines", machine), nodes); err != nil {
-=======
 	if err := certs.MakeMachines(certs.Beside(path), file.Machines); err != nil {
 		return err
 	}
-	placed := ByMachine(file.Nodes)
-	for _, m := range file.Machines {
-		if placed[m.Address] == nil {
-			placed[m.Address] = []cluster.Node{} // a spare needs its files too
-		}
+	if err := bindTokens(dir, file.Nodes); err != nil { // an earlier release made them empty
+		return err
 	}
-	for machine, nodes := range placed {
-		if err := writeMachine(dir, file, machine, nodes); err != nil {
->>>>>>> faster
+	machines := written(dir)          // the units of one that has left must not start its last node again
+	for _, m := range file.Machines { // a spare needs its files too
+		machines = append(machines, m.Address)
+	}
+	placed := ByMachine(file.Nodes)
+	machines = slices.AppendSeq(machines, maps.Keys(placed))
+	slices.Sort(machines)
+	for _, machine := range slices.Compact(machines) {
+		if err := writeMachine(dir, file, machine, placed[machine]); err != nil {
 			return err
 		}
 	}
@@ -194,50 +164,6 @@ func ByMachine(nodes []cluster.Node) map[string][]cluster.Node {
 	return machines
 }
 
-<<<<<<< HEAD
-func writeMachine(from, to string, nodes []cluster.Node, historyStore string) error {
-	copies := []string{cluster.FileName}
-	for _, n := range nodes {
-		for _, name := range certs.Files(n.Name) {
-			copies = append(copies, filepath.Join("certs", name))
-||||||| d9dab741
-func writeMachine(from, to string, nodes []cluster.Node) error {
-	target := "[Unit]\nDescription=This machine's Weft nodes\n"
-	copies := []string{cluster.FileName}
-	for _, n := range nodes {
-		target += "Wants=weft@" + n.Name + ".service\n"
-		for _, name := range certs.Files(n.Name) {
-			copies = append(copies, filepath.Join("certs", name))
-=======
-// WriteUnits writes a machine's systemd units into its /etc/weft.
-func WriteUnits(dir string, file *cluster.File, machine string) error {
-	name, unit, wants := "weft.service", strings.Replace(machineUnit, "MACHINE", machine, 1), "Wants=weft.service\n"
-	if _, listed := file.MachineAt(machine); !listed {
-		name, unit, wants = "weft@.service", nodeUnit, ""
-		for _, n := range ByMachine(file.Nodes)[machine] {
-			wants += "Wants=weft@" + n.Name + ".service\n"
->>>>>>> faster
-		}
-	}
-<<<<<<< HEAD
-	err := errors.Join(durable.MkdirAll(filepath.Join(to, "certs"), 0o700), writeUnits(to, nodes, historyStore))
-||||||| d9dab741
-	target += "\n[Install]\nWantedBy=multi-user.target\n"
-	err := errors.Join(
-		durable.MkdirAll(filepath.Join(to, "certs"), 0o700),
-		durable.MkdirAll(filepath.Join(to, "systemd"), 0o755),
-		durable.WriteFile(filepath.Join(to, "systemd", "weft.target"), []byte(target), 0o644),
-		durable.WriteFile(filepath.Join(to, "systemd", "weft@.service"), serviceUnit, 0o644),
-	)
-=======
-	target := "[Unit]\nDescription=This machine's Weft nodes\n" + wants + "\n[Install]\nWantedBy=multi-user.target\n"
-	return errors.Join(
-		durable.MkdirAll(filepath.Join(dir, "systemd"), 0o755),
-		durable.WriteFile(filepath.Join(dir, "systemd", "weft.target"), []byte(target), 0o644),
-		durable.WriteFile(filepath.Join(dir, "systemd", name), []byte(unit), 0o644),
-	)
-}
-
 // LockFolder makes the writers of a cluster file's folder take turns: the operator's commands, and a "weft up" that runs from there, as in a rehearsal.
 func LockFolder(dir string) (unlock func()) {
 	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
@@ -275,7 +201,6 @@ func writeMachine(from string, file *cluster.File, machine string, nodes []clust
 		copies = append(copies, filepath.Join("certs", name))
 	}
 	err := errors.Join(durable.MkdirAll(filepath.Join(to, "certs"), 0o700), WriteUnits(to, file, machine), linkImport(from, to, file, nodes))
->>>>>>> faster
 	for _, name := range copies {
 		if err != nil {
 			break

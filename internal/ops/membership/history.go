@@ -65,20 +65,8 @@ func (e *Editor) checkHistory(ctx context.Context, name string) (keeper string, 
 			if err == nil && !aimed { // its own end too, since a claim stops short of a fault that may be mended by the time the leader looks
 				last, aimed = max(last, furthest(claims), claims[m.Name].EndBlock), true
 			}
-<<<<<<< HEAD
-			if before := read[m.Name]; err == nil {
+			if before := max(read[m.Name], e.File.GenesisBlock); err == nil {
 				if read[m.Name], err = e.readThrough(ctx, m, before, last); read[m.Name] > before {
-||||||| d9dab741
-			for err == nil && read[m.Name] < last {
-				before := read[m.Name]
-				blocks := protocol.ReadThroughRequest{First: before + 1, Last: min(before+blocksPerReport, last), Dropped: true}
-				if read[m.Name], err = peers.ReadThrough(ctx, m, blocks); read[m.Name] > before {
-=======
-			for err == nil && read[m.Name] < last {
-				before := max(read[m.Name], e.File.GenesisBlock)
-				blocks := protocol.ReadThroughRequest{First: before + 1, Last: min(before+blocksPerReport, last), Dropped: true}
-				if read[m.Name], err = peers.ReadThrough(ctx, m, blocks); read[m.Name] > before {
->>>>>>> faster
 					movedAt = time.Now()
 				}
 			}

@@ -10,25 +10,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-<<<<<<< HEAD
-	"net"
 	"net/url"
-||||||| d9dab741
-	"net"
-=======
->>>>>>> faster
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
-<<<<<<< HEAD
-	"strconv"
-||||||| d9dab741
-	"strconv"
-	"strings"
-=======
-	"strings"
->>>>>>> faster
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -102,7 +88,8 @@ func (e *Editor) Add(ctx context.Context, nodes []cluster.Node, machine string, 
 
 // Remove takes a node off the list, unless the network needs it.
 func (e *Editor) Remove(ctx context.Context, name string, force bool) error {
-	if _, err := e.File.Node(name); err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
+	leaving, err := e.File.Node(name)
+	if err != nil && !slices.Contains(e.retired, name) { // or else the command is being repeated
 		return err
 	}
 	if err := e.change(ctx, &protocol.ChangeRequest{Remove: name, Force: force}); err != nil {
@@ -170,32 +157,23 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil && slices.ContainsFunc(request.Add, e.needsAuthority) {
 		return fmt.Errorf("adding a node needs the authority's key: %w", err)
 	}
-<<<<<<< HEAD
 	before := e.File.Nodes
-||||||| d9dab741
-=======
 	for _, n := range request.Add {
 		if err := e.grant(ctx, n, leaving); err != nil {
 			return err
 		}
 	}
->>>>>>> faster
 	if err := e.change(ctx, request); err != nil {
 		return err
 	}
 	for _, n := range request.Add {
-<<<<<<< HEAD
 		if slices.Contains(before, n) {
 			fmt.Fprintf(e.out, "%s was on the list already, at %s, so the network has no more nodes than before.\n", n.Name, n.Addr)
 		} else {
 			fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
-||||||| d9dab741
-		fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
-=======
-		fmt.Fprintf(e.out, "Added %s at %s.\n", n.Name, n.Addr)
+		}
 		if _, isStarted := e.File.MachineAt(n.Machine()); isStarted {
 			continue
->>>>>>> faster
 		}
 		if e.dev == nil {
 			fmt.Fprintf(e.out, "  Give %s its new files from %s, and start it there.\n", n.Machine(), filepath.Dir(e.path))
@@ -319,7 +297,6 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 			}
 		}
 	}
-<<<<<<< HEAD
 	isEdit := func(n cluster.Node) bool {
 		return !slices.Contains(e.File.Nodes, n) && !slices.Contains(roster.Nodes, n)
 	}
@@ -329,15 +306,10 @@ func (e *Editor) updateFiles(ctx context.Context, roster *protocol.Roster) error
 		}
 		fmt.Fprintf(e.out, "%s was edited while the log took this change, so that edit is not in force. The edited file is kept as %s.edited.\n", saved.Nodes[i].Name, e.path)
 	}
-	e.File.Version, e.File.Nodes = roster.Version, roster.Nodes
-||||||| d9dab741
-	e.File.Version, e.File.Nodes = roster.Version, roster.Nodes
-=======
 	roster.CopyTo(e.File)
->>>>>>> faster
 	e.network.SetNodes(roster.Nodes)
 	if saved.Version <= roster.Version {
-		saved.Version, saved.Nodes = roster.Version, roster.Nodes // its settings may have been edited since Open
+		roster.CopyTo(saved) // its settings may have been edited since Open
 		if err := saved.Save(e.path); err != nil {
 			return err
 		}

@@ -5,7 +5,6 @@ package operator_test
 import (
 	"bytes"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -39,14 +38,12 @@ func TestDamageInABucketThatNoRestoreNeedsDoesNotStopARecovery(t *testing.T) {
 			zero(o)
 		}
 	}
-	n.deleteIndexesIn(store) // which blocks they cover depends on the merges' timing
 	n.recoverFrom(backup)
 	n.count(counter)
 	n.expectCount(counter, 2)
 }
 
 // The network has been idle since the backup, so the damaged segment has no position that a restore needs.
-<<<<<<< HEAD
 // But unless an index covers it, no hash links the snapshot and the ledger to history's end.
 func TestADamagedSegmentOfEmptyBlocksInABucketTakesAtMostTheOperatorsWord(t *testing.T) {
 	t.Run("whether or not an index covers it", func(t *testing.T) { damageEmptyBlocks(t, false) })
@@ -61,37 +58,7 @@ func damageEmptyBlocks(t *testing.T, isUnmerged bool) {
 	n.Until("more is sealed", func() bool { return n.sealed("history-0") > saved+60 })
 	n.Do(launch.Kill, launch.All)
 	n.Stop()
-||||||| d9dab741
-func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
-	store := objectstest.Bucket(t)
-	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: store})
-	backup, counter := n.backUpACall()
-	saved := n.sealed("history-0")
-	n.Until("more is sealed", func() bool { return n.sealed("history-0") > saved+60 })
-	n.Do(launch.Kill, launch.All)
-	n.Stop()
-=======
-// A merged index links the snapshot to the later blocks. Without that index, the operator has to vouch for them.
-func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T) {
-	for name, hasIndex := range map[string]bool{"with an index": true, "without": false} {
-		t.Run(name, func(t *testing.T) {
-			store := objectstest.Bucket(t)
-			n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: store})
-			backup, counter := n.backUpACall()
-			damaged := n.latestBlock() + 20
-			hasDamaged := func(o objects.Object) bool {
-				ref, ok := segment.ParseRef(o.Name, o.Bytes)
-				return ok && ref.FirstBlock <= damaged && damaged <= ref.LastBlock
-			}
-			n.Until("more is sealed, and merged", func() bool {
-				_, indexes := n.listBucket(store, segment.Indexes)
-				return n.sealed("history-0") > damaged+40 && slices.ContainsFunc(indexes, hasDamaged)
-			})
-			n.Do(launch.Kill, launch.All)
-			n.Stop()
->>>>>>> faster
 
-<<<<<<< HEAD
 	listed, zero := n.segmentsIn(store)
 	zero(listed[len(listed)-2])
 	if isUnmerged {
@@ -110,27 +77,6 @@ func TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery(t *testing.T)
 	n.recoverFrom(backup, "--join-gaps")
 	n.count(counter)
 	n.expectCount(counter, 2)
-||||||| d9dab741
-	listed, zero := n.segmentsIn(store)
-	zero(listed[len(listed)-2])
-	n.recoverFrom(backup)
-	n.count(counter)
-	n.expectCount(counter, 2)
-=======
-			listed, zero := n.segmentsIn(store)
-			zero(listed[slices.IndexFunc(listed, hasDamaged)])
-			if hasIndex {
-				n.recoverFrom(backup)
-			} else {
-				n.deleteIndexesIn(store)
-				n.Refuses("--join-gaps", "recover", "--from", backup, "--out", t.TempDir())
-				n.recoverFrom(backup, "--join-gaps")
-			}
-			n.count(counter)
-			n.expectCount(counter, 2)
-		})
-	}
->>>>>>> faster
 }
 
 // The ledger has read the bucket's last segment, which has no entries. Only the sealing of what a survivor has needs it.
@@ -147,7 +93,6 @@ func TestASurvivorMakesUpForADamagedLastSegmentInABucket(t *testing.T) {
 
 	listed, zero := n.segmentsIn(store)
 	zero(listed[len(listed)-1])
-	n.deleteIndexesIn(store)
 	n.recoverFrom(backup, "--log", n.Dir)
 	n.sealNow(blockOf(n.count(counter)))
 	n.expectReceipts(receipt)
@@ -156,23 +101,11 @@ func TestASurvivorMakesUpForADamagedLastSegmentInABucket(t *testing.T) {
 
 // segmentsIn lists a bucket's segments, and returns a function that overwrites one with zeros.
 func (n *network) segmentsIn(store string) (listed []objects.Object, zero func(objects.Object)) {
-	bucket, listed := n.listBucket(store, segment.Segments)
+	bucket, err := objects.Open(store)
+	n.Must(err)
+	listed, err = bucket.List(n.T.Context(), segment.Segments, "")
+	n.Must(err)
 	return listed, func(o objects.Object) {
 		n.Must(bucket.Put(n.T.Context(), o.Name, bytes.NewReader(make([]byte, o.Bytes)), o.Bytes))
 	}
-}
-
-func (n *network) deleteIndexesIn(store string) {
-	bucket, indexes := n.listBucket(store, segment.Indexes)
-	for _, o := range indexes {
-		n.Must(bucket.Delete(n.T.Context(), o.Name))
-	}
-}
-
-func (n *network) listBucket(store, directory string) (objects.Store, []objects.Object) {
-	bucket, err := objects.Open(store)
-	n.Must(err)
-	listed, err := bucket.List(n.T.Context(), directory, "")
-	n.Must(err)
-	return bucket, listed
 }
