@@ -3,11 +3,14 @@
 package gateway_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/big"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -19,6 +22,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/gateway/jsonrpc"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/lab/hostile"
 )
 
@@ -129,4 +133,40 @@ func TestALargeCallTraceIsStreamed(t *testing.T) {
 	u.equal("the last input", trace.Get("calls.89.input").Str == "0x"+strings.Repeat("00", 100_000), true)
 	ofBlock := u.call("debug_traceBlockByNumber", receipt.Get("blockNumber").Str, config).Get(`#(txHash=="` + hash + `").result`)
 	u.equal("the block has the same", ofBlock.Raw == trace.Raw, true)
+}
+
+// The wallet's code logs whether it has 400,000 gas, and beside that the gas itself. So only runs with a tracer can judge an amount.
+func TestAnEstimateCoversAChoiceInTheCodeThatTheCallDelegatesTo(t *testing.T) {
+	u, wallet := newUser(t), newUser(t)
+	flag := program.New().Op(vm.GAS).Push(400_000).Op(vm.SUB).Push(255).Op(vm.SHR)
+	chooser := u.deploy(flag.Op(vm.GAS).Push(8).Op(vm.SHL, vm.OR, vm.PUSH0, vm.PUSH0, vm.LOG1))
+	signed, _ := types.SignSetCode(wallet.key, types.SetCodeAuthorization{Address: *chooser})
+	gas := number(u.call("eth_estimateGas", object{"from": u.address, "to": wallet.address, "authorizationList": []any{signed}}))
+	fields := &types.SetCodeTx{Nonce: u.nonce, To: wallet.address, Gas: gas, AuthList: []types.SetCodeAuthorization{signed}}
+	raw, _ := types.MustSignNewTx(u.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
+	if word := number(u.call("eth_sendRawTransactionSync", hexutil.Bytes(raw)).Get("logs.0.topics.0")); word&0xff != 1 || gas > 500_000 {
+		t.Errorf("with the estimate of %d it logged %x", gas, word)
+	}
+}
+
+// Otterscan asks next for what follows the newest block that it has.
+func TestASearchOfAnAddressEndsWithAWholeBlock(t *testing.T) {
+	u, writer := newUser(t), newUser(t)
+	writer.send(&u.address, nil)
+	var traffic sync.WaitGroup
+	t.Cleanup(traffic.Wait)
+	traffic.Go(func() {
+		for err := error(nil); err == nil; time.Sleep(5 * time.Millisecond) {
+			_, err = writer.try("eth_sendRawTransactionSync", writer.next(&u.address, nil))
+		}
+	})
+	for range 3 {
+		began := number(u.call("eth_blockNumber"))
+		for method, block := range map[string]uint64{"ots_searchTransactionsBefore": 0, "ots_searchTransactionsAfter": began - 1} {
+			listed := u.call(method, u.address, block, 255).Get("txs")
+			newest := cmp.Or(listed.Get("0.blockNumber").Str, "0x0")
+			all := u.call("eth_getBlockByNumber", newest, true).Get(`transactions.#(to=="` + strings.ToLower(u.address.Hex()) + `")#|#`)
+			u.equal(method+" in its newest block", listed.Get(`#(blockNumber=="`+newest+`")#|#`), all)
+		}
+	}
 }

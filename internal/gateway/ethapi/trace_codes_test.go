@@ -51,19 +51,23 @@ func TestATransactionThatFailedForItsCodesHasATrace(t *testing.T) {
 	}
 }
 
-// The contract logs and calls another, which looks at the codes.
-func TestTheTraceOfATransactionThatFailedForItsCodesShowsNoEffect(t *testing.T) {
+// tooManyCodesInACall is a state in which a contract logs and calls another, which looks at the codes.
+func tooManyCodesInACall() evm.State {
 	code := program.New().Op(vm.PUSH0, vm.PUSH0, vm.LOG0, vm.CALLDATASIZE)
 	call := program.New().Call(nil, common.Address{2}, 0, 0, 1, 0, 0).Op(vm.STOP).Bytes()
 	code.Push(code.Size() + 3 + len(call)).Op(vm.JUMPI).Append(call).Op(vm.JUMPDEST)
 	for i := range limits.Codes {
 		code.Push(1000+i).Op(vm.EXTCODEHASH, vm.POP)
 	}
+	return codeEverywhere(code.Op(vm.STOP).Bytes())
+}
+
+func TestTheTraceOfATransactionThatFailedForItsCodesShowsNoEffect(t *testing.T) {
 	tracer, err := tracers.DefaultDirectory.New("callTracer", new(tracers.Context), []byte(`{"withLog":true}`), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	evm.NewMachine(1).Trace(evm.Env{}, &evm.Message{To: &common.Address{1}, Gas: limits.TxGas}, codeEverywhere(code.Op(vm.STOP).Bytes()), tracer.Hooks)
+	evm.NewMachine(1).Trace(evm.Env{}, &evm.Message{To: &common.Address{1}, Gas: limits.TxGas}, tooManyCodesInACall(), tracer.Hooks)
 	trace, err := tracer.GetResult()
 	want := fmt.Sprintf(`["%#x",%[2]q,%[2]q]`, limits.TxGas, evm.ErrTooMuchCode)
 	if got := gjson.GetBytes(trace, "[gasUsed,error,calls.0.error,logs,calls.0.logs]").Raw; got != want {

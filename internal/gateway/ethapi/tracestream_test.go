@@ -2,6 +2,7 @@ package ethapi
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -16,6 +17,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/calltrace"
+	"weft.dev/weft/internal/model/limits"
 )
 
 // randomCalls returns code that logs, creates, calls the contracts after its own, and ends in any way.
@@ -57,23 +59,32 @@ func TestTheTraceThatIsWrittenInPartsIsCallTracers(t *testing.T) {
 			state.overrides[common.Address{i + 1}] = accountOverride{Code: &hashedCode{code, crypto.Keccak256Hash(code)}, Balance: (*hexutil.U256)(uint256.NewInt(1))}
 		}
 		env, msg := evm.Env{NoDeploy: seed%7 == 0}, &evm.Message{To: &common.Address{1}, Gas: 9_000_000, Value: uint256.Int{seed % 50 / 49}}
-		tracer, err := tracers.DefaultDirectory.New("callTracer", new(tracers.Context), []byte(`{"withLog":true}`), evm.ChainConfig(1))
-		if err != nil {
-			t.Fatal(err)
-		}
-		machine.Trace(env, msg, state, numberLogs(tracer, 5).Hooks)
-		theirs, _ := tracer.GetResult()
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { compareTraces(t, r, machine, env, msg, state) })
+	}
+}
 
-		whole, ours := calltrace.Writer{FirstLog: 5}, []byte(nil)
-		machine.Trace(env, msg, state, whole.Hooks(true))
-		for start := 0; start < whole.Length; {
-			part := calltrace.Writer{Text: ours, Start: start, End: start + 1 + r.IntN(whole.Length/4), WillFail: whole.Failed, FirstLog: 5}
-			machine.Trace(env, msg, state, part.Hooks(true))
-			ours, start = part.Text, part.End
-		}
-		var got, want any
-		if json.Unmarshal(ours, &got) != nil || json.Unmarshal(theirs, &want) != nil || !reflect.DeepEqual(got, want) {
-			t.Fatalf("seed %d:\n got %s\nwant %s", seed, ours, theirs)
-		}
+// The contract logs and calls another, whose run is stopped amid its looks at codes.
+func TestSoIsThatOfATransactionThatFailedForItsCodes(t *testing.T) {
+	compareTraces(t, rand.New(rand.NewPCG(1, 0)), evm.NewMachine(1), evm.Env{}, &evm.Message{To: &common.Address{1}, Gas: limits.TxGas}, tooManyCodesInACall())
+}
+
+func compareTraces(t *testing.T, r *rand.Rand, machine *evm.Machine, env evm.Env, msg *evm.Message, state evm.State) {
+	tracer, err := tracers.DefaultDirectory.New("callTracer", new(tracers.Context), []byte(`{"withLog":true}`), evm.ChainConfig(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	machine.Trace(env, msg, state, numberLogs(tracer, 5).Hooks)
+	theirs, _ := tracer.GetResult()
+
+	whole, ours := calltrace.Writer{FirstLog: 5}, []byte(nil)
+	machine.Trace(env, msg, state, whole.Hooks(true))
+	for start := 0; start < whole.Length; {
+		part := calltrace.Writer{Text: ours, Start: start, End: start + 1 + r.IntN(whole.Length/4), WillFail: whole.Failed, FirstLog: 5}
+		machine.Trace(env, msg, state, part.Hooks(true))
+		ours, start = part.Text, part.End
+	}
+	var got, want any
+	if json.Unmarshal(ours, &got) != nil || json.Unmarshal(theirs, &want) != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("\n got %s\nwant %s", ours, theirs)
 	}
 }
