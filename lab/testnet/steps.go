@@ -122,6 +122,10 @@ func (n *Net) AwaitChecked(g entry.Group) {
 		end = max(end, stock(host).Stored)
 	}
 	for _, host := range hosts {
-		n.Until(host.Name+" has checked its results", func() bool { return stock(host).Checked >= end })
+		n.Until(host.Name+" has checked its results", func() bool {
+			checked, err := protocol.Checked.Call(n.T.Context(), host.Peer, &protocol.StockRequest{})
+			n.Must(err)
+			return checked.Through >= end
+		})
 	}
 }

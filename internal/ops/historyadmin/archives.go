@@ -41,10 +41,8 @@ func archivesOf(net *peers.Network) []*peers.Member {
 // checkNoNewArchive comes last before a drop. The other checks may have taken hours, and know only the nodes that there were at their start.
 func checkNoNewArchive(ctx context.Context, net *peers.Network) error {
 	checked := archivesOf(net)
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if err := net.UpdateNodes(ctx); err != nil {
-		return fmt.Errorf("asking the sequencers: %w", err)
+	if err := updateNodes(ctx, net); err != nil {
+		return err
 	}
 	for _, m := range archivesOf(net) {
 		if !slices.ContainsFunc(checked, func(old *peers.Member) bool { return old.Name == m.Name }) {

@@ -3,12 +3,10 @@ package historyadmin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
 
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/peers"
@@ -21,8 +19,9 @@ const patience = 10 * time.Second
 // Drop deletes the segments before a block from every store, but for those that hosts or the backups need. It returns the first block that it keeps.
 // If it can't tell what is needed, it deletes nothing. It may be interrupted and repeated.
 func Drop(ctx context.Context, net *peers.Network, before uint64, backups []*backup.Backup, out io.Writer) (uint64, error) {
+	oldest := net.GenesisBlock + 1
 	first, by, err := firstNeeded(ctx, net, before, backups)
-	if err == nil && min(first, before) > 1 {
+	if err == nil && min(first, before) > oldest {
 		if err = scrubArchives(ctx, net, out); err == nil {
 			err = checkNoNewArchive(ctx, net)
 		}
@@ -31,12 +30,12 @@ func Drop(ctx context.Context, net *peers.Network, before uint64, backups []*bac
 		return 0, fmt.Errorf("refused, and nothing was dropped: %w", err)
 	}
 	if first < before {
-		before = first
+		before = max(first, oldest)
 		fmt.Fprintf(out, "The blocks from %d on are kept for %s.\n", before, by)
 	}
-	if before <= 1 {
+	if before <= oldest {
 		fmt.Fprintln(out, "Nothing was dropped.")
-		return 1, nil
+		return oldest, nil
 	}
 	for _, m := range net.History() {
 		for reply := new(protocol.DropReply); !reply.Done; {
@@ -49,19 +48,11 @@ func Drop(ctx context.Context, net *peers.Network, before uint64, backups []*bac
 	return before, nil
 }
 
-// checkRules refuses a network that may still go back to a release which would take the drop for a loss.
-func checkRules(ctx context.Context, net *peers.Network) error {
+func updateNodes(ctx context.Context, net *peers.Network) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	head, err := net.Latest(ctx)
-	if err == nil {
-		err = net.UpdateNodes(ctx)
-	}
-	if err != nil {
+	if err := net.UpdateNodes(ctx); err != nil {
 		return fmt.Errorf("asking the sequencers: %w", err)
-	}
-	if head.Rules < compat.Version3 {
-		return errors.New(`finish the upgrade first, with "weft upgrade"`)
 	}
 	return nil
 }

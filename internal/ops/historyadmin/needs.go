@@ -31,7 +31,7 @@ func entriesAfter(p entry.Position, by string) need {
 
 // firstNeeded returns the first block that must be kept, and for whom.
 func firstNeeded(ctx context.Context, net *peers.Network, before uint64, backups []*backup.Backup) (block uint64, by string, _ error) {
-	if err := checkRules(ctx, net); err != nil {
+	if err := updateNodes(ctx, net); err != nil {
 		return 0, "", err
 	}
 	end, err := historysEnd(ctx, net)
@@ -84,7 +84,7 @@ func historysEnd(ctx context.Context, net *peers.Network) (uint64, error) {
 
 // hostsNeeds goes by where each group would go on after a restart. An ordinary host that is further behind can copy a replica, but an archive host can't.
 func hostsNeeds(ctx context.Context, net *peers.Network) (needs []need, _ error) {
-	follows := make([]bool, net.Groups())
+	groups, follows := net.Groups(), map[entry.Group]bool{}
 	hosts := net.WithRole(cluster.Host)
 	states := health.AskAll(archivesOf(net), protocol.Health, &protocol.None{})
 	stocks := health.AskAll(hosts, protocol.Stock, &protocol.StockRequest{At: entry.Forever})
@@ -106,11 +106,12 @@ func hostsNeeds(ctx context.Context, net *peers.Network) (needs []need, _ error)
 	for _, reply := range health.AskAll(net.Relays(), protocol.Restarts, &protocol.None{}) {
 		restarts = append(restarts, reply.Restarts...)
 	}
-	for g, durable := range relay.RestartPositions(restarts, len(follows)) {
+	durable := relay.RestartPositions(restarts, int(slices.Max(groups))+1)
+	for _, g := range groups { // a removed group needs nothing
 		if !follows[g] {
 			return nil, fmt.Errorf("no host of group %d follows the log, so the group may need any block: bring it back first", g)
 		}
-		needs = append(needs, entriesAfter(durable, fmt.Sprintf("the hosts of group %d", g)))
+		needs = append(needs, entriesAfter(durable[g], fmt.Sprintf("the hosts of group %d", g)))
 	}
 	return needs, nil
 }

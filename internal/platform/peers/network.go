@@ -49,6 +49,8 @@ func (m *Member) endsTool(err error) bool { return m.forTool && rpc.CodeOf(err) 
 type Network struct {
 	// HistoryStoreIsShared says whether the cluster file gives all history nodes one store.
 	HistoryStoreIsShared bool
+	// GenesisBlock is the cluster file's: the log begins with the next.
+	GenesisBlock uint64
 
 	self    string
 	tls     *tls.Config
@@ -103,7 +105,7 @@ func NewStrict(file *cluster.File, self string, config *tls.Config) *Network {
 
 func newNetwork(file *cluster.File, self string, config *tls.Config, strict bool) *Network {
 	n := &Network{self: self, tls: config, delay: file.SimulatedDelay(), sockets: sockets.TCP, retains: file.Retains}
-	n.HistoryStoreIsShared = file.HistoryStore() != ""
+	n.HistoryStoreIsShared, n.GenesisBlock = file.HistoryStore() != "", file.GenesisBlock
 	if strict {
 		n.genesis = max(xxhash.Sum64String(file.GenesisHash()), 1)
 	}
