@@ -84,7 +84,7 @@ func TestEveryRoleOutlastsAZone(t *testing.T) {
 		if machines[0].Weights[cluster.Lane] > 0 {
 			shape.Lanes = 2
 		}
-		nodes, err := Place(machines, shape, Ports{Base: 7100, RPC: 8545})
+		nodes, err := Place(machines, shape, layout.Ports{Base: 7100, RPC: 8545})
 		if weak := cluster.WeakZones(nodes, false); err != nil || len(weak) > 0 {
 			t.Errorf("%s: %v, %v", name, weak, err)
 		}
@@ -245,7 +245,7 @@ func TestNodesThatArePlacedAgainKeepTheirNames(t *testing.T) {
 		file.Nodes[i].Name += "-new"
 	}
 	machines, _ := ParseMachines(list)
-	nodes, err := PlaceAgain(machines, file, Ports{Base: 7100, RPC: 8545})
+	nodes, err := PlaceAgain(machines, file, layout.Ports{Base: 7100, RPC: 8545})
 	if err != nil || !slices.Equal(nodes, file.Nodes) {
 		t.Errorf("got %v, %v; want %v", nodes, err, file.Nodes)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/platform/node"
 )
@@ -35,7 +36,7 @@ func TestOnlyANetworkThatHasNeverRunMayFoundALog(t *testing.T) {
 func TestARealNetworksFileIsLeftAsItIs(t *testing.T) {
 	for _, machine := range []string{"127.0.0.2", "127.0.0.1"} {
 		machines, _ := deploy.ParseMachines(machine)
-		nodes, err := deploy.Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1, History: 1}, deploy.Ports{Base: 17100, RPC: 17545})
+		nodes, err := deploy.Place(machines, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1, History: 1}, layout.Ports{Base: 17100, RPC: 17545})
 		dir, file := t.TempDir(), &cluster.File{ChainID: 1, Groups: 1, RetentionSeconds: 60, Nodes: nodes}
 		if err := errors.Join(err, deploy.Write(dir, file)); err != nil {
 			t.Fatal(err)

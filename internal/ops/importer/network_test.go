@@ -34,6 +34,7 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
@@ -168,6 +169,9 @@ func (n *network) move(address common.Address, to entry.Group) {
 }
 
 func TestNodesWithoutTheirPartsCopyOthersOrWait(t *testing.T) {
+	if clocktest.Run(t, TestNodesWithoutTheirPartsCopyOthersOrWait) {
+		return
+	}
 	n := newNetwork(t, cluster.DefaultRetentionSeconds)
 	hosts := n.File.WithRole(cluster.Host)
 	undo := n.hideImport()
@@ -188,6 +192,9 @@ func TestNodesWithoutTheirPartsCopyOthersOrWait(t *testing.T) {
 }
 
 func TestAnImportedNetworkIsRecoveredFromItsBackupAlone(t *testing.T) {
+	if clocktest.Run(t, TestAnImportedNetworkIsRecoveredFromItsBackupAlone) {
+		return
+	}
 	n := newNetwork(t, cluster.DefaultRetentionSeconds)
 	n.round()
 	b := &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: n.File, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
@@ -259,6 +266,9 @@ func (n *network) checkBlocks() {
 }
 
 func TestBlocksGoOnFromTheDumpedOneAlsoOnceTheyArePruned(t *testing.T) {
+	if clocktest.Run(t, TestBlocksGoOnFromTheDumpedOneAlsoOnceTheyArePruned) {
+		return
+	}
 	n := newNetwork(t, 2)
 	n.round()
 	n.checkBlocks()
@@ -277,6 +287,9 @@ func TestBlocksGoOnFromTheDumpedOneAlsoOnceTheyArePruned(t *testing.T) {
 }
 
 func TestVerifyFindsImportedSlotsThatAreMissingOrWrong(t *testing.T) {
+	if clocktest.Run(t, TestVerifyFindsImportedSlotsThatAreMissingOrWrong) {
+		return
+	}
 	n := newNetwork(t, cluster.DefaultRetentionSeconds)
 	g := placement.ByHash(large, n.File.Groups)
 	group := slices.DeleteFunc(n.File.WithRole(cluster.Host), func(h cluster.Node) bool { return h.Group != g })

@@ -10,9 +10,13 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 func TestAClientSeesOnlyItsOwnUnfinishedTransactions(t *testing.T) {
+	if clocktest.Run(t, TestAClientSeesOnlyItsOwnUnfinishedTransactions) {
+		return
+	}
 	n := start(t)
 	own := n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "own"}))
 	other := n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "other"}))
