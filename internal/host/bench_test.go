@@ -38,7 +38,7 @@ func payments(n int, chainID uint64) (replies []*protocol.FollowReply) {
 		for to == from {
 			to = user()
 		}
-		e := &entry.Entry{Place: entry.Place{Position: p, Block: uint64(p/5000 + 1), Rules: compat.Version2, Groups: []entry.Group{0}}, Payer: entry.AnonymousPayer}
+		e := &entry.Entry{Place: entry.Place{Position: p, Block: uint64(p/5000 + 1), Rules: compat.Rules.Newest, Groups: []entry.Group{0}}, Payer: entry.AnonymousPayer}
 		data := append(from[:], to[:]...)
 		e.Raw, _ = types.NewTx(&types.DynamicFeeTx{To: &address, Gas: 100_000, Data: data, R: signature(), S: signature()}).MarshalBinary()
 		e.Hash, e.Sender, e.GasClaim, e.LogClaim = crypto.Keccak256Hash(e.Raw), common.Address(from[:20]), 100_000, 1
@@ -98,7 +98,7 @@ func BenchmarkBusyGroup(b *testing.B) {
 	measureEngine(b, nodetest.New(b, cluster.Shape{}), "other", func(e *engine) {
 		for _, page := range pages {
 			began := time.Now()
-			told, err := runner.Unpack(page.Stretches, e.watermark())
+			told, err := runner.Unpack(page.Stretches, e.watermark(), 0, e.env.Network.Placement())
 			if e.busy.receiving.Add(int64(time.Since(began))); err != nil || len(told) != int(page.Through-e.watermark()) || told[0].Result.Outcome.Verdict != entry.Committed {
 				b.Fatalf("%d results through %d: %v", len(told), page.Through, err)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -108,4 +109,5 @@ func (x *executor) prepare(t *schedule.Task, o *entry.Outcome, g entry.Group) {
 	t.Result, t.Sums = new(protocol.ResultOf(t.Entry, o, g)), o.Checksums()
 	x.scratch = stored.AppendResult(x.scratch[:0], t.Result)
 	t.Result.Encoded = slices.Clone(x.scratch)
+	t.Shared = runner.Share(&x.scratch, t.Result, o)
 }

@@ -97,7 +97,7 @@ func (e *engine) compareResults(tasks []*schedule.Task, results []compare.Result
 			s.outbox.Pass(t.Outcome)
 		} else {
 			e.metrics.executed[t.Sums.Verdict].Inc()
-			s.outbox.Add(now, t.Result, s.Ran(results[i]))
+			s.outbox.Add(now, t.Outcome, t.Shared, s.Ran(results[i]))
 		}
 	}
 	s.outbox.Advance(through)

@@ -137,7 +137,7 @@ func isStalled(m *peers.Member) bool {
 }
 
 // takeResults takes the runner's next page, and returns how many entries were new. From a relay it gets the entries that
-// the page has no results for, and all else that a host must know of the log. So the runner is believed in nothing but results.
+// the page has no matching results for, and all else that a host must know of the log. So the runner is believed in nothing.
 func (e *engine) takeResults(m *peers.Member, how poll) (got int, _ error) {
 	s := &e.sharing
 	after := entry.Position(max(s.taken.Load(), e.executed.Load()))
@@ -149,7 +149,8 @@ func (e *engine) takeResults(m *peers.Member, how poll) (got int, _ error) {
 	s.offered.Store(uint64(page.Through))
 	s.progress.Store(&page.Progress)
 	began := time.Now()
-	told, err := runner.Unpack(page.Stretches, after)
+	placed := e.env.Network.Placement()
+	told, err := runner.Unpack(page.Stretches, after, e.env.Self.Group, placed)
 	if e.busy.receiving.Add(int64(time.Since(began))); err != nil {
 		e.env.Log.Error("the runner's results can't be read", "runner", m.Name, "error", err)
 		e.rota.step(func(r *runner.Rota, now time.Duration) { r.Distrust(now, m.Name) })
@@ -160,11 +161,7 @@ func (e *engine) takeResults(m *peers.Member, how poll) (got int, _ error) {
 		e.awaitRoom()
 		request := e.followRequest()
 		request.Need, request.Through, request.Vouched = through, through, page.Reached
-		for i := range told {
-			if told[i].IsConfirmed() && told[i].Position > request.After {
-				request.Skip = append(request.Skip, told[i].Position)
-			}
-		}
+		request.Told, request.Placements = runner.Sums(told), len(placed.Placements())
 		sent := time.Now()
 		ctx, cancel := context.WithTimeout(e.ctx, maxWait)
 		reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, 4*busyPatience)
@@ -177,7 +174,8 @@ func (e *engine) takeResults(m *peers.Member, how poll) (got int, _ error) {
 		e.followRules(page.Rules)
 		after = min(reply.Watermark, through)
 		n, _ := slices.BinarySearchFunc(told, after+1, func(t schedule.Told, p entry.Position) int { return cmp.Compare(t.Position, p) })
-		got += n + e.receive(sent, reply, told[:n], after)
+		matched := runner.KeepMatched(told[:n], reply.Matched)
+		got += len(matched) + e.receive(sent, reply, matched, after)
 		told = told[n:]
 		s.taken.Store(max(s.taken.Load(), uint64(after)))
 	}

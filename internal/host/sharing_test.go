@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -75,4 +78,44 @@ func TestAReplicaRefusesCallersThatDoNotKnowTheRulesOfItsRunnersResults(t *testi
 		_, err := protocol.Read.Call(t.Context(), r.Operator.Member(second).Peer, new(protocol.ReadRequest))
 		return rpc.CodeOf(err) == rpc.Incompatible
 	})
+}
+
+// No outcome depends on these fields, so the runner's settlements confirm all its results.
+func TestReplicasStoreNothingThatOnlyTheRunnersCopyOfAnEntrySays(t *testing.T) {
+	for name, alter := range map[string]func(*entry.Entry){
+		"payer":     func(e *entry.Entry) { e.Payer = 77 },
+		"hash":      func(e *entry.Entry) { e.Hash = common.Hash{77} },
+		"index":     func(e *entry.Entry) { e.Index = 77_777 },
+		"first log": func(e *entry.Entry) { e.FirstLog = 77_777 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.New(t, 2, longRetention)
+			r.StartBehind(first, &hosttest.Censor{Alter: func(e *entry.Entry) {
+				if e.Position%3 == 0 {
+					alter(e)
+				}
+			}})
+			time.Sleep(10 * time.Second) // the other replicas' turns are over
+			after := r.Last()
+			expectRuns(r, first, 200)
+			expectMore(r, second, "accepted", 100)
+			last := r.Last()
+			altered := func(host string) (n int) {
+				page, err := protocol.Outcomes.Call(t.Context(), r.Operator.Member(host).Peer, &protocol.OutcomesRequest{After: after, Last: last})
+				noError(t, err)
+				for _, result := range page.Results {
+					if at := result.Record; result.Payer == 77 || at.Hash == (common.Hash{77}) || at.Index == 77_777 || at.FirstLog == 77_777 {
+						n++
+					}
+				}
+				return n
+			}
+			if altered(first) == 0 {
+				t.Fatal("the runner has stored nothing wrong")
+			}
+			if n := altered(second) + altered(third); n > 0 {
+				t.Errorf("its replicas have stored %d wrong results", n)
+			}
+		})
+	}
 }

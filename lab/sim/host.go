@@ -197,7 +197,7 @@ func (h *host) storeResults() {
 		}
 		results[i] = protocol.ResultOf(t.Entry, t.Outcome, h.group)
 		results[i].Encoded = stored.AppendResult(nil, &results[i])
-		h.outbox.Add(h.w.now, &results[i], h.compareResult(t))
+		h.outbox.Add(h.w.now, t.Outcome, runner.Share(new([]byte), &results[i], t.Outcome), h.compareResult(t))
 	}
 	h.outbox.Advance(through)
 	h.compareSettlements()

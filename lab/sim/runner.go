@@ -65,7 +65,7 @@ func (h *host) askRunner(from *host, after entry.Position) *protocol.ConfirmedRe
 func (h *host) takeResults(from *host) {
 	_, after := h.graph.Prefix()
 	if page := h.askRunner(from, after); page != nil && page.Through > after {
-		told, err := runner.Unpack(page.Stretches, after)
+		told, err := runner.Unpack(page.Stretches, after, h.group, h.placement)
 		must(err)
 		h.source = from
 		h.takeEntries(told, page.Through)

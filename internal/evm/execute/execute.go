@@ -13,7 +13,6 @@ import (
 	"weft.dev/weft/internal/evm/compiled"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/stored"
 )
 
@@ -131,36 +130,13 @@ func (x *Executor) digest(o entry.Outcome, rules compat.Version) uint64 {
 	o.Digest = 0
 	switch {
 	case rules.Has(compat.DigestWithoutGroups):
-		x.encoded = appendDigested(x.encoded[:0], &o)
+		x.encoded = o.AppendDigested(x.encoded[:0])
 	case rules == compat.Version1:
 		x.encoded, _ = stored.OutcomeTo1(&o).MarshalMsg(x.encoded[:0])
 	default:
 		x.encoded, _ = o.MarshalMsg(x.encoded[:0]) // an outcome always encodes
 	}
 	return xxhash.Sum64(x.encoded)
-}
-
-// appendDigested appends all that a run has computed. It leaves out the groups, which a finisher does not know.
-func appendDigested(b []byte, o *entry.Outcome) []byte {
-	b = packing.AppendNumbers(b, uint64(o.Position), uint64(o.Verdict), o.GasUsed, uint64(len(o.Changes)), uint64(len(o.Logs)))
-	b, _ = o.Growth.MarshalMsg(packing.AppendBytes(b, o.Output)) // numbers always encode
-	for i := range o.Changes {
-		c := &o.Changes[i]
-		b = append(append(append(b, c.Key.Address[:]...), byte(c.Key.Kind)), c.Key.Slot[:]...)
-		b = append(append(b, c.Before[:]...), c.After[:]...)
-	}
-	for i := range o.Logs {
-		log := &o.Logs[i]
-		b = append(append(b, log.Address[:]...), byte(len(log.Topics)))
-		for k := range log.Topics {
-			b = append(b, log.Topics[k][:]...)
-		}
-		b = packing.AppendBytes(b, log.Data)
-	}
-	for _, code := range o.Code {
-		b = packing.AppendBytes(b, code)
-	}
-	return b
 }
 
 // A state lets the EVM see the claimed keys and nothing else.

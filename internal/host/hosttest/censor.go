@@ -25,6 +25,8 @@ type Censor struct {
 	coldSince     atomic.Pointer[time.Time]
 	// Spoil has one new entry arrive with too little gas. So the host computes it wrongly.
 	Spoil atomic.Bool
+	// Alter, unless it is nil, may change each entry on its way.
+	Alter func(*entry.Entry)
 }
 
 // WarmUpSlowly sets Settlements and Entries for 4 s: now, and whenever the host begins to follow the log.
@@ -64,6 +66,9 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 			if en := reply.Entries[i]; en.GasClaim != 0 && en.Previous == 0 && c.Spoil.Swap(false) {
 				en.GasClaim = 1
 			}
+		}
+		for i := 0; err == nil && c.Alter != nil && i < len(reply.Entries); i++ {
+			c.Alter(reply.Entries[i])
 		}
 		if err == nil && c.Settlements.Load() {
 			reply.Settled = nil

@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/host/compare"
-	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -69,13 +67,13 @@ func NewOutbox(stored entry.Position, lineage protocol.Lineage) *Outbox {
 	return &Outbox{added: stored, lineage: lineage}
 }
 
-// Add takes the group's next result, which must be Encoded, and what is known of it so far.
-func (o *Outbox) Add(now time.Duration, r *protocol.Result, finding compare.Finding) {
-	if r.Record.Position <= o.added || r.Encoded == nil {
+// Add takes the group's next outcome, what Share has made of it, and what is known of it so far.
+func (o *Outbox) Add(now time.Duration, outcome *entry.Outcome, shared []byte, finding compare.Finding) {
+	if outcome.Position <= o.added || shared == nil {
 		panic("runner: a result is out of order, or not encoded")
 	}
-	o.open.Push(item{r.Record.Position, o.lineage, r.Encoded, finding, now})
-	o.added, o.lineage, o.bytes = r.Record.Position, o.lineage.With(r.Outcome), o.bytes+len(r.Encoded)
+	o.open.Push(item{outcome.Position, o.lineage, shared, finding, now})
+	o.added, o.lineage, o.bytes = outcome.Position, o.lineage.With(outcome), o.bytes+len(shared)
 	for o.bytes > keptBytes {
 		o.dropOldest()
 	}
@@ -173,59 +171,4 @@ func (o *Outbox) popOpen() item {
 	it := o.open.Pop()
 	o.bytes -= len(it.encoded)
 	return it
-}
-
-// Unpack returns what a page says of the entries after a position, in log order.
-func Unpack(page []protocol.Stretch, after entry.Position) (told []schedule.Told, _ error) {
-	for _, s := range page {
-		plain, err := packing.Decompress(nil, s.Data, limits.FrameBytes)
-		if err != nil {
-			return nil, err
-		}
-		in := packing.Read(plain)
-		told = slices.Grow(told, countItems(in))
-		for lineage := protocol.Lineage(0); in.Left() > 0; {
-			var t schedule.Told
-			var encoded []byte
-			if t.Position, encoded = readItem(&in, &lineage); encoded != nil {
-				if err := stored.Result(encoded, &t.Result); err != nil {
-					return nil, err
-				}
-				if t.Result.Record.Position != t.Position {
-					return nil, packing.ErrMalformed
-				}
-				t.Result.Encoded, t.Before, lineage = encoded, lineage, lineage.With(t.Result.Outcome)
-			}
-			if t.Position > after {
-				told, after = append(told, t), t.Position
-			}
-		}
-		if err := in.Close(); err != nil {
-			return nil, err
-		}
-	}
-	return told, nil
-}
-
-func countItems(in packing.Reader) (n int) {
-	for ; in.Left() > 0; n++ {
-		readItem(&in, new(protocol.Lineage))
-	}
-	return n
-}
-
-// readItem sets the lineage if the item has one.
-func readItem(in *packing.Reader, lineage *protocol.Lineage) (p entry.Position, result []byte) {
-	p = entry.Position(in.Number())
-	switch in.Byte() {
-	case doubtedItem:
-	case firstItem:
-		*lineage = protocol.Lineage(in.Fixed())
-		fallthrough
-	case nextItem:
-		result = in.Bytes()
-	default:
-		in.Fail()
-	}
-	return p, result
 }

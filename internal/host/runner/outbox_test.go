@@ -5,26 +5,33 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/host/compare"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 )
 
 // resultAt sets a key to the position.
 func resultAt(p entry.Position, outputBytes int) *protocol.Result {
-	o := &entry.Outcome{Position: p, Verdict: entry.Committed, Digest: uint64(p * p), Output: make([]byte, outputBytes), Changes: []entry.Change{{After: common.Hash{byte(p)}}}}
+	o := &entry.Outcome{Position: p, Verdict: entry.Committed, Output: make([]byte, outputBytes), Changes: []entry.Change{{After: common.Hash{byte(p)}}}}
+	o.Digest = xxhash.Sum64(o.AppendDigested(nil))
 	r := &protocol.Result{Record: protocol.Record{Position: p}, Outcome: o}
 	r.Encoded = stored.AppendResult(nil, r)
 	return r
 }
 
+func add(o *Outbox, r *protocol.Result, finding compare.Finding) {
+	o.Add(0, r.Outcome, r.Encoded, finding)
+}
+
 func read(t *testing.T, o *Outbox, now time.Duration, after entry.Position) ([]schedule.Told, entry.Position) {
 	page, through := o.Page(now, after)
-	told, err := Unpack(page, after)
+	told, err := Unpack(page, after, 0, placement.New(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +52,7 @@ func TestOnlyConfirmedResultsAreGivenOut(t *testing.T) {
 		}
 	}
 	for p := range entry.Position(6) {
-		o.Add(0, resultAt(p+1, 0), compare.Awaited)
+		add(o, resultAt(p+1, 0), compare.Awaited)
 	}
 	o.Advance(9)
 	expect(0, 0, "through 0")
@@ -61,7 +68,7 @@ func TestOnlyConfirmedResultsAreGivenOut(t *testing.T) {
 func TestAnOutboxAndItsPagesAreBounded(t *testing.T) {
 	o := NewOutbox(0, 0)
 	for p := range entry.Position(100) {
-		o.Add(0, resultAt(p+1, 1<<20), compare.Confirmed)
+		add(o, resultAt(p+1, 1<<20), compare.Confirmed)
 	}
 	if told, through := read(t, o, 0, 0); len(told) != 2 || told[0].Position != 100-keptBytes>>20+2 || through != told[1].Position {
 		t.Errorf("a page has %d results, through %d", len(told), through)
@@ -73,7 +80,7 @@ func TestAResultCountsOnlyIfTheEarlierOnesAreTheRunners(t *testing.T) {
 	for _, agrees := range []bool{true, false} {
 		o := NewOutbox(0, 0)
 		for p, finding := range []compare.Finding{compare.Confirmed, compare.Unconfirmed, compare.Confirmed} {
-			o.Add(0, resultAt(entry.Position(p+1), 0), finding)
+			add(o, resultAt(entry.Position(p+1), 0), finding)
 		}
 		told, through := read(t, o, 0, 0)
 		g := schedule.New(0, 0)
@@ -100,9 +107,9 @@ func TestAResultCountsOnlyIfTheEarlierOnesAreTheRunners(t *testing.T) {
 
 func TestALineageCountsTheResultsOfAnotherRunnersTurn(t *testing.T) {
 	o := NewOutbox(0, 0)
-	o.Add(0, resultAt(1, 0), compare.Confirmed)
+	add(o, resultAt(1, 0), compare.Confirmed)
 	o.Pass(resultAt(2, 0).Outcome)
-	o.Add(0, resultAt(3, 0), compare.Confirmed)
+	add(o, resultAt(3, 0), compare.Confirmed)
 	if told, _ := read(t, o, 0, 2); len(told) != 1 || told[0].Before != protocol.Lineage(0).With(resultAt(1, 0).Outcome).With(resultAt(2, 0).Outcome) {
 		t.Errorf("it tells %+v", told)
 	}

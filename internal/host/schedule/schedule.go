@@ -34,8 +34,9 @@ type Task struct {
 	Data     any // the caller's
 
 	Outcome *entry.Outcome // nil until it is final, and again if Prefix finds that an input was wrong
-	// Result is what the group stores of the outcome. The caller sets it and Sums, unless the task IsAccepted.
+	// Result is what the group stores of the outcome. The caller sets it, Shared and Sums, unless the task IsAccepted.
 	Result *protocol.Result
+	Shared []byte // what a runner tells its replicas
 	Sums   entry.Checksums
 	// Borrowed are the inputs of a finished task that are values of the group's own keys, and yet came from
 	// another node, because this host's run of their writer was not at hand. The caller checks them.

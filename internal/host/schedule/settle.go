@@ -126,7 +126,7 @@ func (g *Graph) preferOwnRuns(t *Task) {
 		}
 	}
 	if t.missing > 0 && t.run != nil && excess(outcomeBytes(t.run)) > 0 { // only final outcomes count towards the bound on memory
-		t.run, t.Result = nil, nil
+		t.run, t.Result, t.Shared = nil, nil, nil
 	}
 }
 

@@ -12,6 +12,7 @@ type Told struct {
 	Position entry.Position
 	Result   protocol.Result  // it has no Outcome if they differ
 	Before   protocol.Lineage // of the runner's results before this one
+	Sum      uint64           // the result's protocol.SumOf
 }
 
 // IsConfirmed reports whether there is a result.
@@ -61,7 +62,7 @@ func (g *Graph) isDeferred(t *Task) bool {
 	return t.stage == held && (t.told != nil || t.Position > g.deferredAfter)
 }
 
-// Tell takes the runner's word on an entry. A result beyond the watermark must be of the group's next entry, which is then not needed.
+// Tell takes the runner's word on an entry. The caller has seen that a result matches the log. One beyond the watermark must be of the group's next entry, which is then not needed.
 //
 // A result counts only once all earlier entries are finished here, and only if they have had the same results as on the runner.
 // Otherwise it might build on a wrong result that nothing but the runner has computed.

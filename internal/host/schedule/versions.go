@@ -107,7 +107,7 @@ func (g *Graph) Stored(n int) {
 	}
 	for _, t := range g.own[:n] {
 		if !t.hurried { // otherwise the caller may still be asking for its inputs
-			t.Entry, t.Result = nil, nil
+			t.Entry, t.Result, t.Shared = nil, nil, nil
 		}
 	}
 	clear(g.own[:n]) // or the array would keep their outcomes

@@ -158,6 +158,12 @@ func (p PackedEntry) Lead() Group {
 	return 0
 }
 
+// Numbers returns the entry's Index, FirstLog and Payer.
+func (p PackedEntry) Numbers() (index uint32, firstLog uint64, payer uint16) {
+	r := afterGroups(p.stamp())
+	return uint32(r.Number()), r.Number(), uint16(r.Number())
+}
+
 // HasMoves reports whether the entry has any Moves.
 func (p PackedEntry) HasMoves() bool {
 	r := p.atFlags()

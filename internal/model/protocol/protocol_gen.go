@@ -5760,8 +5760,8 @@ func (z FleetVerb) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Part.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Part")
@@ -5789,6 +5789,10 @@ func (z *FollowFields) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Matched)))
+	for za0003 := range z.Matched {
+		o = msgp.AppendBool(o, z.Matched[za0003])
+	}
 	o = msgp.AppendUint64(o, uint64(z.Sealed))
 	o, err = z.Reached.MarshalMsg(o)
 	if err != nil {
@@ -5807,8 +5811,8 @@ func (z *FollowFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Part.UnmarshalMsg(bts)
@@ -5881,14 +5885,32 @@ func (z *FollowFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Matched")
+		return
+	}
+	if cap(z.Matched) >= int(zb0006) {
+		z.Matched = (z.Matched)[:zb0006]
+	} else {
+		z.Matched = make([]bool, zb0006)
+	}
+	for za0003 := range z.Matched {
+		z.Matched[za0003], bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Matched", za0003)
+			return
+		}
+	}
 	{
-		var zb0006 uint64
-		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sealed")
 			return
 		}
-		z.Sealed = entry.Position(zb0006)
+		z.Sealed = entry.Position(zb0007)
 	}
 	bts, err = z.Reached.UnmarshalMsg(bts)
 	if err != nil {
@@ -5918,7 +5940,7 @@ func (z *FollowFields) Msgsize() (s int) {
 			s += z.Known[za0002].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size + z.Reached.Msgsize() + msgp.StringPrefixSize + len(z.Leader)
+	s += msgp.ArrayHeaderSize + (len(z.Matched) * (msgp.BoolSize)) + msgp.Uint64Size + z.Reached.Msgsize() + msgp.StringPrefixSize + len(z.Leader)
 	return
 }
 
@@ -5943,9 +5965,12 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.WantKnown)
 	o = msgp.AppendUint64(o, uint64(z.Through))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Skip)))
-	for za0003 := range z.Skip {
-		o = msgp.AppendUint64(o, uint64(z.Skip[za0003]))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Told)))
+	for za0003 := range z.Told {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Told[za0003].Position))
+		o = msgp.AppendUint64(o, z.Told[za0003].Sum)
 	}
 	o, err = z.Vouched.MarshalMsg(o)
 	if err != nil {
@@ -6074,23 +6099,38 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0011 uint32
 	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Skip")
+		err = msgp.WrapError(err, "Told")
 		return
 	}
-	if cap(z.Skip) >= int(zb0011) {
-		z.Skip = (z.Skip)[:zb0011]
+	if cap(z.Told) >= int(zb0011) {
+		z.Told = (z.Told)[:zb0011]
 	} else {
-		z.Skip = make([]entry.Position, zb0011)
+		z.Told = make([]ResultSum, zb0011)
 	}
-	for za0003 := range z.Skip {
+	for za0003 := range z.Told {
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Told", za0003)
+			return
+		}
+		if zb0012 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
+			return
+		}
 		{
-			var zb0012 uint64
-			zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0013 uint64
+			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Skip", za0003)
+				err = msgp.WrapError(err, "Told", za0003, "Position")
 				return
 			}
-			z.Skip[za0003] = entry.Position(zb0012)
+			z.Told[za0003].Position = entry.Position(zb0013)
+		}
+		z.Told[za0003].Sum, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Told", za0003, "Sum")
+			return
 		}
 	}
 	bts, err = z.Vouched.UnmarshalMsg(bts)
@@ -6104,7 +6144,7 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Skip) * (msgp.Uint64Size)) + z.Vouched.Msgsize()
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Told) * (14 + msgp.Uint64Size + msgp.Uint64Size)) + z.Vouched.Msgsize()
 	return
 }
 
@@ -15954,6 +15994,52 @@ func (z *Result) Msgsize() (s int) {
 		s += z.Moved[za0001].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize + (len(z.Owners) * (msgp.Uint16Size)) + 6 + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ResultSum) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint64(o, z.Sum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ResultSum) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = entry.Position(zb0002)
+	}
+	z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sum")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ResultSum) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -99,9 +99,6 @@ func (v *View) Cut(request *protocol.FollowRequest, part *entry.Part) (watermark
 		if p > request.End() {
 			break
 		}
-		if request.Skips(p) {
-			continue
-		}
 		if size >= limits.PageBytes || p >= end || v.batchBytes >= enough {
 			return p - 1, v.failure
 		}
