@@ -338,6 +338,9 @@ func TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings(t *testing.T) {
 
 // Bug 373.
 func TestAHostWithoutRecomputationsLeftStillTakesEntriesThatHaveTheirInputs(t *testing.T) {
+	if clocktest.Run(t, TestAHostWithoutRecomputationsLeftStillTakesEntriesThatHaveTheirInputs) {
+		return
+	}
 	s := (&stage{isSpent: true}).start(t, link(1, 0, 1), link(2, 1, 1), link(3, 2, 0), link(4, 0, 1), link(5, 4, 0))
 	go s.outcome(3, false)
 	s.eventually("the unsettled entry has been put off", func() bool {

@@ -23,6 +23,9 @@ import (
 )
 
 func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
+	if clocktest.Run(t, TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps) {
+		return
+	}
 	const atFirst, atLast, every, codeEvery = 30_000, 39_000, 3, 15_000
 	codeAt := func(p entry.Position) (code [][]byte) {
 		if p%codeEvery == 0 {

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -22,6 +23,9 @@ func expectRuns(r *hosttest.Rig, name string, n float64) {
 }
 
 func TestReplicasStoreTheRunnersResultsAndTakeItsPlace(t *testing.T) {
+	if clocktest.Run(t, TestReplicasStoreTheRunnersResultsAndTakeItsPlace) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	expectMore(r, second, "accepted", 100)
 	expectMore(r, third, "accepted", 100)
@@ -34,6 +38,9 @@ func TestReplicasStoreTheRunnersResultsAndTakeItsPlace(t *testing.T) {
 }
 
 func TestReplicasDoWithoutARunnerThatHangsOrFollowsAnotherLog(t *testing.T) {
+	if clocktest.Run(t, TestReplicasDoWithoutARunnerThatHangsOrFollowsAnotherLog) {
+		return
+	}
 	r := hosttest.New(t, 2, longRetention)
 	expectMore(r, second, "accepted", 10)
 	protocol.Confirmed.HandleInline(r.Env(first).Server, func(context.Context, *protocol.ConfirmedRequest, func(*protocol.ConfirmedReply, error)) {})
@@ -47,6 +54,9 @@ func TestReplicasDoWithoutARunnerThatHangsOrFollowsAnotherLog(t *testing.T) {
 }
 
 func TestAllReplicasOfAnIdleLogGoOnGivingWitnesses(t *testing.T) {
+	if clocktest.Run(t, TestAllReplicasOfAnIdleLogGoOnGivingWitnesses) {
+		return
+	}
 	r := hosttest.New(t, 1, longRetention)
 	expectMore(r, second, "accepted", 10)
 	r.Rest()
@@ -61,6 +71,9 @@ func TestAllReplicasOfAnIdleLogGoOnGivingWitnesses(t *testing.T) {
 
 // Such a replica may get no entry from which to learn the rules.
 func TestAReplicaRefusesCallersThatDoNotKnowTheRulesOfItsRunnersResults(t *testing.T) {
+	if clocktest.Run(t, TestAReplicaRefusesCallersThatDoNotKnowTheRulesOfItsRunnersResults) {
+		return
+	}
 	r := hosttest.New(t, 1, longRetention)
 	expectMore(r, second, "accepted", 10)
 	var page *protocol.ConfirmedReply
@@ -82,6 +95,9 @@ func TestAReplicaRefusesCallersThatDoNotKnowTheRulesOfItsRunnersResults(t *testi
 
 // No outcome depends on these fields, so the runner's settlements confirm all its results.
 func TestReplicasStoreNothingThatOnlyTheRunnersCopyOfAnEntrySays(t *testing.T) {
+	if clocktest.Run(t, TestReplicasStoreNothingThatOnlyTheRunnersCopyOfAnEntrySays) {
+		return
+	}
 	for name, alter := range map[string]func(*entry.Entry){
 		"payer":     func(e *entry.Entry) { e.Payer = 77 },
 		"hash":      func(e *entry.Entry) { e.Hash = common.Hash{77} },
@@ -95,7 +111,6 @@ func TestReplicasStoreNothingThatOnlyTheRunnersCopyOfAnEntrySays(t *testing.T) {
 					alter(e)
 				}
 			}})
-			time.Sleep(10 * time.Second) // the other replicas' turns are over
 			after := r.Last()
 			expectRuns(r, first, 200)
 			expectMore(r, second, "accepted", 100)

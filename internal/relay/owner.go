@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -77,13 +76,7 @@ func (r *Relay) unmarkedTenures(log uint64) (tenures entry.Tenures, end uint64) 
 	if _, err := r.env.FS.Stat(r.path("")); err != nil || isMarked {
 		return nil, 0
 	}
-	a, err := logstore.Open(r.archiveOptions("", func(error) {}))
-	if err == nil {
-		err = errors.Join(a.Read(func(v *logstore.View) error {
-			tenures, end = v.Tenures(v.Head.Seq), v.Head.Seq
-			return nil
-		}), a.Close())
-	}
+	tenures, end, err := logstore.TenuresOf(r.archiveOptions("", func(error) {}))
 	if err != nil { // damage is dealt with when it is opened for use
 		return nil, 0
 	}

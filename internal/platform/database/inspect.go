@@ -22,14 +22,27 @@ func Inspect(disk vfs.FS, dir string, f compat.Format, read func(*pebble.DB) err
 	if v, _ := format.Of(disk, dir); v == 0 || v >= compat.Written {
 		return nil
 	}
+	return compat.OnlyUnknown(readOnly(disk, dir, read))
+}
+
+// Peek lends a closed database of any version to a function that only reads. It leaves the version as it is,
+// and changes only a damaged catalog, as Open would. So the function sees whatever Open would find.
+func Peek(disk vfs.FS, dir string, log *slog.Logger, read func(*pebble.DB) error) error {
+	if err := guardCatalog(disk, dir, Options(disk, log, func(error) {}).Logger); err != nil {
+		return err
+	}
+	return readOnly(disk, dir, read)
+}
+
+func readOnly(disk vfs.FS, dir string, read func(*pebble.DB) error) error {
 	options := Options(disk, slog.New(slog.DiscardHandler), func(error) {})
 	options.ReadOnly, options.DisableTableStats = true, true
-	if options.FS.(*blobGuard).findMissing(dir) != nil {
-		return nil
+	if err := options.FS.(*blobGuard).findMissing(dir); err != nil {
+		return err
 	}
 	db, err := pebble.Open(dir, options)
 	if err != nil {
-		return nil
+		return err
 	}
-	return compat.OnlyUnknown(errors.Join(read(db), db.Close()))
+	return errors.Join(read(db), db.Close())
 }

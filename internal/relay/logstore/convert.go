@@ -50,6 +50,21 @@ func Inspect(disk vfs.FS, dir string) error {
 	})
 }
 
+// TenuresOf returns the tenures and the last batch of a closed archive. Unlike Open it converts nothing, so the archive may be another network's.
+func TenuresOf(options Options) (all entry.Tenures, end uint64, err error) {
+	err = database.Peek(options.FS, options.Dir, options.Log, func(db *pebble.DB) error {
+		a := newArchive(options, db)
+		if err := a.load(); err != nil {
+			return err
+		}
+		return a.Read(func(v *View) error {
+			all, end = v.Tenures(v.Head.Seq), v.Head.Seq
+			return nil
+		})
+	})
+	return all, end, err
+}
+
 // migrate moves the batches that no segment has from version 1's tables into segments.
 //
 // It appends them as any others, so after a crash the segments hold a prefix of them, and it goes on from there. An era's old tables

@@ -24,6 +24,8 @@ type Log struct {
 	Tenure    uint64 // of the next batches
 	// Avoid, if set, names the contracts that get no new entries.
 	Avoid func(common.Address) bool
+	// HasDigests gives each settlement one, as if its source had run the entry.
+	HasDigests bool
 
 	Batches  []*entry.Batch
 	Entries  []*entry.Entry // position p is at index p-1
@@ -60,7 +62,11 @@ func (l *Log) Grow(n int) *entry.Batch {
 	if i := len(l.Batches) - 3; i >= 0 {
 		for _, e := range l.Batches[i].Entries {
 			verdict := []entry.Verdict{entry.Void, entry.Reverted, entry.Committed}[min(l.random.IntN(12), 2)]
-			request.Settled = append(request.Settled, entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: verdict, GasUsed: uint64(e.Position)})
+			note := entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: verdict, GasUsed: uint64(e.Position)}
+			if l.HasDigests {
+				note.Digest = ^uint64(e.Position)
+			}
+			request.Settled = append(request.Settled, note)
 		}
 	}
 	if len(l.Batches)%50 == 0 {

@@ -1,0 +1,60 @@
+package relay_test
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/relay"
+)
+
+// The network that owns it may still run the release that wrote it.
+func TestAnotherLogsArchiveIsRefusedBeforeItIsConverted(t *testing.T) {
+	if clocktest.Run(t, TestAnotherLogsArchiveIsRefusedBeforeItIsConverted) {
+		return
+	}
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	packed, err := zip.OpenReader("../../lab/upgrade/release2/network.zip")
+	must(err)
+	defer packed.Close()
+	r := newRig(t, 600)
+	r.log.Tenure = 5
+	r.grow(10, 1)
+	env := r.Start(r.standalone, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
+	dir := env.FS.PathJoin(env.Dir, node.RelayStore)
+	must(env.FS.MkdirAll(dir, 0o755))
+	for _, f := range packed.File {
+		name, _ := strings.CutPrefix(f.Name, "network/nodes/relay-0/relay/")
+		if name == f.Name || name == "" {
+			continue
+		}
+		content, err := f.Open()
+		must(err)
+		must(snapshot.WriteFile(env.FS, env.FS.PathJoin(dir, name), func(w io.Writer) error { _, err := io.Copy(w, content); return err }))
+	}
+	files := func() []string {
+		names, err := env.FS.List(dir)
+		must(err)
+		return slices.Sorted(slices.Values(names))
+	}
+	before := files()
+
+	if err := relay.CheckOwner(t.Context(), env, slices.Values[[]uint64](nil)); !errors.Is(err, node.ErrNotOwn) {
+		t.Fatalf("the archive is not refused: %v", err)
+	}
+	if after := files(); !slices.Equal(after, before) {
+		t.Errorf("its files were %v, and are now %v", before, after)
+	}
+}
