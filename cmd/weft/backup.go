@@ -129,7 +129,7 @@ func restoreCommand() *cobra.Command {
 
 func restoreNode(ctx context.Context, b *backup.Backup, clusterFile string, self cluster.Node, dir, old string) error {
 	b.Network = nil
-	if identity, err := certs.Load(certs.Beside(clusterFile), self.Name, cluster.Host); err == nil { // it is seldom needed
+	if identity, err := certs.Load(certs.Beside(clusterFile), self.Name, self.Role); err == nil { // a node's machine always has it
 		b.Network = peers.New(b.Cluster, self.Name, identity)
 		defer b.Network.Close()
 	}

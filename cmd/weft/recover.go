@@ -16,7 +16,6 @@ import (
 
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/deploy"
@@ -76,7 +75,7 @@ func recoverCommand() *cobra.Command {
 			if next.Nodes, next.Machines, err = placeAgain(&next, machinesFile, ports); err != nil {
 				return err
 			}
-			options.Nodes = next.Nodes
+			options.Nodes, options.Machines = next.Nodes, next.Machines
 		}
 		path, unfinished := filepath.Join(out, cluster.FileName), filepath.Join(out, unfinishedFile)
 		if _, err := os.Stat(unfinished); err == nil { // these two are an interrupted run's
@@ -90,18 +89,17 @@ func recoverCommand() *cobra.Command {
 		if err := deploy.Prepare(out, &next); err != nil {
 			return err
 		}
-		if err := b.CopyImport(cmd.Context(), out); err != nil {
-			fmt.Printf("%s lacks some of the import, which \"weft verify\" and a new backup will need: %v\n", out, err)
-		}
 		recovery, err := b.RecoverWith(cmd.Context(), options)
 		if err != nil {
 			return err
 		}
+		if err := b.CopyImport(context.WithoutCancel(cmd.Context()), out); err != nil {
+			fmt.Printf("%s lacks some of the import, which \"weft verify\" and a new backup will need: %v\n", out, err)
+		}
 		if lowered := b.Cluster.History.DroppedBeforeBlock; lowered < next.History.DroppedBeforeBlock {
 			fmt.Printf("history.droppedBeforeBlock is lowered to %d, where the new log begins.\n", lowered)
 		}
-		next.Nodes, next.History = recovery.Nodes, b.Cluster.History
-		next.RemovedGroups = slices.DeleteFunc(slices.Clone(next.RemovedGroups), func(g entry.Group) bool { return slices.Contains(recovery.NewGroups, g) })
+		next.Nodes, next.RemovedGroups, next.History = recovery.Nodes, recovery.RemovedGroups, b.Cluster.History
 		if err := b.Rehome(context.WithoutCancel(cmd.Context()), &next, out); err != nil {
 			fmt.Printf("History could not be moved into %s: %v\nThe new network keeps it in %s, so don't delete that.\n", out, err, next.History.Store)
 		}

@@ -104,7 +104,7 @@ func (h *historian) claim() *protocol.SealedReply {
 	if reply.Confirmed {
 		intact, until := h.catalog.Intact(), h.ableUntil.Load() // after the end, which sealing may move meanwhile
 		reply.Block, reply.Position, reply.EndBlock = intact.LastBlock, intact.Last, max(reply.EndBlock, intact.LastBlock)
-		reply.Unindexed, reply.Dropped = blocksIn(h.catalog.Unindexed()), h.catalog.DroppedBefore() > 1
+		reply.Unindexed, reply.Dropped = blocksIn(h.catalog.Unindexed()), h.catalog.DroppedBefore() > h.catalog.FirstBlock()
 		reply.NotedDrop = h.catalog.NotedDrop()
 		reply.Able = until != nil && time.Now().Before(*until)
 	}

@@ -77,8 +77,24 @@ func (l *Ledger) AddCode(codes [][]byte) {
 	}
 }
 
-// Skip takes the ledger across entries that can't be read, to the state that the sequencers have exported. Every one of the groups
-// may have had some of them. Each pending attempt must have its verdict.
+// AddNonces takes some of a sequencer's table, for Skip.
+func (l *Ledger) AddNonces(accounts []protocol.AccountNonce) {
+	for _, account := range accounts {
+		if l.Nonces[account.Address] = account.Nonce; account.HasDelegated {
+			l.markDelegated(account.Address)
+		}
+	}
+}
+
+func (l *Ledger) markDelegated(account common.Address) {
+	if l.Delegated == nil { // as in an earlier release's ledger
+		l.Delegated = map[common.Address]bool{}
+	}
+	l.Delegated[account] = true
+}
+
+// Skip takes the ledger across entries that can't be read, to the state that the sequencers have exported. Every group below
+// a number may have had some of them, and so may any that has been given a range. Each pending attempt must have its verdict.
 //
 // The caller has already put the sequencers' table into Nonces and Code, as of any moments since the export. It goes on by adding
 // the code of the export's block and the entries after its head, which overwrite whatever has changed meanwhile.
@@ -89,6 +105,12 @@ func (l *Ledger) Skip(export *protocol.LedgerExport, groups int) {
 		l.addAttempt(a.Entry, a.Verdict)
 	}
 	clear(l.Voids)
+	for _, placed := range export.Placements {
+		groups = max(groups, int(placed.Group)+1)
+	}
+	for _, move := range export.Moves {
+		groups = max(groups, int(move.To)+1)
+	}
 	for g := range entry.Group(groups) {
 		if l.LastEntries[g] == 0 {
 			l.FirstEntries[g] = l.Head.Position + 1
@@ -123,14 +145,12 @@ func (l *Ledger) addAttempt(e *entry.Entry, verdict entry.Verdict) {
 	switch {
 	case verdict != entry.Void:
 		l.Nonces[e.Sender] = e.Nonce + 1
-		if l.Delegated == nil { // as in an earlier release's ledger
-			l.Delegated = map[common.Address]bool{}
-		}
 		if e.Delegations.SenderHasDelegated() { // perhaps before an import
-			l.Delegated[e.Sender] = true
+			l.markDelegated(e.Sender)
 		}
 		for authority, next := range authorities {
-			l.Nonces[authority], l.Delegated[authority] = next, true
+			l.Nonces[authority] = next
+			l.markDelegated(authority)
 		}
 		unfinished = slices.DeleteFunc(unfinished, func(other *entry.Entry) bool { return other.Nonce <= e.Nonce })
 		delete(l.Voids, e.Hash)

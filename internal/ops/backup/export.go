@@ -30,12 +30,7 @@ func (k *keeper) skipGap(ctx context.Context, l *ledger.Ledger) error {
 		if page, err = askLeader(ctx, k.net, protocol.ExportTable, &protocol.TableRequest{From: page.Next}); err != nil {
 			return err
 		}
-		for _, account := range page.Nonces {
-			l.Nonces[account.Address] = account.Nonce
-			if account.HasDelegated {
-				l.Delegated[account.Address] = true
-			}
-		}
+		l.AddNonces(page.Nonces)
 		for _, hash := range page.Code {
 			if err := k.fetchCode(ctx, l, hash); err != nil {
 				return err

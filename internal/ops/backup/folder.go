@@ -10,6 +10,7 @@
 //	groups          each host's group again, with a checksum
 //	store-inside    history's store lies inside the network's own folder
 //	teams           the teams, with their quotas, their accounts and the digests of their keys
+//	import          the state that the network began with, if it was imported, with its parity
 //	history         a copy of the segments, unless the network keeps them in S3
 //	recent          if it does, the batches that history has not sealed
 //	*.spare         second copies of network, teams, ledger and cluster.json, and of some segments: see spares.go

@@ -167,6 +167,11 @@ func (b *Backup) claim(ctx context.Context, net *peers.Network) (identity, error
 	if err != nil && !isNew {
 		return id, err
 	}
+	if !isNew && b.isOfEarlierRelease() {
+		if err := checkNoOlderNodes(ctx, net, b.Cluster.Nodes); err != nil {
+			return id, err
+		}
+	}
 	live, err := lineageOf(ctx, net)
 	if err == nil && (isNew || id.Log == live.Log) {
 		err = b.markVersion()

@@ -51,6 +51,7 @@ type Backup struct {
 	// ClusterFile, if any, is where Cluster came from. Keep reads it again each time that it saves the settings.
 	ClusterFile string
 	// Network, if any, is asked for code that came in blocks which history has dropped, if the ledger lacks it.
+	// A restore also asks it whether nodes of an earlier release still run.
 	Network *peers.Network
 	// Sockets is where history's bucket and the old network's nodes are. It is sockets.TCP if nil.
 	Sockets sockets.Network

@@ -48,12 +48,12 @@ func (b *Backup) RestoreSurvivor(ctx context.Context, self cluster.Node, disk vf
 		}
 		return fmt.Sprintf("%s, but old state only from position %d on. If its old folder has more, run this again with --old", result, origin.Oldest), err
 	}
-	id, own, err := b.openFolder(self, disk, dir)
+	id, own, err := b.openFolder(ctx, self, disk, dir)
 	if err != nil {
 		return "", err
 	}
 	defer own.Close()
-	if err := b.restoreImport(ctx, self, disk, dir); err != nil {
+	if err := b.restoreImport(ctx, self, folder{disk, dir}); err != nil {
 		return "", err
 	}
 	result := "needs nothing from the backup" // a relay copies from the sequencers, and a gateway stores nothing
@@ -81,12 +81,18 @@ func (b *Backup) checkGroup(self cluster.Node) error {
 }
 
 // openFolder locks a node's folder, unless that is of another log than the backup.
-func (b *Backup) openFolder(self cluster.Node, disk vfs.FS, dir string) (identity, *node.Folder, error) {
+func (b *Backup) openFolder(ctx context.Context, self cluster.Node, disk vfs.FS, dir string) (identity, *node.Folder, error) {
 	id, err := b.identity()
 	if err != nil {
 		return id, nil, err
 	}
-	own, err := node.OpenFolder(node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}, id.Log, id.Past.ForRoster())
+	config := node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}
+	if b.Network != nil && (b.isOfEarlierRelease() || node.IsOfEarlierRelease(config)) {
+		if err := checkNoOlderNodes(ctx, b.Network, b.Cluster.Nodes); err != nil {
+			return id, nil, err
+		}
+	}
+	own, err := node.OpenFolder(config, id.Log, id.Past.ForRoster())
 	return id, own, err
 }
 

@@ -99,13 +99,10 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	return p, nil
 }
 
-// groups returns those of the cluster file, and any that were added after it was saved and are known to have entries.
-// A group that the file has as removed counts only if the ledger ends before it was empty.
+// groups returns those of the newest list of nodes, and any that were added after it was saved and are known to have entries.
+// A group that the list has as removed counts only if the ledger ends before it was empty.
 func (p *plan) groups() (groups []entry.Group) {
-	count := p.Cluster.Groups
-	for _, n := range p.Cluster.WithRole(cluster.Host) {
-		count = max(count, int(n.Group)+1)
-	}
+	count := int(p.listed.NextGroup())
 	for _, h := range p.hosts {
 		if h.log == p.base.Log {
 			count = max(count, int(h.group)+1)
@@ -118,7 +115,7 @@ func (p *plan) groups() (groups []entry.Group) {
 	placed := placement.New(p.Cluster.Groups).With(l.Placements...)
 	for g := range entry.Group(count) {
 		isNeeded := placed.HostedUntil(g) == entry.Forever || slices.ContainsFunc(l.Moves, func(m protocol.MoveState) bool { return m.Involves(g) })
-		if isNeeded || !slices.Contains(p.Cluster.RemovedGroups, g) {
+		if isNeeded || !slices.Contains(p.listed.RemovedGroups, g) {
 			groups = append(groups, g)
 		}
 	}
@@ -257,9 +254,9 @@ func (p *plan) salvage(ctx context.Context) error {
 		}
 	}
 	mayEnd = p.UntilGap
-	err := s.Seal(ctx, p.sealed.End().LastBlock+1)
+	err := s.Seal(ctx, p.nextBlock())
 	if errors.Is(err, errUnreachable) && len(p.hosts) > 0 { // the hosts and a sequencer may have all that the missing blocks have led to
-		if pruned := p.remnants.withLedger().lastPruned(); pruned != nil && pruned.Number > p.sealed.End().LastBlock {
+		if pruned := p.remnants.withLedger().lastPruned(); pruned != nil && pruned.Number >= p.nextBlock() {
 			p.Log.Warn("nothing has the blocks after history's end, so the log is sealed from where a sequencer's archive begins", "block", pruned.Number+1)
 			s.Code = p.allCode()
 			return s.SealAfter(ctx, pruned)
@@ -270,8 +267,11 @@ func (p *plan) salvage(ctx context.Context) error {
 	}
 	p.Log.Warn("going without the batches that history had not sealed", "error", err) // its writer may have failed at them too
 	p.unsealed = nil
-	return s.Seal(ctx, p.sealed.End().LastBlock+1)
+	return s.Seal(ctx, p.nextBlock())
 }
+
+// nextBlock returns the first after history's end. An imported chain's log does not begin with block 1.
+func (p *plan) nextBlock() uint64 { return max(p.sealed.End().LastBlock+1, p.sealed.FirstBlock()) }
 
 // gapsOf returns the blocks that are in no segment, whether they were dropped or lost.
 func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {

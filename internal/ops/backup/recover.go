@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
@@ -57,9 +58,11 @@ type Recovery struct {
 	Logs int
 	// Gaps are old blocks that history lacks, and that nobody has dropped. No state depends on them.
 	Gaps []catalog.Gap
-	// Nodes are the recovered network's. NewGroups were added after the list was last saved, so the recovery has laid out their hosts.
-	Nodes     []cluster.Node
-	NewGroups []entry.Group
+	// Nodes and RemovedGroups are the recovered network's. NewGroups had no hosts on the list, so the recovery has laid those out.
+	// They were added after the list was last saved, or removed after the recovery's end.
+	Nodes         []cluster.Node
+	RemovedGroups []entry.Group
+	NewGroups     []entry.Group
 	// NodesFrom is the survivor that had a newer list of nodes than the backup, if any had.
 	NodesFrom string
 	// Overruled are the positions whose clients were given a wrong receipt. They now have the right one.
@@ -102,8 +105,9 @@ type RecoverOptions struct {
 	// First is the operator's word that no network has been started from another recovery of this log. Without it, or a shared
 	// store that would show one, no position is called saved. See journal/bug-313-a-recovery-vouched-for-replaced-records.md.
 	First bool
-	// Nodes are the recovered network's, if they differ from the old.
-	Nodes []cluster.Node
+	// Nodes and Machines are the recovered network's, if they differ from the old.
+	Nodes    []cluster.Node
+	Machines []cluster.Machine
 }
 
 // A recovery is one run of RecoverWith.
@@ -122,6 +126,7 @@ type recovery struct {
 	reached   map[uint64]entry.Position // by the surviving hosts, in each log
 	heard     []protocol.Proof          // of those hosts
 	hosts     []*survivingHost
+	imports   *importFinder
 	madeStore bool // own did not exist, and is still empty
 
 	listed   *cluster.File // see newestList
@@ -158,9 +163,6 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 		return nil, err
 	}
 	if err := b.root().make(); err != nil {
-		return nil, err
-	}
-	if err := b.checkImport(ctx); err != nil {
 		return nil, err
 	}
 	lock, err := b.lock()
@@ -210,6 +212,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	}
 	teams = p.recount(ctx, teams)
 	if err := r.furnish(ctx, id, isSaved); err != nil {
+		return nil, err
+	}
+	if err := p.saveImport(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.saveUnchecked(id); err != nil {
@@ -263,6 +268,11 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 	if err := errors.Join(r.work.remove(), r.work.make()); err != nil {
 		return err
 	}
+	if r.imports = r.findImport(r.work, r.Logs...); r.Cluster.Import != "" { // no sequencer starts without
+		if _, err := r.imports.part(ctx, genesis.SharedPart); err != nil {
+			return err
+		}
+	}
 	if err := r.openOwn(ctx, id); err != nil {
 		return err
 	}
@@ -298,7 +308,7 @@ func (r *recovery) open(ctx context.Context, id identity) (err error) {
 				}
 				continue
 			}
-			survivor, err := r.openRemnant(ctx, from, r.work.numbered("log-", uint64(len(r.survivors))))
+			survivor, err := r.openRemnant(ctx, from, r.work.numbered("log-", uint64(len(r.survivors))), r.imports)
 			if err != nil {
 				return fmt.Errorf("reading %s: %w", from.path, err)
 			}
@@ -529,11 +539,13 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if err := p.saveIdentity(next); err != nil {
 		return nil, err
 	}
-	if r.Nodes = p.Nodes; r.Nodes == nil {
-		r.Nodes = p.listed.Nodes
+	if r.Nodes, file.Machines = p.Nodes, p.Machines; r.Nodes == nil {
+		r.Nodes, file.Machines = p.listed.Nodes, p.listed.Machines
 	}
 	file.Version, r.NodesFrom = p.listed.Version, p.listedBy
 	r.Nodes, r.NewGroups = withHostsFor(p.groups(), r.Nodes)
+	r.RemovedGroups = slices.DeleteFunc(slices.Clone(p.listed.RemovedGroups), func(g entry.Group) bool { return slices.Contains(r.NewGroups, g) })
+	file.RemovedGroups = r.RemovedGroups
 	if file.History != p.Cluster.History || file.Version != p.Cluster.Version || !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
 		p.Cluster = new(file)
 		file.Nodes = r.Nodes

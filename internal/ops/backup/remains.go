@@ -117,7 +117,7 @@ func checkMounted(places ...folder) error {
 
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
 // Damage may be why the log was lost, so one damaged part does not keep the other from being read.
-func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant, err error) {
+func (b *Backup) openRemnant(ctx context.Context, from, work folder, imports *importFinder) (r *remnant, err error) {
 	r = &remnant{origin: from.path, raft: &sequencer.Remains{}}
 	if r.log, err = node.LogOfFolder(b.configOf(from)); err != nil {
 		return nil, err
@@ -130,8 +130,8 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 		}
 	}
 	if work.in(sequencer.RaftFolders[0]).exists() {
-		r.ledger = func() (*sequencer.LedgerRemains, error) { return readRaft(ctx, b, work, sequencer.ReadLedger) }
-		raft, err := readRaft(ctx, b, work, sequencer.ReadRemains)
+		r.ledger = func() (*sequencer.LedgerRemains, error) { return readRaft(ctx, imports, work, sequencer.ReadLedger) }
+		raft, err := readRaft(ctx, imports, work, sequencer.ReadRemains)
 		switch {
 		case err == nil:
 			r.raft = raft
@@ -166,9 +166,9 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant
 }
 
 // readRaft has a sequencer's code read a copy of its folder.
-func readRaft[T any](ctx context.Context, b *Backup, work folder, read func(context.Context, *node.Env) (*T, error)) (*T, error) {
-	env := &node.Env{Cluster: b.Cluster, FS: work.fs, Dir: work.path, Log: b.Log}
-	release, err := b.lendImport(ctx, env)
+func readRaft[T any](ctx context.Context, imports *importFinder, work folder, read func(context.Context, *node.Env) (*T, error)) (*T, error) {
+	env := &node.Env{Cluster: imports.Cluster, FS: work.fs, Dir: work.path, Log: imports.Log}
+	release, err := imports.lend(ctx, env)
 	if err != nil {
 		return nil, err
 	}

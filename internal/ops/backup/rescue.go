@@ -117,10 +117,8 @@ func (p *plan) rescueLedger(ctx context.Context, r *remnant, l *ledger.Ledger) e
 		return err
 	}
 	l.Code = p.knownCode()
-	for _, account := range left.Table.Nonces {
-		l.Nonces[account.Address] = account.Nonce
-	}
-	return p.skipTo(ctx, l, left.LedgerExport, len(p.groups()), p.sealed, p.all)
+	l.AddNonces(left.Table.Nonces)
+	return p.skipTo(ctx, l, left.LedgerExport, int(slices.Max(p.groups()))+1, p.sealed, p.all)
 }
 
 // knownCode returns that of the backup's ledger and, if a gap follows that, the survivors' too.

@@ -24,6 +24,9 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
+// restoringFolder has a restore's drafts, in the node's own folder.
+const restoringFolder = "restoring"
+
 // Restore gives the folder of a stopped host its group's state as of the end of
 // the history that the backup has, which it returns. The host takes it from there, and the other
 // replicas copy it. It will follow no other log than the backup's. The backup is only read.
@@ -35,7 +38,7 @@ func (b *Backup) Restore(ctx context.Context, g entry.Group, disk vfs.FS, dir st
 // restoreHost takes an archive host's old state from its own folder, or else from its old one if that is given.
 func (b *Backup) restoreHost(ctx context.Context, self cluster.Node, target, old folder) (entry.Position, error) {
 	g := self.Group
-	id, own, err := b.openFolder(cluster.Node{Role: cluster.Host, Group: g}, target.fs, target.path)
+	id, own, err := b.openFolder(ctx, cluster.Node{Role: cluster.Host, Group: g}, target.fs, target.path)
 	if err != nil {
 		return 0, err
 	}
@@ -47,14 +50,14 @@ func (b *Backup) restoreHost(ctx context.Context, self cluster.Node, target, old
 	if b.Network != nil {
 		b.Network.SetLog(id.Log)
 	}
-	work := target.in("restoring")
+	work := target.in(restoringFolder)
 	defer work.remove()
 	state := work.in("state")
 	if err := work.make(); err != nil {
 		return 0, err
 	}
 	known := past{b, sealed, id.lineage(), sealed.End(), true}
-	position, err := known.takeOut(ctx, id, g, state)
+	position, err := known.takeOut(ctx, id, g, state, b.findImport(work))
 	if err == nil {
 		err = b.checkPassed(ctx, id, sealed, g, position)
 	}
@@ -211,7 +214,7 @@ func checkGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, st
 
 // takeOut copies the group's newest snapshot that is whole or can be mended, or else makes its store at the genesis. It returns the position.
 // It passes over snapshots that no hash links to history, and asks about the first if history does not lead on from an earlier state.
-func (p past) takeOut(ctx context.Context, id identity, g entry.Group, state folder) (entry.Position, error) {
+func (p past) takeOut(ctx context.Context, id identity, g entry.Group, state folder, imports *importFinder) (entry.Position, error) {
 	root, l := p.root(), p.loadLedger(id)
 	positions, err := root.snapshots(g)
 	if err != nil {
@@ -246,14 +249,15 @@ func (p past) takeOut(ctx context.Context, id identity, g entry.Group, state fol
 		return position, nil
 	}
 	p.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
-	if err := state.remove(); err != nil {
+	imported, err := imports.ofGroup(ctx, g)
+	if err := errors.Join(err, state.remove()); err != nil {
 		return 0, err
 	}
 	s, err := store.Open(state.fs, state.path, store.Options{})
 	if err != nil {
 		return 0, err
 	}
-	return 0, errors.Join(s.Begin(ctx, p.Cluster, g, p.imported()), s.Close())
+	return 0, errors.Join(s.Begin(ctx, p.Cluster, g, imported), s.Close())
 }
 
 // replay brings a store from its position to the end of history, and returns that.

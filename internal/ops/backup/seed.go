@@ -64,7 +64,7 @@ func (b *Backup) restoreSequencer(ctx context.Context, id identity, own *node.Fo
 	if err != nil {
 		return "", err
 	}
-	release, err := b.lendImport(ctx, own.Env)
+	release, err := b.findImport(folder{}, NodeFolder{own.Env.FS, own.Env.Dir}).lend(ctx, own.Env)
 	if err != nil {
 		return "", err
 	}

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // A backup with all of history can make its ledger and snapshots again, so damage in a segment costs at most what follows it.
@@ -149,7 +150,8 @@ func OpenWith(dir, clusterFile string, log *slog.Logger) (*Backup, error) {
 		return nil, err
 	}
 	if saved, err := cluster.Load(filepath.Join(dir, cluster.FileName)); err == nil && saved.Version > given.Version && saved.GenesisHash() == given.GenesisHash() {
-		given.Version, given.Nodes = saved.Version, saved.Nodes
+		protocol.RosterOf(saved).CopyTo(given)
+		given.Machines = saved.Machines
 	}
 	file, err := withWholePath(given)
 	return &Backup{FS: vfs.Default, Dir: dir, Cluster: file, Log: log, given: given}, err

@@ -113,6 +113,9 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 	if gap != nil {
 		return start{}, cmp.Or(unlinked, fmt.Errorf("%w, or give the folder of one of the group's hosts with --log", gap))
 	}
+	if _, err := p.imports.ofGroup(ctx, g); err != nil {
+		return start{}, cmp.Or(unlinked, fmt.Errorf("group %d has no snapshot, so give the folder of one of its hosts with --log, or else its import: %w", g, err))
+	}
 	if unlinked != nil {
 		p.Log.Info("the group will be replayed from its beginning", "group", g, "why", unlinked)
 	}

@@ -2,15 +2,20 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"encoding/gob"
+	"fmt"
 	"io"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
 	"weft.dev/weft/internal/platform/format"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 )
 
 // A checked file holds a zero, its version, and then a value in package gob's encoding.
@@ -56,3 +61,18 @@ func decodeVersion1(from *gob.Decoder, value any) (err error) {
 
 // markVersion keeps older releases from the backup. It comes before the first write.
 func (b *Backup) markVersion() error { return format.Claim(b.FS, b.Dir, compat.Backup) }
+
+// isOfEarlierRelease reports whether that release could still use the backup.
+func (b *Backup) isOfEarlierRelease() bool {
+	version, err := format.Of(b.FS, b.Dir)
+	return err == nil && version < compat.Written
+}
+
+// checkNoOlderNodes comes before a backup or a node's folder of an earlier release is converted, since there is no way back from that.
+func checkNoOlderNodes(ctx context.Context, net *peers.Network, nodes []cluster.Node) error {
+	if older := node.FindOlder(ctx, net, nodes); len(older) > 0 {
+		return fmt.Errorf("%s still runs an earlier release, which could not read what this one writes. Use that release's binary, "+
+			"or finish the upgrade first: see docs/upgrades.md. Nothing was changed", older[0])
+	}
+	return ctx.Err()
+}

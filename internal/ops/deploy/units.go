@@ -35,13 +35,14 @@ const foundingReadme = "A sequencer writes in this folder, so that it never begi
 func WriteUnits(home string, file *cluster.File, machine string) error {
 	target := "[Unit]\nDescription=This machine's Weft nodes\n"
 	files := map[string]string{cluster.FoundingReadme: foundingReadme}
-	nodes, store := ByMachine(file.Nodes)[machine], storeLines(file.History.Store)
+	nodes, store := ByMachine(file.Nodes)[machine], storeFolder(file.History.Store)
 	if m, isListed := file.MachineAt(machine); isListed {
 		target += "Wants=weft.service\n"
 		files["systemd/weft.service"] = strings.Replace(machineUnit, "MACHINE", machine, 1)
-		// Healing may give it a history node while the unit runs.
-		if m.Weights[cluster.History] > 0 || slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.History }) {
-			files["systemd/weft.service"] += store
+		// The log may give the machine a history node while the unit runs. A missing store must not keep its other nodes from starting.
+		hasHistory := slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.History })
+		if store != "" && (hasHistory || m.Weights[cluster.History] > 0) {
+			files["systemd/weft.service"] += fmt.Sprintf("# History's store.\nBindPaths=\"-%s\"\n\n[Unit]\nAfter=remote-fs.target\n", store)
 		}
 	} else {
 		files["systemd/weft@.service"] = nodeUnit
@@ -49,7 +50,10 @@ func WriteUnits(home string, file *cluster.File, machine string) error {
 			unit := "weft@" + n.Name + ".service"
 			target += "Wants=" + unit + "\n"
 			if n.Role == cluster.History { // even without such a store, so that it replaces the unit of an earlier one
-				files["systemd/"+unit] = nodeUnit + store
+				files["systemd/"+unit] = nodeUnit
+			}
+			if n.Role == cluster.History && store != "" { // if it is missing, systemd says so and does not start the node
+				files["systemd/"+unit] += fmt.Sprintf("# History's store.\nBindPaths=\"%s\"\n\n[Unit]\nRequiresMountsFor=\"%[1]s\"\n", store)
 			}
 		}
 	}
@@ -61,15 +65,14 @@ func WriteUnits(home string, file *cluster.File, machine string) error {
 	return err
 }
 
-// storeLines lets a unit write a store that is a folder. It is bound, since ReadWritePaths would leave one under /home hidden,
-// and one under /tmp private to the unit. If it is missing, systemd says so and does not start the node.
-func storeLines(store string) string {
+// storeFolder returns a store that is a folder as a unit names it between quotes, or else "". Units bind it, since
+// ReadWritePaths would leave one under /home hidden, and one under /tmp private to the unit.
+func storeFolder(store string) string {
 	if store == "" || strings.Contains(store, "://") {
 		return ""
 	}
 	if !filepath.IsAbs(store) {
 		store = filepath.Join(unitHome, store)
 	}
-	quoted := `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace(filepath.Clean(store)) + `"`
-	return fmt.Sprintf("# History's store.\nBindPaths=%s\n\n[Unit]\nRequiresMountsFor=%[1]s\n", quoted)
+	return strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace(filepath.Clean(store))
 }

@@ -117,7 +117,7 @@ func Refresh(path string) error {
 			return err
 		}
 	}
-	return writeTargets(filepath.Join(dir, "prometheus.json"), certs.Beside(path), file.Nodes)
+	return writeTargets(filepath.Join(dir, "prometheus.json"), certs.Beside(path), file)
 }
 
 // written returns the machines that a folder has files for.
@@ -214,14 +214,14 @@ func writeMachine(from string, file *cluster.File, machine string, nodes []clust
 }
 
 // writeTargets gives each node's token as a label, which Prometheus turns into ?token=… and does not store.
-func writeTargets(path, keys string, nodes []cluster.Node) error {
+func writeTargets(path, keys string, file *cluster.File) error {
 	type target struct {
 		Targets []string          `json:"targets"`
 		Labels  map[string]string `json:"labels"`
 	}
-	targets := make([]target, len(nodes))
-	for i, n := range nodes {
-		token, err := certs.MetricsToken(keys, n.Name)
+	targets := make([]target, len(file.Nodes))
+	for i, n := range file.Nodes {
+		token, err := certs.MetricsToken(keys, file, n)
 		if err != nil {
 			return err
 		}

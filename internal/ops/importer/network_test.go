@@ -2,11 +2,11 @@ package importer_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -53,9 +53,10 @@ const dumpedBlock = 5_000_000_000
 // A network began with an import, in which two keys had sent 40 transactions each. The second had delegated to the counter.
 type network struct {
 	*nodetest.Cluster
-	t      *testing.T
-	keys   []*ecdsa.PrivateKey
-	rounds int
+	t         *testing.T
+	keys      []*ecdsa.PrivateKey
+	rounds    int
+	usedNonce string // the words for one, if history has lost blocks
 }
 
 func newNetwork(t *testing.T, retentionSeconds int) *network {
@@ -128,7 +129,7 @@ func (n *network) round() {
 		if got := must(client.PendingNonceAt(ctx, n.sender(i))); got != first {
 			n.t.Fatalf("the nonce of key %d is %d, not %d", i, got, first)
 		}
-		if err := client.SendTransaction(ctx, types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: 0, To: &counter, Gas: 100_000})); err == nil || !strings.Contains(err.Error(), "nonce too low") {
+		if err := client.SendTransaction(ctx, types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: 0, To: &counter, Gas: 100_000})); err == nil || !strings.Contains(err.Error(), cmp.Or(n.usedNonce, "nonce too low")) {
 			n.t.Fatalf("a nonce that was used before the import got %v", err)
 		}
 		for j, to := range []common.Address{counter, n.sender(1), payee} {
@@ -168,6 +169,18 @@ func (n *network) move(address common.Address, to entry.Group) {
 	})
 }
 
+// awaitPruned waits until only history has the present block.
+func (n *network) awaitPruned() {
+	operator := n.Dial(certs.Operator)
+	head := must(operator.Latest(n.t.Context()))
+	for _, relay := range operator.Relays() {
+		n.until("the relay has pruned", func() bool {
+			_, err := protocol.Block.Call(n.t.Context(), relay.Peer, &protocol.BlockRequest{Number: head.Block})
+			return rpc.CodeOf(err) == rpc.Pruned
+		})
+	}
+}
+
 func TestNodesWithoutTheirPartsCopyOthersOrWait(t *testing.T) {
 	if clocktest.Run(t, TestNodesWithoutTheirPartsCopyOthersOrWait) {
 		return
@@ -197,7 +210,7 @@ func TestAnImportedNetworkIsRecoveredFromItsBackupAlone(t *testing.T) {
 	}
 	n := newNetwork(t, cluster.DefaultRetentionSeconds)
 	n.round()
-	b := &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: n.File, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	b := n.newBackup()
 	check(b.Keep(t.Context(), n.Dial(certs.Operator), backup.Schedule{}))
 	for _, name := range must(b.FS.List(b.Dir)) { // this group is replayed from the import
 		if strings.HasPrefix(name, genesis.GroupPart(placement.ByHash(counter, n.File.Groups))) {
@@ -212,12 +225,7 @@ func TestAnImportedNetworkIsRecoveredFromItsBackupAlone(t *testing.T) {
 	n.wipe(n.File.Nodes...)
 	undo := n.hideImport()
 	must(b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{survivor}}))
-	for _, self := range n.File.Nodes {
-		if strings.HasSuffix(self.Name, "-0") {
-			must(b.RestoreNode(t.Context(), self, n.FS(self.Name), nodetest.Dir))
-		}
-	}
-	n.start(n.File.Nodes...)
+	n.bringBack(b)
 	n.round()
 	n.checkBlocks()
 	undo()
@@ -273,13 +281,7 @@ func TestBlocksGoOnFromTheDumpedOneAlsoOnceTheyArePruned(t *testing.T) {
 	n.round()
 	n.checkBlocks()
 	operator := n.Dial(certs.Operator)
-	head := must(operator.Latest(t.Context()))
-	for _, relay := range operator.Relays() {
-		n.until("the relay has pruned", func() bool {
-			_, err := protocol.Block.Call(t.Context(), relay.Peer, &protocol.BlockRequest{Number: head.Block})
-			return rpc.CodeOf(err) == rpc.Pruned
-		})
-	}
+	n.awaitPruned()
 	n.checkBlocks()
 	if claim := must(protocol.Sealed.Call(t.Context(), operator.History()[0].Peer, &protocol.None{})); claim.Unindexed != 0 || claim.Dropped {
 		t.Errorf("history takes the old chain's blocks for lost: %+v", claim)

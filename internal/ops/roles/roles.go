@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -16,6 +17,7 @@ import (
 	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
 )
@@ -68,10 +70,20 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	defer release()
-	if env.Self.Role == cluster.Sequencer && env.Cluster.Groups == 1 { // so that a gateway can tell being cut off from the only group being down
-		go env.WatchHosts(ctx, func() {}, func(int) {})
+	if env.Self.Role == cluster.Sequencer {
+		go watchOnlyGroup(ctx, env)
 	}
 	return byName[env.Self.Role](ctx, env)
+}
+
+// watchOnlyGroup lets a gateway tell being cut off from the only group being down. A network may come to have one group by removing the others.
+func watchOnlyGroup(ctx context.Context, env *node.Env) {
+	for len(env.Network.Groups()) != 1 {
+		if !wait.For(ctx, time.Second) {
+			return
+		}
+	}
+	env.WatchHosts(ctx, func() {}, func(int) {})
 }
 
 func registerEVMMetrics(env *node.Env) {

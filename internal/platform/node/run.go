@@ -115,7 +115,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	if err != nil {
 		return err
 	}
-	token, err := certs.MetricsToken(c.Certs, c.Self.Name)
+	token, err := certs.MetricsToken(c.Certs, c.Cluster, c.Self)
 	if err != nil {
 		return err
 	}

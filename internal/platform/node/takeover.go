@@ -7,8 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -24,7 +26,7 @@ func (e *Env) awaitOlderNodes(ctx context.Context, roster *protocol.Roster) erro
 		return err
 	}
 	for said := ""; ; wait.For(ctx, olderPatience) {
-		older := e.findOlder(ctx, roster)
+		older := FindOlder(ctx, e.Network, roster.Nodes)
 		if len(older) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -37,10 +39,17 @@ func (e *Env) awaitOlderNodes(ctx context.Context, roster *protocol.Roster) erro
 	}
 }
 
-func (e *Env) findOlder(ctx context.Context, roster *protocol.Roster) (names []string) {
+// IsOfEarlierRelease reports whether an earlier release has labelled a stopped node's folder. It changes nothing.
+func IsOfEarlierRelease(c Config) bool {
+	found, _ := (&Env{FS: c.FS, Dir: c.Dir, Log: c.Log}).readLabel() // whoever opens the folder reports that
+	return found != nil && found.Format < compat.Written
+}
+
+// FindOlder returns, in order, the names of those among some nodes that speak only an earlier wire protocol.
+func FindOlder(ctx context.Context, network *peers.Network, nodes []cluster.Node) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, olderPatience)
 	defer cancel()
-	listed := e.Network.Apart(roster.Nodes, 0)
+	listed := network.Apart(nodes, 0)
 	defer listed.Close()
 	var mu sync.Mutex
 	var calls sync.WaitGroup

@@ -1,0 +1,146 @@
+package importer_test
+
+import (
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/model/genesis"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/historyadmin"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+func (n *network) newBackup() *backup.Backup {
+	return &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: n.File, Sockets: n.Sockets, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil))}
+}
+
+// leave empties every disk, and returns the old folders of some nodes.
+func (n *network) leave(names ...string) (left backup.RecoverOptions) {
+	for _, name := range names {
+		left.Logs = append(left.Logs, backup.NodeFolder{FS: n.FS(name), Dir: nodetest.Dir})
+	}
+	n.wipe(n.File.Nodes...)
+	return left
+}
+
+// bringBack restores the first node of each kind, and starts all.
+func (n *network) bringBack(b *backup.Backup) {
+	for _, self := range n.File.Nodes {
+		if strings.HasSuffix(self.Name, "-0") {
+			must(b.RestoreNode(n.t.Context(), self, n.FS(self.Name), nodetest.Dir))
+		}
+	}
+	n.start(n.File.Nodes...)
+}
+
+func TestAnImportedNetworkComesBackFromOneSequencerWithoutABackup(t *testing.T) {
+	if clocktest.Run(t, TestAnImportedNetworkComesBackFromOneSequencerWithoutABackup) {
+		return
+	}
+	n := newNetwork(t, 600)
+	n.round()
+	b, left := n.newBackup(), n.leave("sequencer-0")
+	part := genesis.Beside(n.File).Path(genesis.GroupPart(1))
+	check(os.Rename(part, part+".away"))
+	if _, err := b.RecoverWith(t.Context(), left); err == nil || !strings.Contains(err.Error(), "group 1 has no snapshot") || len(must(b.FS.List(b.Dir))) > 1 {
+		t.Fatalf("without a group's part, the recovery gave %v, and left %v", err, must(b.FS.List(b.Dir)))
+	}
+	check(os.Rename(part+".away", part))
+	must(b.RecoverWith(t.Context(), left))
+	undo := n.hideImport()
+	n.bringBack(b)
+	n.round()
+	n.checkBlocks()
+	undo()
+	n.verify()
+}
+
+// Only the sequencer knows who has delegated, and that the third group has been given a contract.
+func TestAnImportedNetworkComesBackFromASequencerAndHostsWithoutHistory(t *testing.T) {
+	if clocktest.Run(t, TestAnImportedNetworkComesBackFromASequencerAndHostsWithoutHistory) {
+		return
+	}
+	n := newNetwork(t, 2)
+	n.move(counter, 2)
+	n.round()
+	time.Sleep(time.Minute) // for the Raft log to be cut too
+	n.awaitPruned()
+	for _, name := range genesis.Parts(n.File.Groups)[:2] { // as on a sequencer's machine
+		check(os.Remove(genesis.Beside(n.File).Path(name)))
+	}
+	b := n.newBackup()
+	recovery := must(b.RecoverWith(t.Context(), n.leave("sequencer-0", "host-0-1", "host-1-1", "host-2-1")))
+	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1 // as the command advises
+	n.usedNonce = "its nonce has been used"
+	n.hideImport()
+	n.bringBack(b)
+	n.round()
+}
+
+func TestParityMendsTheLastCopyOfAnImport(t *testing.T) {
+	if clocktest.Run(t, TestParityMendsTheLastCopyOfAnImport) {
+		return
+	}
+	n := newNetwork(t, 600)
+	n.round()
+	b, operator := n.newBackup(), n.Dial(certs.Operator)
+	check(b.Keep(t.Context(), operator, backup.Schedule{}))
+	undo, kept := n.hideImport(), genesis.In(b.FS, b.Dir, n.File)
+	damage := func(name string) {
+		file := must(b.FS.OpenReadWrite(kept.Path(name), vfs.WriteCategoryUnspecified))
+		defer file.Close()
+		must(file.WriteAt([]byte("a bad sector"), 10))
+	}
+	damage(genesis.GroupPart(0))
+	check(b.Keep(t.Context(), operator, backup.Schedule{}))
+	check(kept.Check(t.Context(), genesis.GroupPart(0)))
+
+	damage(genesis.SharedPart)
+	must(b.RecoverWith(t.Context(), n.leave()))
+	check(kept.Check(t.Context(), genesis.SharedPart))
+
+	damage(genesis.Manifest) // a restore only reads the backup
+	n.bringBack(b)
+	n.round()
+	undo()
+	n.verify()
+}
+
+func TestAnImportedNetworkDropsItsFirstBlocksAndComesBack(t *testing.T) {
+	if clocktest.Run(t, TestAnImportedNetworkDropsItsFirstBlocksAndComesBack) {
+		return
+	}
+	n := newNetwork(t, 2)
+	b, operator := n.newBackup(), n.Dial(certs.Operator)
+	hasDropped := func() bool {
+		return must(protocol.Sealed.Call(t.Context(), operator.History()[0].Peer, &protocol.None{})).Dropped
+	}
+	n.round()
+	n.awaitPruned()
+	if kept := must(historyadmin.Drop(t.Context(), operator, 1000, nil, io.Discard)); kept != dumpedBlock+1 || hasDropped() {
+		t.Fatalf("a drop of the old chain's blocks keeps those from %d on", kept)
+	}
+	time.Sleep(time.Minute)
+	n.round()
+	before := must(operator.Latest(t.Context())).Block
+	time.Sleep(time.Minute)
+	check(b.Keep(t.Context(), operator, backup.Schedule{}))
+	kept := must(historyadmin.Drop(t.Context(), operator, before, []*backup.Backup{b}, io.Discard))
+	if kept <= dumpedBlock+100 || !hasDropped() {
+		t.Fatalf("a drop before block %d keeps those from %d on", before, kept)
+	}
+	n.round()
+	must(b.RecoverWith(t.Context(), n.leave("sequencer-0", "history-0")))
+	n.File.History = b.Cluster.History // as the command writes it
+	n.bringBack(b)
+	n.round()
+}
