@@ -11,11 +11,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/testnet"
 )
 
 // Package e2e compares these methods with anvil's. This test has what anvil can't show: crowded blocks, pruning, and bad input.
 func TestAnExplorerListsEachTransactionOnce(t *testing.T) {
+	if clocktest.Run(t, TestAnExplorerListsEachTransactionOnce) {
+		return
+	}
 	n := start(t, 2, cluster.HistorySettings{})
 	deployed := n.send(newSender()(nil, token.Deploy(common.Address{}, [3]common.Address{})))
 	address, payee := common.HexToAddress(deployed.Get("contractAddress").Str), common.Address{7}

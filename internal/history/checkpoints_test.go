@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/known"
@@ -48,6 +49,9 @@ func (n *network) awaitError(words, method string, params ...any) {
 }
 
 func TestEveryBlockHasEthereumsRoots(t *testing.T) {
+	if clocktest.Run(t, TestEveryBlockHasEthereumsRoots) {
+		return
+	}
 	n := start(t, 1, cluster.HistorySettings{Store: objectstest.Bucket(t)})
 	first := hexutil.MustDecodeUint64(n.remember("eth_blockNumber").Str)
 	last := n.awaitProof(n.trade()).Checkpoint
@@ -75,6 +79,9 @@ func TestEveryBlockHasEthereumsRoots(t *testing.T) {
 }
 
 func TestSigningTakesMostStoresAndVowsOutlastADisk(t *testing.T) {
+	if clocktest.Run(t, TestSigningTakesMostStoresAndVowsOutlastADisk) {
+		return
+	}
 	n := start(t, 3, cluster.HistorySettings{})
 	pay := func() gjson.Result { return n.send(newSender()(&common.Address{1}, nil)) }
 	first := pay()
@@ -127,6 +134,9 @@ func startSealingRarely(t *testing.T) *network {
 }
 
 func TestAProofDoesNotWaitForItsSegmentToFill(t *testing.T) {
+	if clocktest.Run(t, TestAProofDoesNotWaitForItsSegmentToFill) {
+		return
+	}
 	n := startSealingRarely(t)
 	writer := n.operator.History()[0]
 	n.until("a segment ends early", func() bool {
@@ -137,7 +147,10 @@ func TestAProofDoesNotWaitForItsSegmentToFill(t *testing.T) {
 }
 
 func TestAClientCannotMultiplyTheSegments(t *testing.T) {
-	known.Bug(t, 368)
+	known.Bug(t, 368).FailsWith("four proofs have made")
+	if clocktest.Run(t, TestAClientCannotMultiplyTheSegments) {
+		return
+	}
 	n, ends := startSealingRarely(t), map[uint64]bool{}
 	for range 4 {
 		n.awaitProof(n.send(newSender()(&common.Address{1}, nil)))

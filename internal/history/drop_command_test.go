@@ -201,3 +201,32 @@ func TestADropWaitsForAnArchiveHostThatIsBeingBuilt(t *testing.T) {
 		t.Error("the drop was not refused")
 	}
 }
+
+// The only vow is of a block that is dropped.
+func TestProofsAndListsOfKeptBlocksOutlastADrop(t *testing.T) {
+	if clocktest.Run(t, TestProofsAndListsOfKeptBlocksOutlastADrop) {
+		return
+	}
+	n := start(t, 1, cluster.HistorySettings{})
+	old := n.trade()
+	n.awaitProof(old)
+	between := n.send(newSender()(&common.Address{1}, nil))
+	edge := n.edgeAfter(between)
+	n.until("the old blocks are dropped", func() bool {
+		n.send(newSender()(&common.Address{1}, nil))
+		kept, err := historyadmin.Drop(t.Context(), n.operator, edge, nil, t.Output())
+		return kept == edge && err == nil
+	})
+	token := common.HexToAddress(old.Get("to").Str)
+	kept := n.send(newSender()(&token, nil))
+	n.awaitSealing(kept)
+	n.restart("history-0", "gateway-0")
+
+	n.awaitProof(kept)
+	n.awaitError("pruned history unavailable", "weft_getCheckpoint", old.Get("blockNumber").Str)
+	page := n.remember("weft_getTransactionsByAddress", token, positionOf(kept)+1)
+	if page.Get("txs.#").Int() != 1 || page.Get("txs.0.hash").Str != kept.Get("transactionHash").Str || !page.Get("next").Exists() {
+		t.Fatalf("the token's newest transactions are %s", page.Raw)
+	}
+	n.awaitError("pruned history unavailable", "weft_getTransactionsByAddress", token, page.Get("next").Str)
+}

@@ -185,7 +185,7 @@ func TestAPageOfTheLogMayTakeAsLongAsItsLineNeeds(t *testing.T) {
 	code := make([]byte, 400_000)
 	rand.Read(code)
 	protocol.Tail.Handle(env.Server, func(context.Context, *protocol.TailRequest) (*protocol.TailReply, error) {
-		return &protocol.TailReply{Batches: []*entry.Batch{{Seq: 1, Code: [][]byte{code}}}}, nil
+		return &protocol.TailReply{Batches: entry.CompressAll([]*entry.Batch{{Seq: 1, Code: [][]byte{code}}})}, nil
 	})
 	if _, err := (&tailer{network: c.Dial(certs.Operator)}).fetch(t.Context(), 0); err != nil {
 		t.Error(err)

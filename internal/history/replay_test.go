@@ -27,11 +27,11 @@ func TestABlockKeepsTheCodeThatItTakesFromAnEarlierOne(t *testing.T) {
 		}
 		b := &block{entries: []*entry.Entry{e}, notes: make([]*entry.Settlement, 1)}
 		b.First, b.Last = e.Position, e.Position
-		records, code, err := w.replay(t.Context(), b, 0)
-		if err != nil || records[0].Verdict != entry.Committed {
-			t.Fatalf("block %d has the records %+v: %v", e.Block, records, err)
+		ran, err := w.replay(t.Context(), b, 0)
+		if err != nil || ran.records[0].Verdict != entry.Committed {
+			t.Fatalf("block %d has the records %+v: %v", e.Block, ran, err)
 		}
-		if len(code) == 0 {
+		if len(ran.code) == 0 {
 			t.Errorf("block %d is sealed without the contract's code", e.Block)
 		}
 	}

@@ -127,3 +127,37 @@ func TestARecordThatCannotBeRunAgainNeedsTheOperatorsWord(t *testing.T) {
 		n.run("history-0")
 	}
 }
+
+// Bug 108.
+func TestNoProofOrListHasAReceiptThatTheFirstReleaseGotWrong(t *testing.T) {
+	if clocktest.Run(t, TestNoProofOrListHasAReceiptThatTheFirstReleaseGotWrong) {
+		return
+	}
+	for name, ask := range map[string]func(*network, *segment.Record) error{
+		"a proof": func(n *network, r *segment.Record) error {
+			_, err := protocol.ProveReceipt.Call(n.Context(), n.operator.History()[0].Peer, &protocol.ProveReceiptRequest{Block: r.Entry.Block, Index: r.Entry.Index})
+			return err
+		},
+		"an address's list": func(n *network, r *segment.Record) error {
+			p := r.Entry.Position
+			request := &protocol.FindActivityRequest{Addresses: []common.Address{r.Entry.Sender}, First: p, Last: p, LastBlock: r.Entry.Block, Limit: 1}
+			_, err := protocol.FindActivity.Call(n.Context(), n.operator.History()[0].Peer, request)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var wrong segment.Record
+			n, _ := sealAsFirstRelease(t, func(r *segment.Record) {
+				r.Logs = nil
+				wrong.Entry = new(*r.Entry)
+			})
+			n.until("history disputes the record", func() bool {
+				err := ask(n, &wrong)
+				if err == nil {
+					t.Fatal("history gives it")
+				}
+				return strings.Contains(err.Error(), "differs from the one given")
+			})
+		})
+	}
+}

@@ -36,12 +36,17 @@ func TestAHostOutlivesAnEntryThatCrashesTheEVM(t *testing.T) {
 	key, _ := crypto.GenerateKey()
 	raw, _ := types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), &types.LegacyTx{Nonce: 1, To: &ripemd, Gas: 100_000}).MarshalBinary()
 	fatal := &entry.Entry{Place: entry.Place{Position: 2, Groups: []entry.Group{0}}, Attempt: entry.Attempt{Raw: raw, Sender: crypto.PubkeyToAddress(key.PublicKey)}}
-	s := new(stage).start(t, link(1, 0, 0), fatal, link(3, 0, 0))
+	log := []*entry.Entry{link(1, 0, 0), fatal}
+	for p := entry.Position(3); p <= tasksAtOnce; p++ { // so they are one batch
+		log = append(log, link(p, 0, 0))
+	}
+	s := new(stage).start(t, log...)
 	s.eventually("the host names the entry", func() bool {
 		return strings.Contains(s.env.NotReady(), "position 2") && strings.Contains(s.env.NotReady(), "planted")
 	})
 	s.expectRight(1, false)
 	s.expectRight(3, false)
+	s.expectRight(tasksAtOnce, false)
 	if outcome, err := s.outcome(2, false); err == nil {
 		t.Errorf("it has invented the outcome %+v", outcome)
 	}
