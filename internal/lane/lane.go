@@ -209,3 +209,13 @@ func (p *predictor) Lap(uint64) time.Duration {
 	p.lapAt = loop.Now()
 	return p.lapAt - before
 }
+
+func (p *predictor) Aside(work func() uint64, done func(time.Duration)) {
+	remote.Background(p.World, func() (time.Duration, error) {
+		workers.Spare()
+		defer workers.EndSpare()
+		began := loop.Now()
+		work()
+		return loop.Now() - began, nil
+	}, func(took time.Duration, _ error) { done(took) })
+}

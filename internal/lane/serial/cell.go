@@ -43,6 +43,8 @@ type cell struct {
 	claimedAt atomic.Uint64
 	// isPredicted is set before value stops being base, and cleared after it is again.
 	isPredicted atomic.Bool
+	// isLocked means that only the job that has the heavy hold may add a write of it to the chain. See locks.
+	isLocked atomic.Bool
 
 	last              *attempt
 	firstUse, lastUse *use
@@ -239,7 +241,7 @@ func (l *Lane) sweepCells() {
 			l.table.keep(s.cell)
 		}
 	}
-	for _, c := range l.reserved.cells {
+	for _, c := range slices.Concat(l.reserved.cells, l.heavy.locks.all()) {
 		l.table.keep(c)
 	}
 	l.table.rotate()

@@ -208,7 +208,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 	j.freeOfBlock(p)
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
-		l.hold.hasRenewed = true
+		l.holdOf(j).hasRenewed = true
 	}
 	switch {
 	case group == absent && fetches == nil:
@@ -229,7 +229,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 	case run.Result.Crashed():
 		l.giveBack(j, protocol.TryAgain, nil)
 		return false
-	case j.Exact && l.awaitWriters(cells), l.awaitBlock(j, run), l.awaitsOwnWrites(j, run):
+	case j.Exact && l.holdOf(j).awaitWriters(cells), l.awaitBlock(j, run), l.awaitsOwnWrites(j, run):
 		return false
 	case !l.isAdmitted(j, p, fetches):
 		return false
@@ -310,10 +310,11 @@ func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, wors
 		after := l.log.Usable
 		if j.Exact && c.last == nil && c.witness.AsOf != entry.Forever {
 			after = max(after, j.mustReach[c.key])
-			if !l.hold.hasRenewed {
+			hasRenewed := l.holdOf(j).hasRenewed
+			if !hasRenewed {
 				after = max(after, c.baseAt)
 			}
-			if !l.hold.hasRenewed && l.isLoose(c) {
+			if !hasRenewed && l.isLoose(c) {
 				after = max(after, l.log.Head.Position)
 			}
 		}
@@ -340,6 +341,9 @@ func (l *Lane) isAbsent(c *cell) bool {
 
 // giveBackForGroup tells the gateway which group that is, since it may be only this lane that can't reach it.
 func (l *Lane) giveBackForGroup(j *job, address common.Address) {
+	if j.Replaces != 0 && j.holds > 0 {
+		l.holdsHad.Add(j.Hash, j.holds)
+	}
 	l.giveBack(j, protocol.GroupAbsent, nil)
 	returned := j.gateway.report.Returned
 	returned[len(returned)-1].Absent = address
@@ -380,9 +384,9 @@ func (l *Lane) awaitOrRetry(j *job, fetches []*fetch.Fetch) {
 }
 
 // awaitWriters has the hold for an exact attempt wait, if the chain writes any of its keys.
-func (l *Lane) awaitWriters(cells []*cell) bool {
-	l.hold.writer = lastWriter(cells)
-	return l.hold.writer != nil
+func (h *hold) awaitWriters(cells []*cell) bool {
+	h.writer = lastWriter(cells)
+	return h.writer != nil
 }
 
 // lastWriter returns an attempt that is the last in the chain to write one of the cells, or nil.

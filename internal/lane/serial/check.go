@@ -79,7 +79,7 @@ func (l *Lane) problemOf(j *job) string {
 	switch {
 	case (j.stage == chained) != (j.attempt != nil):
 		return "should have an attempt only while it is chained"
-	case j.stage == atHand && l.hold.job != j:
+	case j.stage == atHand && !l.isHeld(j):
 		return "waits for nothing"
 	case j.stage == early && !s.isWaiting:
 		return "has a sender that is never swept"

@@ -49,7 +49,7 @@ type client struct {
 	guessWindow, guessing int
 	lapses                fair.Debt
 
-	isHeld   bool          // the lane holds for one of its jobs
+	held     int           // of its jobs, by the lane
 	repaidAt time.Duration // when its holds so far will have been only its share of the time
 	resting  []*job        // wait for their holds
 

@@ -13,7 +13,7 @@ import (
 )
 
 // A job that needsHold goes alone, and never to a worker. The loop knows of that only through workAlone, aloneDue, isHolding and awaitsHold.
-// Behind those are holds, reservations (reserve.go) and scouts (scout.go).
+// Behind those are holds, heavy runs (heavy.go), reservations (reserve.go) and scouts (scout.go).
 const (
 	// The lane holds for a job whose keys have moved away from it in so many rounds, or it would never catch up with them.
 	roundsToHold = 3
@@ -36,20 +36,25 @@ func (l *Lane) workAlone() time.Duration {
 	if j == nil {
 		return 0
 	}
-	l.absorb(j)
-	if l.takesScout(j) {
-		return max(l.sendScout(j), time.Microsecond)
+	if l.absorb(j); l.takesScout(j) {
+		l.sendScout(j)
+	} else if kept := l.keptRun(j); kept != nil || !j.Heavy {
+		return max(l.predictHeld(j, kept), time.Microsecond)
+	} else {
+		l.beginHeavyRun(j)
 	}
-	return max(l.predictHeld(j), time.Microsecond)
+	return max(l.world.Lap(0), time.Microsecond)
 }
 
 // aloneDue returns when workAlone may have something to do, even if nothing happens.
 func (l *Lane) aloneDue() time.Duration {
 	due := step.Never
-	if l.hold.job != nil {
-		due = l.hold.until
+	for _, h := range [...]*hold{&l.hold, &l.heavy.hold} {
+		if h.job != nil && !h.isRunning {
+			due = min(due, h.until)
+		}
 	}
-	for _, j := range [...]*job{l.hold.job, l.reserved.job} {
+	for _, j := range [...]*job{l.hold.job, l.heavy.job, l.reserved.job} {
 		if j != nil && j.blockAt > l.clock.Now() {
 			due = min(due, j.blockAt)
 		}
@@ -66,7 +71,7 @@ func (l *Lane) awaitsHold(j *job) bool {
 	if h.cells == nil || !j.needsHold(l.clock.Now()) && !slices.ContainsFunc(j.written, func(c *cell) bool { return h.cells[c] }) {
 		return false
 	}
-	j.stage, h.waiting = deferred, append(h.waiting, j)
+	j.stage, h.waiting = behindHold, append(h.waiting, j)
 	return true
 }
 
@@ -77,12 +82,13 @@ func (h *hold) keepStill(cells []*cell) {
 	}
 }
 
-// nextAlone returns the held job if that is to be predicted now, and else nil. It begins a hold if the next job in the queue needs one.
+// nextAlone returns a held job if that is to be predicted now, and else nil. It begins a hold if the next job in the queue needs one.
 func (l *Lane) nextAlone() *job {
-	if l.hold.job != nil {
-		if j, isHeld := l.continueHold(); isHeld {
-			return j
-		}
+	if j := l.continueHold(&l.heavy.hold); j != nil {
+		return j
+	}
+	if j := l.continueHold(&l.hold); l.hold.job != nil {
+		return j
 	}
 	for now := l.clock.Now(); !l.isCongested(); {
 		j := l.reserved.due(now)
@@ -95,20 +101,20 @@ func (l *Lane) nextAlone() *job {
 			continue
 		}
 		l.returnCredit(j)
-		if l.awaitsChain() {
-			return nil
+		if !l.awaitsChain(l.holdOf(j)) {
+			return j
+		} else if !j.Heavy {
+			break
 		}
-		return j
 	}
 	return nil
 }
 
-// predictHeld is predict for the held job. It need not repeat a run that the job has kept, if that still stands.
-func (l *Lane) predictHeld(j *job) time.Duration {
-	p, now := l.keptRun(j), l.clock.Now()
-	stands := p != nil && p.stands()
+// predictHeld is predict for a held job. It need not repeat a run that the job has kept. That is nil if there is none.
+func (l *Lane) predictHeld(j *job, kept *prediction) time.Duration {
+	p, now := kept, l.clock.Now()
 	var gas uint64
-	if !stands {
+	if kept == nil {
 		l.aimHeld(j)
 		p = new(l.run(j, j.aim, chainsEnd{}))
 		gas = p.Gas
@@ -116,20 +122,13 @@ func (l *Lane) predictHeld(j *job) time.Duration {
 	if p.IsWhole() {
 		j.keep(p)
 	}
-	l.hold.keepStill(p.cells)
-	if l.reserved.job == j {
-		l.reserve(p)
-	}
-	isChained := l.extendChain(j, p, j.aim, j.mayGuessInHold(now) && j.client.mayGuess())
-	if isChained && !j.client.isDistrusted(now) && !j.isHeldUntilSent() && !l.isExactOnLoose(j, p.cells) {
-		l.endHold(j)
-	}
+	l.extendHeld(j, p)
 	p.took = l.world.Lap(gas)
 	cost := p.Cost(p.took)
-	if l.hold.job != j { // the clock has not moved, so the hold's end did not count its run
+	if !l.isHeld(j) { // the clock has not moved, so the hold's end did not count its run
 		j.client.owe(now, cost)
 	}
-	if stands {
+	if kept != nil {
 		l.queue.Charge(j.client.id, int64(cost))
 	} else {
 		l.charge(j, p)
@@ -137,11 +136,26 @@ func (l *Lane) predictHeld(j *job) time.Duration {
 	return cost
 }
 
+// extendHeld is extendChain for a held job. It ends the hold, unless the job still needs that.
+func (l *Lane) extendHeld(j *job, p *prediction) {
+	now := l.clock.Now()
+	l.holdOf(j).keepStill(p.cells)
+	if l.reserved.job == j {
+		l.reserve(p)
+	}
+	isChained := l.extendChain(j, p, j.aim, j.mayGuessInHold(now) && j.client.mayGuess())
+	if isChained && !j.client.isDistrusted(now) && !j.isHeldUntilSent() && !l.isExactOnLoose(j, p.cells) {
+		l.endHold(j)
+	}
+}
+
 // A hold is the lane's serving one job alone, while that waits for the network. Its client pays for the time.
+// A heavy job has one of its own, beside that: see heavyHold.
 type hold struct {
 	job          *job // nil if there is none
 	since, until time.Duration
 	length       time.Duration // from when its job can first run
+	isRunning    bool          // another core has its job, so it can't end now
 	// Until the job has its attempt, it waits for these:
 	fetches []*fetch.Fetch
 	writer  *attempt
@@ -154,9 +168,19 @@ type hold struct {
 	waiting []*job
 }
 
+// holdOf returns the hold that a job has, or would take.
+func (l *Lane) holdOf(j *job) *hold {
+	if j.Heavy {
+		return &l.heavy.hold
+	}
+	return &l.hold
+}
+
+func (l *Lane) isHeld(j *job) bool { return l.holdOf(j).job == j }
+
 func (j *job) needsHold(now time.Duration) bool {
 	rounds := roundsToHold
-	if hasHeld := j.client.isHeld || j.client.repaidAt > now; hasHeld && j.holds == 0 && j.cost <= mostShortCost {
+	if hasHeld := j.client.held > 0 || j.client.repaidAt > now; hasHeld && j.holds == 0 && j.cost <= mostShortCost {
 		rounds = roundsToQueue
 	}
 	return j.Exact || j.Heavy || j.rounds+j.misses >= rounds || j.holds >= maxHolds || j.client.isDistrusted(now)
@@ -180,6 +204,10 @@ func (l *Lane) takeHold(j *job) bool {
 		from = max(from, owner.blockAt) // or that would miss its block
 	}
 	switch {
+	case j.Heavy && l.heavy.job != nil:
+		l.heavy.stop(j)
+		l.queue.Charge(j.client.id, -int64(j.cost)) // it has not been served
+		return false
 	case l.reserved.job == j:
 	case j.holds >= maxHolds && j.Replaces == 0:
 		l.giveBack(j, protocol.KeysMove, nil)
@@ -193,8 +221,11 @@ func (l *Lane) takeHold(j *job) bool {
 	}
 	l.Counts.Holds++
 	j.holds++
-	j.client.isHeld = true
-	l.hold = hold{job: j, since: now, until: now + length, length: length}
+	j.client.held++
+	*l.holdOf(j) = hold{job: j, since: now, until: now + length, length: length}
+	if j.Heavy {
+		l.lockLikelyKeys(j)
+	}
 	isChasing := !j.Exact && !j.Heavy && j.misses == 0 && !j.client.isDistrusted(now) // only its keys keep moving
 	if isChasing && j.holds <= narrowHolds && j.cost <= fair.SlowRun {
 		l.hold.cells = map[*cell]bool{}
@@ -236,17 +267,17 @@ func (l *Lane) admitAll(waiting *[]*job) {
 	}
 }
 
-// awaitsChain reports whether the held job has to wait for the jobs that left the queue before it. A heavy
-// one also waits until the chain has been sent: its long run would make those attempts miss their block.
-// An exact one with loose keys waits until the chain has been placed, since the map does not know who writes those.
-func (l *Lane) awaitsChain() bool {
-	j := l.hold.job
-	switch c := &l.chain; {
-	case j == nil || j.attempt != nil:
+// awaitsChain reports whether a held job has to wait for the jobs that left the queue before it.
+// An exact one with loose keys waits until their attempts have been placed, since the map does not know who writes those.
+func (l *Lane) awaitsChain(h *hold) bool {
+	switch c, j := &l.chain, h.job; {
+	case j.attempt != nil:
 		return false
-	case l.hold.cells != nil:
+	case j.Heavy:
+		return l.heavy.awaitsEarlier()
+	case h.cells != nil:
 		return j.otherWriter(nil) != nil
-	case l.strands.jobs > 0, j.Heavy && len(c.unsent) > 0:
+	case l.strands.jobs > 0:
 		return true
 	default:
 		return len(c.unsent)+c.unanswered.Len() > 0 && l.isExactOnLoose(j, j.cells)
@@ -290,13 +321,13 @@ func (l *Lane) keepAim(j *job) {
 
 // keep notes a held job's run, so that it need not be repeated after a wait.
 func (j *job) keep(p *prediction) {
-	j.kept, p.cells = p, slices.Clone(p.cells)
+	j.kept = p
 	if p.Result.ReadNumber {
 		j.block = p.Env.Block
 	}
 }
 
-// keptRun returns the run that a job has kept, unless that is too late for the chain.
+// keptRun returns the run that a job has kept, unless that is too late for the chain or no longer stands.
 func (l *Lane) keptRun(j *job) *prediction {
 	p := j.kept
 	j.kept, j.blockAt = nil, 0
@@ -306,20 +337,28 @@ func (l *Lane) keptRun(j *job) *prediction {
 	if l.keepAim(j); l.reserved.job == j && l.log.Timing(p.Run, j.aim, max(j.aim, l.clock.Now())) != predict.InTime { // its block has another ancestry now
 		return nil
 	}
-	for i, c := range p.cells { // they may have been dropped
+	if l.findCellsAgain(p); !p.stands() {
+		return nil
+	}
+	return p
+}
+
+// findCellsAgain is for a run whose cells may have been dropped.
+func (l *Lane) findCellsAgain(p *prediction) {
+	p.cells = slices.Clone(p.cells) // they may be its job's
+	for i, c := range p.cells {
 		p.cells[i] = l.table.cellOf(&c.key, nil)
 	}
 	for i := range p.uses {
 		p.uses[i].cell = l.table.cellOf(&p.uses[i].cell.key, nil)
 	}
-	return p
 }
 
 // awaitBlock reports true, and has a held job wait, if its run is for a later block than the chain aims at. All behind it would wait for that.
 func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
 	c, now := &l.chain, l.clock.Now()
 	at := l.log.BlockBegins(j.aim) - c.lead
-	if l.hold.job != j || at <= now || l.log.Timing(run, j.aim, c.aimAt(now)) != predict.Early {
+	if !l.isHeld(j) || at <= now || l.log.Timing(run, j.aim, c.aimAt(now)) != predict.Early {
 		return false
 	}
 	j.blockAt = at
@@ -333,47 +372,50 @@ func (l *Lane) awaitBlock(j *job, run *predict.Run) bool {
 	return true
 }
 
-// continueHold returns the held job if that is to be predicted again, and reports whether the hold lasts.
-func (l *Lane) continueHold() (_ *job, isHeld bool) {
-	h := &l.hold
+// continueHold returns the held job if that is to be predicted again. It ends a hold whose time is up.
+func (l *Lane) continueHold(h *hold) *job {
 	j := h.job
 	switch {
-	case l.awaitsChain():
+	case j == nil || h.isRunning:
+		return nil
+	case l.awaitsChain(h):
 		h.until = l.clock.Now() + h.length
-		return nil, true
+		return nil
 	case l.clock.Now() < h.until:
 	case j.attempt != nil:
 		l.endHold(j)
-		return nil, false
+		return nil
 	case j.holds >= maxHolds && j.Replaces == 0:
 		l.giveBack(j, protocol.KeysMove, nil)
-		return nil, false
+		return nil
 	default:
-		fetches := h.fetches
-		l.endHold(j)
-		l.retry(j, fetches)
-		return nil, false
+		l.retry(j, h.fetches)
+		return nil
 	}
 	if j.attempt != nil || anyOpen(h.fetches) || l.clock.Now() < j.blockAt || h.writer != nil && h.writer.phase != over {
-		return nil, true
+		return nil
 	}
 	if !l.takeTurn(j) {
 		l.endHold(j)
-		return nil, false
+		return nil
 	}
-	return j, true
+	return j
 }
 
-// endHold lets the lane go on, if it holds for this job.
+// endHold lets the others go on, if the lane holds for this job.
 func (l *Lane) endHold(j *job) {
-	if l.hold.job == j {
-		length := l.clock.Now() - l.hold.since
-		l.queue.Charge(j.client.id, int64(length))
-		j.client.owe(l.hold.since, length)
-		waiting := l.hold.waiting
-		l.hold, j.client.isHeld = hold{}, false
-		for _, other := range waiting {
-			l.requeue(other)
-		}
+	h := l.holdOf(j)
+	if h.job != j {
+		return
+	}
+	length, waiting := l.clock.Now()-h.since, h.waiting
+	l.queue.Charge(j.client.id, int64(length))
+	j.client.owe(h.since, length)
+	j.client.held--
+	if *h = (hold{}); j.Heavy {
+		l.endHeavyHold()
+	}
+	for _, other := range waiting {
+		l.requeue(other)
 	}
 }

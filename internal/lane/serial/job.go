@@ -89,13 +89,14 @@ func (l *Lane) prepare(o *Offer) {
 type stage uint8
 
 const (
-	atHand   stage = iota // nothing: it is being dealt with, or the lane holds for it
-	early                 // the nonce before its own
-	queued                // its turn, in the queue or a strand's backlog
-	running               // the return of its train. Until then its worker reads it
-	fetching              // witnesses or code, outside the chain
-	deferred              // the end of a rest between holds, or of a reservation, or of another's train, or its own reservation or block
-	chained               // the end of its attempt
+	atHand     stage = iota // nothing: it is being dealt with, or the lane holds for it
+	early                   // the nonce before its own
+	queued                  // its turn, in the queue or a strand's backlog
+	running                 // the return of its train. Until then its worker reads it
+	fetching                // witnesses or code, outside the chain
+	deferred                // the end of a rest between holds, or of a reservation, or of another's train, or its own reservation or block
+	behindHold              // the end of another's hold
+	chained                 // the end of its attempt
 )
 
 // A job is an offer that the lane has yet to finish or return.
@@ -137,6 +138,7 @@ type job struct {
 	aim, ahead time.Duration // and how far ahead that was when it was chosen
 	block      uint64        // the number that they have read there, or 0
 	kept       *prediction   // its last run, which may yet stand
+	lastRead   []*cell       // by its last run, if it is heavy. They may have been dropped
 	blockAt    time.Duration // when the chain will aim at the block of that run, or 0 if it does not wait for that
 
 	furthest int // the most keys that it has had witnesses of in its reservations, before its first guess
@@ -161,6 +163,10 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 		}
 		j := &job{Offer: offer, gateway: g, client: l.clients.join(offer.Client), sender: s, credited: true, offeredAt: now}
 		j.arrival, j.cost, j.place.Value = now-time.Duration(offer.AgeMicros)*time.Microsecond, j.client.cost, j
+		if offer.Replaces != 0 {
+			j.holds, _ = l.holdsHad.Peek(offer.Hash)
+			l.holdsHad.Remove(offer.Hash)
+		}
 		l.jobs++
 		s.add(j, now)
 		l.advanceSender(s, offer.Next)
@@ -231,8 +237,8 @@ func (j *job) leaveQueue() {
 // stepAside has a job wait for fetches while the lane goes on, unless the lane holds for it.
 func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
 	l.Counts.StepsAside++
-	if l.hold.job == j && l.reserved.job != j {
-		l.hold.fetches = fetches
+	if l.isHeld(j) && l.reserved.job != j {
+		l.holdOf(j).fetches = fetches
 		return
 	}
 	l.endHold(j)

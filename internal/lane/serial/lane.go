@@ -14,6 +14,7 @@
 //
 // No job stops the others for long. One that must go alone gets short holds (hold.go), and if it is saved and those
 // are not enough, a reservation, which stops only the writers of its keys (reserve.go). It then finds those in a round trip each (scout.go).
+// The loop makes no heavy run itself (heavy.go).
 //
 // Nothing here can make an answer wrong: the lane only chooses claims. It stores nothing, and two may run at once.
 //
@@ -28,6 +29,9 @@ import (
 	"reflect"
 	"sync/atomic"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
@@ -45,6 +49,8 @@ const (
 	sliceFor = time.Millisecond
 	// sweepEvery is the grain of everything that is periodic.
 	sweepEvery = 10 * time.Millisecond
+	// mostReturned bounds Lane.holdsHad.
+	mostReturned = 1 << 14
 )
 
 // A World is the rest of the network. No method blocks or calls back before it returns.
@@ -57,13 +63,15 @@ type World interface {
 	Report(gateway string, report *protocol.ReportRequest)
 	// Lap returns how long the lane's core has worked since the last call. It has run so much gas meanwhile.
 	Lap(gas uint64) time.Duration
+	// Aside has another core do some work, which returns the gas that it has run.
+	Aside(work func() (gas uint64), done func(took time.Duration))
 }
 
 // A Config describes one lane.
 type Config struct {
 	ChainID uint64
 	Cache   *cache.Cache
-	// Workers may be nil. The loop then makes every run.
+	// Workers may be nil. The loop then makes every light run.
 	Workers Workers
 	// Interprets is predict.Runner's.
 	Interprets bool
@@ -77,7 +85,7 @@ type Config struct {
 type Counts struct {
 	Offers, Finished, Returned, Repeated uint64 // Repeated ones are of jobs that it had already
 
-	Runs              uint64 // on the loop
+	Runs              uint64 // on the loop, or heavy
 	RunsAhead, Stood  uint64 // on workers, and those of them that were of use
 	Short, ShortVoids uint64 // attempts that took the short path, and those of them that were void
 	Guesses           uint64 // attempts that entered the chain before their witnesses had come
@@ -116,9 +124,12 @@ type Lane struct {
 	clients  clients
 	jobs     int
 	hold     hold
+	heavy    heavyHold
 	reserved reservations
 	gateways []*gateway
 	barred   map[deployer]bool // from deploying, as the log last said. It bars only teams that exist, which bounds this
+	// holdsHad counts those of the saved jobs that have been returned for a group. Otherwise one whose group pauses now and then would never get to its reservation.
+	holdsHad lru.BasicLRU[common.Hash, int]
 
 	short    shortPath
 	shapes   shapes
@@ -153,6 +164,7 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l.shapes.byID, l.shapes.penalty = map[uint64]*shape{}, cmp.Or(config.Penalty, usualPenalty)
 	l.steering.penalty = int64(l.shapes.penalty)
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
+	l.heavy.core, l.holdsHad = l.newCore(), lru.NewBasicLRU[common.Hash, int](mostReturned)
 	l.startStrands()
 	l.short.cores = time.Duration(max(len(l.strands.all), 1))
 	return l

@@ -190,8 +190,6 @@ func (l *Lane) noteOverwritten(u *use) {
 func (a *attempt) hasNoPlace() bool { return a.phase == spoiled || a.phase == over && a.position == 0 }
 
 func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
-	l.Counts.Runs++
-	l.Counts.Reruns++
 	j, env := a.job, &a.run.Env
 	claims, inputs := make(entry.Claims, len(a.inputs)), make([]common.Hash, len(a.inputs)) // the finisher has the first ones
 	for i := range a.uses {
@@ -200,6 +198,11 @@ func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
 	}
 	copy(claims[len(a.uses):], a.run.Extra)
 	a.inputs = inputs
+	if j.Heavy && !doomed { // too long for the loop, so its old outputs stand in until it has its outcome
+		return 0
+	}
+	l.Counts.Runs++
+	l.Counts.Reruns++
 	e := &entry.Entry{
 		Place:   entry.Place{Block: env.Block, Time: env.Time, Ancestry: env.Ancestry, Rules: compat.Rules.Newest, NoDeploy: a.place != nil && a.place.NoDeploy},
 		Attempt: entry.Attempt{Claims: claims, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Delegations: j.Tx.Delegations},

@@ -45,8 +45,8 @@ type reservations struct {
 	job          *job // nil if there is none
 	since, until time.Duration
 	cells        []*cell
-	furthest     int    // see job.furthest
-	scoutGas     uint64 // of the job's last run, if a scout is to follow that
+	furthest     int  // see job.furthest
+	scoutIsDue   bool // one is to follow the job's last run
 	announcedAt  time.Duration
 	writers      []*job        // wait for its end
 	stoppedAt    time.Duration // when the first of them that is another client's came, or 0
@@ -74,7 +74,7 @@ func (l *Lane) beginReservation() {
 		}
 		l.Counts.Reservations++
 		r.job, r.since, r.until, r.furthest, j.aim = j, now, now+length, 0, 0
-		r.isOpen, r.aim, r.stalls, r.stoppedAt, r.scoutGas = isLong && !j.followsWrites, 0, 0, 0, 0
+		r.isOpen, r.aim, r.stalls, r.stoppedAt, r.scoutIsDue = isLong && !j.followsWrites, 0, 0, 0, false
 		l.admit(j)
 		return
 	}
@@ -128,7 +128,7 @@ func (l *Lane) reserve(p *prediction) {
 	r.furthest = max(r.furthest, found)
 	r.isOpen = r.isOpen && l.staysOpen(p, found)
 	if found >= 0 && r.job.Outlasted > 0 && (!r.isOpen || r.stalls == 0) {
-		r.scoutGas = p.Gas
+		r.scoutIsDue = true
 	}
 	var added []*cell
 	for _, c := range p.cells {
@@ -202,23 +202,28 @@ func (l *Lane) writesReserved(j *job, p *prediction) bool {
 	if owner == nil || owner == j || j.sender == owner.sender && j.Tx.Nonce < owner.Tx.Nonce { // which it has to wait for
 		return false
 	}
+	return l.writesAny(p, func(c *cell) bool { return c.reserved })
+}
+
+// writesAny reports whether a run writes a cell that passes a test.
+func (l *Lane) writesAny(p *prediction, test func(*cell) bool) bool {
 	for i := range p.uses {
-		if u := &p.uses[i]; u.write && u.cell.reserved {
+		if u := &p.uses[i]; u.write && test(u.cell) {
 			return true
 		}
 	}
 	for i := range p.Extra {
-		if claim := &p.Extra[i]; claim.Write && l.table.cellOf(&claim.Key, nil).reserved {
+		if claim := &p.Extra[i]; claim.Write && test(l.table.cellOf(&claim.Key, nil)) {
 			return true
 		}
 	}
 	return false
 }
 
-// claimsReserved reports whether a job's gateway has found it to write a key that this lane or another keeps still.
-func (l *Lane) claimsReserved(j *job) bool {
+// claimsStillKey reports whether a job's gateway has found it to write a key that this lane or another keeps still.
+func (l *Lane) claimsStillKey(j *job) bool {
 	known := l.config.Cache
-	if l.reserved.job == nil && !known.HasReserved() {
+	if l.reserved.job == nil && l.heavy.job == nil && !known.HasReserved() {
 		return false
 	}
 	return slices.ContainsFunc(j.short.Claims, func(claim entry.Claim) bool {
@@ -226,7 +231,7 @@ func (l *Lane) claimsReserved(j *job) bool {
 			return false
 		}
 		c := l.table.find(known.Tag(&claim.Key))
-		return c != nil && c.reserved || known.IsReserved(&claim.Key)
+		return c != nil && (c.reserved || c.isLocked.Load()) || known.IsReserved(&claim.Key)
 	})
 }
 
@@ -259,24 +264,27 @@ func (l *Lane) awaitOtherLane(j *job, k *entry.Key) {
 	})
 }
 
-// makesWay reports true, and has a job wait, if its run writes a key that is reserved for another.
+// makesWay reports true, and has a job wait, if its run writes a key that is reserved or locked for another.
 func (l *Lane) makesWay(j *job, p *prediction) bool {
 	r, elsewhere := &l.reserved, l.reservedElsewhere(p)
 	switch {
 	case elsewhere != nil:
+		j.stage = deferred
 		l.awaitOtherLane(j, elsewhere)
 	case l.writesReserved(j, p):
 		if r.stoppedAt == 0 && j.client != r.job.client {
 			r.stoppedAt = l.clock.Now()
 		}
-		r.writers = append(r.writers, j)
+		j.stage, r.writers = deferred, append(r.writers, j)
+	case l.writesLocked(j, p):
+		l.heavy.stop(j)
 	default:
 		return false
 	}
-	if l.hold.job == j {
+	if l.isHeld(j) {
 		j.holds-- // it has had no chance
 	}
 	l.endHold(j)
-	j.stage, j.attempt, j.kept = deferred, nil, nil
+	j.attempt, j.kept = nil, nil
 	return true
 }

@@ -1,7 +1,6 @@
 package serial
 
 import (
-	"iter"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,64 +21,75 @@ const scoutRuns = 16
 // the top. A scout pays a round trip for each key, and no more. So a job that has outlasted a reservation has both in turn. There is
 // a reservation for only one job, and so one scout.
 type scout struct {
+	errand
 	lane  *Lane
 	job   *job
 	until time.Duration
-	wait  func(*fetch.Fetch) bool // suspends it
 }
 
 // takesScout reports whether a job that is to be predicted has a scout in place of that.
-func (l *Lane) takesScout(j *job) bool { return l.reserved.job == j && l.reserved.scoutGas > 0 }
+func (l *Lane) takesScout(j *job) bool { return l.reserved.job == j && l.reserved.scoutIsDue }
 
-// sendScout begins one, in its job's hold, and returns the time that this took.
-func (l *Lane) sendScout(j *job) time.Duration {
-	r, now := &l.reserved, l.clock.Now()
+// sendScout begins one, in its job's hold.
+func (l *Lane) sendScout(j *job) {
 	l.Counts.Scouts++
 	l.aimHeld(j)
 	l.endHold(j)
-	s := &scout{lane: l, job: j, until: now + (1+scoutRuns)*j.runTime()}
-	env, runner := l.log.EnvAt(j.aim), l.newCore().runner
-	next, _ := iter.Pull(func(wait func(*fetch.Fetch) bool) { // it is always resumed until it ends
-		s.wait = wait
-		runner.Run(j.Tx, env, s, j.rounds, j.Heavy)
+	s := &scout{lane: l, job: j, until: l.clock.Now() + (1+scoutRuns)*j.runTime()}
+	j.stage, l.reserved.scoutIsDue = fetching, false
+	tx, env, rounds, heavy, runner := j.Tx, l.log.EnvAt(j.aim), j.rounds, j.Heavy, l.newCore().runner
+	s.begin(l.world, func() uint64 { return runner.Run(tx, env, s, rounds, heavy).Gas }, func(worked time.Duration) {
+		l.queue.Charge(j.client.id, int64(worked))
+		j.client.owe(l.clock.Now()-worked, worked)
+		l.admit(j)
 	})
-	var resume func(gas uint64) time.Duration
-	resume = func(gas uint64) time.Duration {
-		l.world.Lap(0)
-		f, waits := next()
-		took := l.world.Lap(gas)
-		l.queue.Charge(j.client.id, int64(took))
-		j.client.owe(l.clock.Now(), took)
-		if waits {
-			j.stage = fetching
-			l.fetcher.Await([]*fetch.Fetch{f}, func() { resume(0) })
-		} else {
-			l.admit(j)
-		}
-		return took
-	}
-	gas := r.scoutGas
-	r.scoutGas = 0
-	return resume(gas)
 }
+
+func (c *cell) namesCode() bool { return c.key.Kind == entry.Code && entry.IsCodeHash(c.value.load()) }
 
 // Read makes a scout a predict.Source.
 func (s *scout) Read(k *entry.Key, runner *predict.Runner) common.Hash {
-	l, r := s.lane, &s.lane.reserved
-	c := l.table.cellOf(k, nil)
-	if !c.witnessed && s.mayWait(c) {
-		r.cells = append(r.cells, c) // so that it is kept
-		s.wait(l.fetcher.Want(k, l.log.Usable))
+	c := s.lane.table.cellOf(k, nil)
+	isWitnessed := c.witnessAsOf.Load() != 0
+	if !isWitnessed || c.namesCode() {
+		s.onLoop(func(resume func()) {
+			s.await(s.wantWitness(c), func() {
+				s.await(s.wantCode(c), func() {
+					isWitnessed = c.witnessed
+					resume()
+				})
+			})
+		})
 	}
-	if c.witnessed && k.Kind == entry.Code && entry.IsCodeHash(c.value.load()) && s.mayWait(c) {
-		if f, _ := l.fetcher.WantCodeSoon(protocol.CodeRef{Address: k.Address, Hash: c.value.load()}); f != nil {
-			s.wait(f)
-		}
-	}
-	if !c.witnessed {
+	if !isWitnessed {
 		runner.Abort()
 	}
 	return c.value.load()
+}
+
+func (s *scout) wantWitness(c *cell) *fetch.Fetch {
+	l := s.lane
+	if c.witnessed || !s.mayWait(c) {
+		return nil
+	}
+	l.reserved.cells = append(l.reserved.cells, c) // so that it is kept
+	return l.fetcher.Want(&c.key, l.log.Usable)
+}
+
+func (s *scout) wantCode(c *cell) (f *fetch.Fetch) {
+	if c.witnessed && c.namesCode() && s.mayWait(c) {
+		f, _ = s.lane.fetcher.WantCodeSoon(protocol.CodeRef{Address: c.key.Address, Hash: c.value.load()})
+	}
+	return f
+}
+
+// await calls a function once a fetch is over, or at once if that is nil.
+func (s *scout) await(f *fetch.Fetch, then func()) {
+	if f == nil {
+		then()
+	} else {
+		s.lane.fetcher.Await([]*fetch.Fetch{f}, then)
+	}
 }
 
 func (s *scout) mayWait(c *cell) bool {

@@ -56,7 +56,7 @@ type shapes struct {
 func shapeOf(o *Offer, known *cache.Cache) uint64 {
 	run := &o.Run
 	isRetry := o.Replaces != 0 || o.Exact || o.Insists
-	isLarge := o.Heavy || run.Gas > mostShortGas || run.Logs > limits.OrdinaryLogs || len(o.Keys) > keptUses
+	isLarge := o.Heavy || run.Gas > mostShortGas || entry.ClaimedLogs(run.Logs) > limits.OrdinaryLogs || len(o.Keys) > keptUses
 	if isRetry || isLarge || o.Delegations != "" || run.Gas == 0 || len(run.Inputs) != len(o.Keys) {
 		return 0
 	}
@@ -65,7 +65,8 @@ func shapeOf(o *Offer, known *cache.Cache) uint64 {
 	if !run.Succeeded {
 		selector[7] = 1
 	}
-	id := entry.Mix(known.Seed, binary.LittleEndian.Uint64(selector[:])|uint64(run.Logs)<<32|uint64(bits.Len64(run.Gas))<<48)
+	id := entry.Mix(known.Seed, binary.LittleEndian.Uint64(selector[:])|uint64(bits.Len64(run.Gas))<<48)
+	id = entry.Mix(id, uint64(run.Logs))
 	for i := range o.Keys {
 		c := &o.Keys[i]
 		word := uint64(c.Kind)
@@ -115,7 +116,8 @@ func (j *job) fitOf(p *prediction) fit {
 // claimsCover reports whether a run stays within the claims of the gateway's run.
 func (j *job) claimsCover(p *prediction) bool {
 	gasClaim := predict.GasClaim(j.Run.Gas, j.Tx)
-	if !p.IsWhole() || p.LogClaim > j.Run.Logs || gasClaim != 0 && p.Gas > gasClaim || j.Admitted != nil && !j.Admitted.Covers(p.needs) {
+	logsFit := entry.ClaimedLogs(p.LogClaim) <= entry.ClaimedLogs(j.Run.Logs) && entry.ClaimedSize(p.LogClaim) <= entry.ClaimedSize(j.Run.Logs)
+	if !p.IsWhole() || !logsFit || gasClaim != 0 && p.Gas > gasClaim || j.Admitted != nil && !j.Admitted.Covers(p.needs) {
 		return false
 	}
 	for i, c := range p.cells {

@@ -142,7 +142,7 @@ func (l *Lane) sendShort() time.Duration {
 		case !l.suits(j.Offer, &p.env) || !l.suits(j.Offer, &latest):
 			j.wasBehind = j.Run.Block == 0 && j.Run.Time < latest.Time
 			fallthrough
-		case j.short.asOf < l.log.Usable || j.needsHold(now) || l.claimsReserved(j):
+		case j.short.asOf < l.log.Usable || j.needsHold(now) || l.claimsStillKey(j):
 			l.leaveShortPath(j)
 			l.admit(j)
 		default:
@@ -203,7 +203,7 @@ func (l *Lane) awaitsOwnWrites(j *job, run *predict.Run) bool {
 		}
 		j.awaited = nil
 	}
-	if run.Result.Err == nil || s.hiding == 0 || j.Tx.Nonce < s.failsAnywayUntil || j.previous() == nil || j.attempt != nil || l.hold.job == j {
+	if run.Result.Err == nil || s.hiding == 0 || j.Tx.Nonce < s.failsAnywayUntil || j.previous() == nil || j.attempt != nil || l.isHeld(j) {
 		return false
 	}
 	if j.awaited = j.hiddenWriteOf(run); j.awaited == nil {
