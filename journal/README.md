@@ -48,6 +48,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Archive hosts](archive-hosts.md): old state from block 0, on a host that never prunes and is built from history.
 - [Rebuilding, voting and backups](rebuild.md)
 - [Bringing back a whole network](recovery.md); also verifying from history, and revoking the operator.
+- [Recovering without a backup](recovery-without-a-backup.md), and asking where a recovery can't tell.
 - [Comparing settlements, and stopping their source](quarantine.md)
 - [Moving a contract](moves.md) to another group, under load.
 - [Splitting, removing and balancing groups](splitting-and-removing-groups.md)
@@ -69,6 +70,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Shocks, timed](shocks.md): which targets are met, and a paced release that was left out.
 - [The keys behind a counter](keys-behind-a-counter.md), which a bundle's gateway now finds for the lane.
 - [Resends at other gateways](resends-at-other-gateways.md), which halved an overloaded network's rate.
+- [Merging the gateway](merging-the-gateway.md): what shards and inboxes would have broken, and how a waiting transaction is replaced.
 - [Why a backlog fed itself](overload.md): resends, credit, and two windows that we had not seen.
 - [Draining a pause](early-nonces.md): early nonces, and flows for what comes late.
 - [Contracts that hold a structure](structures.md), and a guess that a gateway had spoiled.

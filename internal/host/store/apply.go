@@ -255,11 +255,17 @@ func (s *Store) addToPack(h *head, r *protocol.Result) {
 		encoded = w.value
 	}
 	p.plain, p.last = appendItem(p.plain, r.Record.Position, encoded), r.Record.Position
+	p.loggers = s.appendLoggers(p.loggers, r)
+}
+
+// appendLoggers adds those of the group's addresses that have logged in a result, and are not yet listed.
+func (s *Store) appendLoggers(loggers []common.Address, r *protocol.Result) []common.Address {
 	for i := range r.Outcome.Logs {
-		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(p.loggers, log.Address) {
-			p.loggers = append(p.loggers, log.Address)
+		if log := &r.Outcome.Logs[i]; log.Group == s.group && !slices.Contains(loggers, log.Address) {
+			loggers = append(loggers, log.Address)
 		}
 	}
+	return loggers
 }
 
 func (s *Store) closePack(h *head) {

@@ -87,12 +87,16 @@ func TestASnapshotOrLedgerOfAForksOtherSideIsRefused(t *testing.T) {
 	}
 }
 
-// The first release stored only the hash of each block's last batch, so a snapshot that ends within a block is compared by its tenure.
+// The first release stored only the hash of each block's last batch, and its indexes have none. A snapshot is then refused by its tenure, but not confirmed.
 func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
 	old := segmenttest.Side{OnlyLastBatches: true}
-	inSegment := holding{old, nil, [][2]uint64{{1, 30}}}.past(t)
-	inSegment.tellsSidesApart(t, 20, lastBatch)
-	for _, p := range []past{inSegment, holding{old, droppedBlocks, [][2]uint64{{41, 50}}}.past(t)} {
+	inSegment := holding{old, nil, [][2]uint64{{1, 30}}}
+	inSegment.past(t).tellsSidesApart(t, 20, lastBatch)
+	if err := inSegment.past(t).checkSnapshotAt(t, headAt(old, 20, firstBatch)); !errors.Is(err, errUnlinked) {
+		t.Errorf("a batch whose hash was not stored gives %v", err)
+	}
+	for _, h := range []holding{inSegment, {old, droppedBlocks, [][2]uint64{{41, 50}}}} {
+		p := h.vouchedBefore(t, 21)
 		for _, batch := range []int{firstBatch, lastBatch} {
 			if err := p.checkSnapshotAt(t, headAt(old, 20, batch)); err != nil {
 				t.Errorf("batch %d of history's side gives %v", batch, err)
@@ -106,17 +110,6 @@ func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
 }
 
 func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing.T) {
-<<<<<<< HEAD
-	known.Bug(t, 266).FailsWith("the snapshot passes")
-	for name, h := range map[string]holding{
-		"beyond history's end":      {segments: [][2]uint64{{1, 19}}},
-		"in a gap without an index": {segments: [][2]uint64{{401, 410}}},
-||||||| d9dab741
-	known.Bug(t, 266)
-	for name, h := range map[string]holding{
-		"beyond history's end":      {segments: [][2]uint64{{1, 19}}},
-		"in a gap without an index": {segments: [][2]uint64{{401, 410}}},
-=======
 	for name, c := range map[string]struct {
 		holding
 		word uint64 // the least vouchedBeforeBlock that lets the snapshot pass
@@ -124,18 +117,25 @@ func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing
 		"beyond history's end":          {holding{segments: [][2]uint64{{1, 19}}}, 21},
 		"in a gap without an index":     {holding{segments: [][2]uint64{{401, 410}}}, 401},
 		"before a gap without an index": {holding{forkedSide, nil, [][2]uint64{{1, 30}, {401, 410}}}, 401},
->>>>>>> faster
 	} {
 		t.Run(name, func(t *testing.T) {
 			head := headAt(forkedSide, 20, firstBatch)
 			for _, word := range []uint64{0, c.word - 1, c.word} {
 				p := c.vouchedBefore(t, word)
+<<<<<<< HEAD
+				for _, err := range []error{p.checkSnapshotAt(t, head), p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head})} {
+					if (err == nil) != (word == c.word) || err != nil && !strings.Contains(err.Error(), fmt.Sprintf("vouchedBeforeBlock to %d.", c.word)) {
+||||||| d9dab741
+			if h.past(t).checkSnapshotAt(t, headAt(forkedSide, 20, firstBatch)) == nil {
+				t.Error("the snapshot passes")
+=======
 				failures := []error{p.checkSnapshotAt(t, head)}
 				if head.Block <= p.end.LastBlock { // checkLedger refuses any other ledger
 					failures = append(failures, p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head}))
 				}
 				for _, err := range failures {
 					if (err == nil) != (word == c.word) || err != nil && !strings.HasSuffix(err.Error(), fmt.Sprint("vouchedBeforeBlock to ", c.word)) {
+>>>>>>> faster
 						t.Errorf("with the operator's word before block %d, it gives %v", word, err)
 					}
 				}

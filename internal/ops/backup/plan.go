@@ -20,8 +20,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-const giveUpAdvice = "give the folders of more survivors, or add --until-gap to give up all that follows"
-
 // A plan is a recovery that has been checked, and has changed nothing yet but for a folder of drafts.
 type plan struct {
 	*recovery
@@ -44,6 +42,7 @@ type plan struct {
 	snapshots map[folder]bool
 <<<<<<< HEAD
 	origins   map[folder]store.Origin // of those copies
+	starts    map[entry.Group]start
 ||||||| d9dab741
 =======
 	// starts has the position of the snapshot that each group will be restored from.
@@ -55,7 +54,7 @@ type plan struct {
 // Of an earlier plan's drafts it takes those that are certain to be part of that log's past.
 func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.Store) (*plan, error) {
 	drafts := objects.Folder(r.FS, r.work.in(fmt.Sprintf("history-%016x", base.Log)).path)
-	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}, origins: map[folder]store.Origin{}}
+	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}, origins: map[folder]store.Origin{}, starts: map[entry.Group]start{}}
 	p.all = &union{Store: drafts, replicas: map[string][]*replica{}}
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
@@ -90,13 +89,10 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	if err := p.all.checkOneSide(ctx, isWhole); err != nil { // now with the drafts, and a bucket's end
 		return nil, err
 	}
-	if err := p.checkStartsSide(ctx); err != nil {
-		return nil, err
-	}
 	p.warnOfOtherSides(ctx)
 	switch end := p.sealed.End().LastBlock; {
 	case end < reached && !r.UntilGap:
-		return nil, fmt.Errorf("history's blocks %d to %d are damaged: %s", end+1, reached, giveUpAdvice)
+		return nil, askUntilGap(fmt.Errorf("history's blocks %d to %d are damaged", end+1, reached))
 	case end == 0:
 		return nil, errors.New("history has no block yet, so there is nothing to recover")
 	}
@@ -117,6 +113,11 @@ func (p *plan) groups() (groups []entry.Group) {
 		count = max(count, int(n.Group)+1)
 	}
 <<<<<<< HEAD
+	for _, h := range p.hosts {
+		if h.log == p.base.Log {
+			count = max(count, int(h.group)+1)
+		}
+	}
 	for g := range cmp.Or(p.ledger, p.rescued, p.saved).LastEntries {
 ||||||| d9dab741
 	for g := range cmp.Or(p.ledger, p.saved).LastEntries {
@@ -176,7 +177,7 @@ func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entr
 }
 
 // findEnd seals what the remnants have and history lacks. It returns the position after which a restore needs all of history.
-func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
+func (p *plan) findEnd(ctx context.Context) (first entry.Position, err error) {
 	for {
 		p.sealed = catalog.New(p.all, p.vouching(math.MaxUint64))
 		if err := p.sealed.Refresh(ctx, true); err != nil {
@@ -188,7 +189,7 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 			continue
 		}
 		if err := p.salvage(ctx); errors.Is(err, history.ErrNoCulprit) {
-			return 0, fmt.Errorf("%w: if another machine says the same, add --recompute", err)
+			return 0, askRecompute(err)
 		} else if err != nil {
 			return 0, err
 		}
@@ -197,13 +198,13 @@ func (p *plan) findEnd(ctx context.Context) (start entry.Position, err error) {
 				p.certain = ref
 			}
 		}
-		start, err = p.checkStarts(ctx)
+		first, err = p.checkStarts(ctx)
 		gap, isGap := errors.AsType[*gapError](err)
 		switch {
 		case !isGap || gap.after.LastBlock == 0:
-			return start, err
+			return first, err
 		case !p.UntilGap:
-			return 0, fmt.Errorf("%w; or %s", err, giveUpAdvice)
+			return 0, askUntilGap(err)
 		}
 		p.all.dropAfter(gap.after.LastBlock)
 	}
@@ -260,7 +261,7 @@ func (p *plan) salvage(ctx context.Context) error {
 		case mayEnd:
 			return nil, false, nil
 		}
-		return nil, false, fmt.Errorf("%w: %s", err, giveUpAdvice)
+		return nil, false, askUntilGap(err)
 	}
 	for _, gap := range gapsOf(p.sealed) {
 		if err := s.Seal(ctx, gap.First); err != nil {
@@ -269,6 +270,13 @@ func (p *plan) salvage(ctx context.Context) error {
 	}
 	mayEnd = p.UntilGap
 	err := s.Seal(ctx, p.sealed.End().LastBlock+1)
+	if errors.Is(err, errUnreachable) && len(p.hosts) > 0 { // the hosts and a sequencer may have all that the missing blocks have led to
+		if pruned := p.remnants.withLedger().lastPruned(); pruned != nil && pruned.Number > p.sealed.End().LastBlock {
+			p.Log.Warn("nothing has the blocks after history's end, so the log is sealed from where a sequencer's archive begins", "block", pruned.Number+1)
+			s.Code = p.allCode()
+			return s.SealAfter(ctx, pruned)
+		}
+	}
 	if err == nil || len(p.unsealed) == 0 || !p.UntilGap {
 		return err
 	}
@@ -289,10 +297,53 @@ func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {
 	return gaps
 }
 
+<<<<<<< HEAD
+||||||| d9dab741
 // checkStarts makes sure that history leads from the ledger, and from a whole snapshot of each group or its beginning, to the end.
 // It returns the first of those positions.
 func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
-	if err := p.findLedger(ctx); err != nil {
+	if err := checkLedger(p.sealed, p.saved, p.certain); err != nil {
+		return 0, err
+	}
+	first := p.saved.Head.Position
+	for _, g := range p.groups() {
+		start, err := p.startOf(ctx, g)
+		if err != nil {
+			return 0, err
+		}
+		if start, err = checkGroupFrom(p.sealed, p.saved, g, start); err != nil {
+			return 0, err
+		}
+		first = min(first, start)
+	}
+	return first, nil
+}
+
+// startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
+func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
+	positions, err := p.root().numbers(groupPrefix(g))
+	if err != nil {
+		return 0, err
+	}
+	for _, position := range positions[firstUpTo(positions, p.certain.Last):] {
+		snapshot := p.root().numbered(groupPrefix(g), position)
+		if _, read := p.snapshots[snapshot]; !read {
+			if p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot")); err != nil {
+				return 0, err
+			}
+		}
+		if p.snapshots[snapshot] {
+			return entry.Position(position), nil
+		}
+	}
+	return 0, nil
+}
+
+=======
+// checkStarts makes sure that history leads from the ledger, and from a whole snapshot of each group or its beginning, to the end.
+// It returns the first of those positions.
+func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
+	if err := checkLedger(p.sealed, p.saved, p.certain); err != nil {
 		return 0, err
 	}
 	first := p.saved.Head.Position
@@ -312,40 +363,19 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 // startOf returns the position of a group's last whole snapshot that is certain to be part of the new log's past, or 0.
 // It passes over those that no hash links to history, if history leads on from an earlier state.
 func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, error) {
-<<<<<<< HEAD
-	positions, err := p.root().snapshots(g)
-||||||| d9dab741
-	positions, err := p.root().numbers(groupPrefix(g))
-=======
 	var start entry.Position
 	var passedOver []entry.Position
 	positions, err := p.root().numbers(groupPrefix(g))
->>>>>>> faster
 	if err != nil {
 		return 0, err
 	}
-	return lastWhole(positions, p.certain.Last, func(position uint64) (_ bool, err error) {
-		snapshot := p.root().snapshot(g, position)
-		// History had stopped at that fault, so the snapshot before it is still there. A published one may be the only one.
-		if isWaiting := snapshot != p.root().numbered(groupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
-			p.snapshots[snapshot] = false
-		} else if _, read := p.snapshots[snapshot]; !read {
-			scratch := p.work.in("snapshot")
-			defer scratch.remove()
-			if p.snapshots[snapshot], err = p.copyOrMend(ctx, snapshot, scratch); p.snapshots[snapshot] {
-				p.origins[snapshot], err = store.OriginOf(scratch.fs, scratch.path)
+	for _, position := range positions[firstUpTo(positions, p.certain.Last):] {
+		snapshot := p.root().numbered(groupPrefix(g), position)
+		if _, read := p.snapshots[snapshot]; !read {
+			if p.snapshots[snapshot], err = p.isWhole(ctx, snapshot, p.work.in("snapshot")); err != nil {
+				return 0, err
 			}
 		}
-<<<<<<< HEAD
-		return p.snapshots[snapshot], err
-	})
-||||||| d9dab741
-		if p.snapshots[snapshot] {
-			return entry.Position(position), nil
-		}
-	}
-	return 0, nil
-=======
 		if !p.snapshots[snapshot] {
 			continue
 		}
@@ -359,9 +389,9 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (entry.Position, erro
 		return passedOver[0], nil
 	}
 	return start, nil
->>>>>>> faster
 }
 
+>>>>>>> faster
 // next returns the new log's lineage.
 func (p *plan) next() catalog.Lineage {
 	ends := catalog.Ends{p.base.Log: p.certain.LastBlock}
@@ -414,7 +444,7 @@ func (p *plan) fill(ctx context.Context) error {
 	return nil
 }
 
-// setSnapshotsAside renames those that are damaged, or not certain to be part of the new log's past, and publishes the rest.
+// setSnapshotsAside renames those that are damaged, or were passed over for a group's start, and publishes the rest.
 // It returns the furthest position of any.
 func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 	root := p.root()
@@ -429,17 +459,23 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		}
 		for _, position := range positions {
 			furthest = max(furthest, entry.Position(position))
+<<<<<<< HEAD
+			at, chosen := entry.Position(position), p.starts[g]
+			switch whole, read := p.snapshots[root.snapshot(g, position)]; {
+			case at <= p.certain.Last && read && !whole:
+||||||| d9dab741
+			if entry.Position(position) > p.certain.Last {
+				err = root.setAside(g, position, lostPrefix)
+			} else if whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]; read && !whole {
+=======
 			whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]
 			if entry.Position(position) > p.certain.Last || whole && entry.Position(position) > p.starts[g] {
 				err = root.setAside(g, position, lostPrefix)
-<<<<<<< HEAD
-			} else if whole, read := p.snapshots[root.snapshot(g, position)]; read && !whole {
-||||||| d9dab741
-			} else if whole, read := p.snapshots[root.numbered(groupPrefix(g), position)]; read && !whole {
-=======
 			} else if read && !whole {
 >>>>>>> faster
 				err = root.setAside(g, position, damagedPrefix)
+			case at > chosen.position, at == chosen.position && chosen.host != nil:
+				err = root.setAside(g, position, lostPrefix)
 			}
 			if err != nil {
 				return 0, err
