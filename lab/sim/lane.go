@@ -193,8 +193,7 @@ func (o *serialLoop) Lap(gas uint64) time.Duration {
 	return took
 }
 
-<<<<<<< HEAD
-func (o laneWorld) Aside(work func() uint64, done func(time.Duration)) {
+func (o *serialLoop) Aside(work func() uint64, done func(time.Duration)) {
 	var took time.Duration
 	o.loop.charge(eventTime)
 	o.background(func() {
@@ -205,15 +204,8 @@ func (o laneWorld) Aside(work func() uint64, done func(time.Duration)) {
 	}, func() { done(took) })
 }
 
-// laneCores are the serial.Cores of a lane. Its loop waits for the one that has most to do.
-type laneCores struct {
-||||||| d9dab741
-// laneCores are the serial.Cores of a lane. Its loop waits for the one that has most to do.
-type laneCores struct {
-=======
 // laneWorkers are the serial.Workers of a lane. Steps of its loop, and other workers' runs, fall between a train's runs and its return.
 type laneWorkers struct {
->>>>>>> faster
 	loop   *loop
 	trains []step.FIFO[laneTrain] // of each worker. The first is being run
 }

@@ -83,25 +83,7 @@ func TestBacklogShrinksWhileTheLoadGoesOn(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := scripted(seed, outage)
-<<<<<<< HEAD
-			w.cores, w.gasTime, w.waiting = 4, cost/stirGas, 100_000
-||||||| d9dab741
-			w.cores, w.gasTime, w.waiting = 4, cost/stirGas, 100_000
-			backlog := func() (jobs int) {
-				for _, g := range w.gateways {
-					jobs += g.pool.Status().Jobs
-				}
-				return jobs
-			}
-=======
 			w.shards, w.cores, w.gasTime, w.waiting = 1, 4, cost/stirGas, 100_000
-			backlog := func() (jobs int) {
-				for _, g := range w.gateways {
-					jobs += g.status().Jobs
-				}
-				return jobs
-			}
->>>>>>> faster
 			var atResume, atEnd int
 			w.script = func() {
 				w.clients.planSteady(0, goneBy+200*ms, every, w.clients.mix.stir)
@@ -124,7 +106,7 @@ func TestBacklogShrinksWhileTheLoadGoesOn(t *testing.T) {
 
 func (w *world) backlog() (jobs int) {
 	for _, g := range w.gateways {
-		jobs += g.pool.Status().Jobs
+		jobs += g.status().Jobs
 	}
 	return jobs
 }

@@ -49,18 +49,10 @@ var planted = []struct {
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},
 	{"whatever joins a job is new", "new, which had its position", edits{{pool + "job.go", "r.novelty == proven", "true"}}},
 	{"an entry may emit more logs than it claimed", "log indices", edits{{"evm/execute/execute.go", "len(r.Logs) > int(s.entry.LogRoom())", "false"}}},
-<<<<<<< HEAD
 	{"any attempt may claim very many logs", "log indices", edits{{"sequencer/order/order.go", "logs > limits.OrdinaryLogs", "false"}}},
-	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "a.Entry.NoDeploy = pending[i].Entry.NoDeploy", ""}}},
-||||||| d9dab741
-	{"any attempt may claim very many logs", "log indices", edits{{"sequencer/order/order.go", "a.LogClaim > limits.OrdinaryLogs", "false"}}},
-	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "a.Entry.NoDeploy = pending[i].Entry.NoDeploy", ""}}},
-=======
-	{"any attempt may claim very many logs", "log indices", edits{{"sequencer/order/order.go", "a.LogClaim > limits.OrdinaryLogs", "false"}}},
 	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "e.NoDeploy = void.unpack().NoDeploy", ""}}},
 	{"a runner's result counts whatever came before it", "only one computation", edits{{"host/schedule/told.go", "t.told.Before != g.lineage", "false"}}},
 	{"a runner gives out a result that differs from its settlement", "only one computation", edits{{"host/compare/compare.go", "		return Differs", "		return Confirmed"}}},
->>>>>>> faster
 	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.staying.admits(", "case true || r.staying.admits("}}},
 	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "l.chain.release(a.uses)", ""}}},
 	{"a lane's repair passes no output on", "the lane of", edits{{laneLoop + "repair.go", "l.chain.passOnWrites(a)", ""}}},

@@ -8,15 +8,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/finish"
-<<<<<<< HEAD
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/txpool"
-||||||| d9dab741
-=======
-	"weft.dev/weft/internal/evm/execute"
->>>>>>> faster
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/order"
@@ -277,7 +273,6 @@ func (o gatewayWorld) DryRun(_ string, tx *evm.Tx, done func(txpool.DryRun, erro
 	}, done)
 }
 
-<<<<<<< HEAD
 type viewState struct{ view *dryrun.View }
 
 func (s viewState) Get(k entry.Key) (common.Hash, bool) {
@@ -290,12 +285,7 @@ func (s viewState) Code(address common.Address, _ common.Hash) ([]byte, bool) {
 	return code, err == nil
 }
 
-func (o gatewayWorld) Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error)) {
-||||||| d9dab741
-func (o gatewayWorld) Progress(group entry.Group, enough entry.Position, done func(*protocol.ProgressReply, error)) {
-=======
 func (o gatewayWorld) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
->>>>>>> faster
 	fallible(o.remote, func() (*protocol.ProgressReply, error) {
 		reached, _ := askGroup(o.node, group, func(h *host, reply func(entry.Position, status)) { reply(h.progress(), answered) })
 		return &protocol.ProgressReply{Light: reached, Heavy: reached}, nil
