@@ -200,10 +200,21 @@ func (a *attempt) doubtWitnesses() {
 		if c := a.uses[i].cell; c.voucher != nil {
 			c.witnessAsOf.Store(0)
 			if c.doubted = true; c.baseAt == c.witness.AsOf {
-				c.baseAt = 0
+				c.baseAt = c.lastPassed()
 			}
 		}
 	}
+}
+
+// lastPassed returns the position of the last use that is passed, or 0. baseAt must not go back beyond
+// that: such uses have missed the changes since, and would bear on the others again (bug 380).
+func (c *cell) lastPassed() (last entry.Position) {
+	for u := c.firstUse; u != nil; u = u.next {
+		if u.isPassed() {
+			last = max(last, u.attempt.position)
+		}
+	}
+	return last
 }
 
 // learn takes a key's value as of a position, unless the cell has one that is as new.
