@@ -36,6 +36,11 @@ func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
 		n.expectTeams()
 		n.expectAnswers(stored.LastBlock)
 		n.Operate("verify")
+		for _, node := range n.File.Nodes {
+			if log := n.Log(node.Name); strings.Contains(log, "nothing confirms its store") || strings.Contains(log, "topic="+string(protocol.TopicUnaudited)) {
+				t.Errorf("%s has given up an honest store, or asks about honest records", node.Name)
+			}
+		}
 
 		// After this, the Raft log has records of every version since the release's snapshot.
 		n.Operate("upgrade")
