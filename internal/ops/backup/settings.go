@@ -163,7 +163,9 @@ func (b *Backup) checkGroups() error {
 	var groups map[string]entry.Group
 	saved := b.root().in(groupsFile)
 	if err := saved.readChecked(&groups); err != nil {
-		b.Log.Warn("nothing vouches for the hosts' groups in the cluster file", "error", err)
+		if b.root().in(cluster.FileName).exists() { // otherwise there was no backup
+			b.Log.Warn("nothing vouches for the hosts' groups in the cluster file", "error", err.Error())
+		}
 		return nil
 	}
 	for _, n := range b.Cluster.WithRole(cluster.Host) {
