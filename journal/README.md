@@ -105,7 +105,9 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [What anvil and geth hold](peers.md)
 - [Chaos: what was tested, and what broke](chaos.md) † In part: the lane's bugs.
 - [One harness](one-harness.md) in place of three, and where each check went.
-- [A five-minute check, and CI in fifteen](quick-checks.md)
+- [A five-minute check, and CI in fifteen](quick-checks.md) † In part: tests no longer share cores.
+- [Cores of their own](cores-of-their-own.md) for tests on real processes, and [every full run of CI](full-runs.md) since.
+- [Planted bugs without a race](planted-bugs.md)
 - [The simulation](simulation.md)
 - [The reviews and checks of the first release](review.md)
 - [The check of the promises on version 2](checks-of-version-2.md), and of the tests that changed.

@@ -35,6 +35,7 @@ More were found later:
 | `TestWithoutHistoryAGroupWithOnlyAnOldDiskStaysDownAndGivesNoOldState` | In the same run, the log was not pruned in two minutes. It grew by about five positions a second, and a relay has its last 2,048 batches in memory. That fits, but was **not shown** | Left. So is `TestAHostThatIsSlowToWarmUpStaysWithTheLog`, which failed under the race detector on two crowded cores, where the log grew by under two positions a second |
 | `TestSubscriptionsThatEndTogetherDoNotHoldUpOthersEvents` | Its listener read nothing during a set-up of about a minute, and so answered no pings. After a slower one, the gateway had rightly hung up. A delay of 100 s fails it at will | The listener reads from the start. It passes with that delay |
 | Any that the judge judges | The judge knew two true refusals of a send as "nothing is wrong with it": that of a stopping gateway (-32005, "the call did not run"), and that for a key that was revoked meanwhile | The first needs a fault at that gateway, and the second a revocation of that client's key. Clients repeat after the first, as the manual says. Like HTTP 503, it may also answer a resend. `TestARefusalForAStopOrARevocationMustBeTrue` fails without the change |
+| `TestAnUpgradeUnderLoad` and the upgrade from the last release | The second failed once on E3: a filter's block came twice, 0.15 s before its gateway started again after a kill. That is the one repeat which is allowed. But the judge excuses it only at a death, and the record of a `-load` had none | The test tells the load of each kill. With the kills added at their approximate times, the same record keeps E3. `TestOnlyTheReplyThatAGatewayWroteAsItDiedMayComeAgain` still bounds the excuse |
 
 ## A hunt for the next ones
 
@@ -101,6 +102,8 @@ With passing switched off, 8 and 0 batches were unanswered, against 26 and 12. S
 
 ## Cores
 
+This has [changed again](cores-of-their-own.md).
+
 To fit CI into fifteen minutes, up to four networks had shared a set of four cores, and the race detector had a quarter of the machine. A network is busiest as it starts, so four that started together could hold each other up for seconds.
 Now the race detector and the slow tests each have the whole machine, in turn. At most two tests share a set, and only if both mostly wait. Tests whose nodes time each other share with nobody. The lint runs before the tests, not beside them.
 Five tests that bound waits now have eight cores, not four. A second reader objected that this is looser, since a doubled cost in CPU could pass. That is so, and we kept it: they are not meant to measure speed, and bug 302 has its own marked test.
@@ -116,7 +119,7 @@ Six copies on one core passed 7 times of 60. The test now plants a slot that no 
 
 ## Full runs of `.ci/run` since
 
-Each ran on a fresh clone, on 32 cores that other work was using too.
+Each ran on a fresh clone, on 32 cores that other work was using too. [Later runs](full-runs.md) have a page of their own.
 
 | Commit | Took | Failed | Cause |
 |---|---|---|---|
