@@ -312,5 +312,6 @@ Agreement among replicas is no evidence, since a whole group may have followed t
 
 **Cost.** A host that reaches no relay answers no read at all after its start, where it used to answer for the positions that it had stored.
 A host needs history or the operator only if its store is older than 16 million batches, or than all that the first two releases' relays kept. Otherwise a restart needs neither.
+We feared that an idle network's stores would be that old at an upgrade. So the first two releases each ran with and without history, idled for eight retentions, and were killed. On this release no host of the four asked or rebuilt.
 
 `TestAStoreThatNoHashLinksWaitsForHistoryOrTheOperator`, `TestAStoreOfAForksOtherSideIsNotUsedInAnHonestFolder` and `TestAStoreThatNoHashLinksIsRebuiltIfHistoryIsWhole` edit a store's proof, or a relay's hashes. None has a fork between two real binaries.
