@@ -155,9 +155,11 @@ func (d *drill) recover(flags, restoreFlags []string) (said string) {
 
 	ctx, cancel := context.WithTimeout(d.t.Context(), drillPatience)
 	defer cancel()
-	network, err := devnet.Start(ctx, devnet.Config{Dir: dir, Binary: d.binary})
+	network, err := devnet.Launch(devnet.Config{Dir: dir, Binary: d.binary, Env: []string{node.SynchronisedVariable + "=false"}})
 	d.must(err)
 	d.t.Cleanup(network.Stop)
+	d.weft("time", "confirm", "--dir", dir) // as without NTP, whatever this machine runs
+	d.must(network.WaitReady(ctx, launch.All))
 	d.use(network)
 	return said
 }
