@@ -1,3 +1,5 @@
+//go:build slow
+
 package console_test
 
 import (
@@ -86,9 +88,6 @@ func (b browser) sees(selector string, texts ...string) {
 }
 
 func TestTheDemoInABrowser(t *testing.T) {
-	if clocktest.Run(t, TestTheDemoInABrowser) {
-		return
-	}
 	b := newBrowser(t)
 	c := rolestest.Start(t, cluster.Shape{Gateways: 2, Groups: demo.Groups})
 	exchange, err := demo.Open(t.Context(), c.File.URLs()[0])
@@ -135,9 +134,6 @@ func TestTheDemoInABrowser(t *testing.T) {
 }
 
 func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
-	if clocktest.Run(t, TestFourHundredGroupsFitOnAScreen) {
-		return
-	}
 	b := newBrowser(t)
 	c := nodetest.New(t, cluster.Shape{Gateways: 1, Lanes: 1, Groups: 400})
 	for _, n := range c.File.Nodes {

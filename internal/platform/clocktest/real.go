@@ -27,6 +27,10 @@ var onTheRealClock = map[string][]string{
 		"TestSocketCarriesMoreThanTheKernelHolds",
 		"TestSocketReportsFailures",
 	},
+	"A real browser is their client. They are slow tests, and so have cores of their own.": {
+		"TestFourHundredGroupsFitOnAScreen",
+		"TestTheDemoInABrowser",
+	},
 	"Writers to a full WebSocket wait for a sync.Mutex. Every reply takes that lock, so it is no wait.Mutex.": {
 		"TestABusySubscriptionLeavesTheSocketsOthersTheirTurn",
 		"TestSubscriptions",
