@@ -28,7 +28,6 @@ import (
 
 // These tests open the stored network of each release. What they expect is what that release answered.
 
-<<<<<<< HEAD:lab/upgrade/releases_test.go
 func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
 		n := resume(t, stored, stored.Dir)
@@ -37,27 +36,11 @@ func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
 		n.expectTeams()
 		n.expectAnswers(stored.LastBlock)
 		n.Operate("verify")
-||||||| d9dab741:lab/upgrade/release1_test.go
-func TestTheFirstReleasesNetworkOpensUnchanged(t *testing.T) {
-	stored := release1.Unpack(t)
-	n := resume(t, stored, stored.Dir)
-	n.expectBlockHashesAcrossTheSwitch()
-	n.expectSavedToRun()
-	n.expectTeams()
-	n.expectAnswers(stored.LastBlock)
-	n.Operate("verify")
-=======
-func TestTheFirstReleasesNetworkOpensUnchanged(t *testing.T) {
-	stored := release1.Unpack(t)
-	n := resume(t, stored, stored.Dir)
-	n.expectBlockHashesAcrossTheSwitch()
-	n.expectSavedToRun()
-	n.expectTeams()
-	n.expectAnswers(stored.LastBlock)
-	n.expectProofs(stored.LastBlock)
-	n.expectAnExplorer()
-	n.Operate("verify")
->>>>>>> faster:lab/upgrade/release1_test.go
+		for _, node := range n.File.Nodes {
+			if log := n.Log(node.Name); strings.Contains(log, "nothing confirms its store") || strings.Contains(log, "topic="+string(protocol.TopicUnaudited)) {
+				t.Errorf("%s has given up an honest store, or asks about honest records", node.Name)
+			}
+		}
 
 		// After this, the Raft log has records of every version since the release's snapshot.
 		n.Operate("upgrade")
@@ -110,7 +93,6 @@ func TestAGroupOfEachReleasesNetworkIsRebuiltFromHistory(t *testing.T) {
 }
 
 // Only history is left then to answer for the old blocks.
-<<<<<<< HEAD:lab/upgrade/releases_test.go
 func TestEachReleasesBackupRecoversAlone(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, stored *sample.Network) {
 		if err := os.RemoveAll(stored.Dir); err != nil {
@@ -122,31 +104,6 @@ func TestEachReleasesBackupRecoversAlone(t *testing.T) {
 		n.expectKeys()
 		n.Operate("verify")
 	})
-||||||| d9dab741:lab/upgrade/release1_test.go
-func TestTheFirstReleasesBackupRecoversAlone(t *testing.T) {
-	stored := release1.Unpack(t)
-	if err := os.RemoveAll(stored.Dir); err != nil {
-		t.Fatal(err)
-	}
-	n := resume(t, stored, recoverFrom(t, stored))
-	n.expectBlockHashesAcrossTheSwitch()
-	n.expectAnswers(stored.BackupBlock)
-	n.expectKeys()
-	n.Operate("verify")
-=======
-func TestTheFirstReleasesBackupRecoversAlone(t *testing.T) {
-	stored := release1.Unpack(t)
-	if err := os.RemoveAll(stored.Dir); err != nil {
-		t.Fatal(err)
-	}
-	n := resume(t, stored, recoverFrom(t, stored))
-	n.expectBlockHashesAcrossTheSwitch()
-	n.expectAnswers(stored.BackupBlock)
-	n.expectProofs(stored.BackupBlock)
-	n.expectAnExplorer()
-	n.expectKeys()
-	n.Operate("verify")
->>>>>>> faster:lab/upgrade/release1_test.go
 }
 
 func TestEachReleasesBackupRecoversWithSurvivors(t *testing.T) {
