@@ -43,6 +43,8 @@ type cell struct {
 	claimedAt atomic.Uint64
 	// isPredicted is set before value stops being base, and cleared after it is again.
 	isPredicted atomic.Bool
+	// isLocked means that only the job that has the heavy hold may add a write of it to the chain. See locks.
+	isLocked atomic.Bool
 
 	last              *attempt
 	firstUse, lastUse *use
@@ -198,10 +200,21 @@ func (a *attempt) doubtWitnesses() {
 		if c := a.uses[i].cell; c.voucher != nil {
 			c.witnessAsOf.Store(0)
 			if c.doubted = true; c.baseAt == c.witness.AsOf {
-				c.baseAt = 0
+				c.baseAt = c.lastPassed()
 			}
 		}
 	}
+}
+
+// lastPassed returns the position of the last use that is passed, or 0. baseAt must not go back beyond
+// that: such uses have missed the changes since, and would bear on the others again (bug 380).
+func (c *cell) lastPassed() (last entry.Position) {
+	for u := c.firstUse; u != nil; u = u.next {
+		if u.isPassed() {
+			last = max(last, u.attempt.position)
+		}
+	}
+	return last
 }
 
 // learn takes a key's value as of a position, unless the cell has one that is as new.
@@ -239,7 +252,7 @@ func (l *Lane) sweepCells() {
 			l.table.keep(s.cell)
 		}
 	}
-	for _, c := range l.reserved.cells {
+	for _, c := range slices.Concat(l.reserved.cells, l.heavy.locks.all()) {
 		l.table.keep(c)
 	}
 	l.table.rotate()
