@@ -504,7 +504,6 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [358](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | With one host in each group, a light call waited for over a second | a [known issue](../docs/known-issues.md) |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
 | [360](bug-360-a-number-found-a-strangers-transaction.md) | A number in the console's search found a stranger's transaction | fixed |
-| [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied results that only one host had computed | fixed |
 | [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | a [known issue](../docs/known-issues.md) |
 | [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |
 | [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |

@@ -89,9 +89,27 @@ It now waits up to 2.5 s for replicas that are following the log. `TestAHostWait
 - In the scenario `lost-zone`, two surviving replicas stopped being ready as the zone returned. By reading, a returning host took the role back before it had run its backlog. It now refuses until it is ready, and a replica polls a runner that is behind it more often. That this was the cause has not been shown.
 - Running ahead lets an entry become final in the middle of another step. The simulation found three crashes from that, and a wrong lineage after the role had come back. After the three, 1,999 of 2,000 seeds passed. The other had one host in each group, and a receipt that was a second late.
 
+## A replica believes the runner in nothing
+At first a replica stored whatever the runner had encoded. The runner compared its outcome with the settlement, but nothing checked the encoding, or what a result copies from its entry: the hash, the block, the payer, the groups and what a move mirrors.
+So one machine's fault could reach all three stores, which widened [bug 177](bug-177-a-node-that-computes-wrongly.md).
+
+| Option | Why it was not chosen |
+|---|---|
+| Each replica fetches the entry and the settlement, and builds the result from those and the whole outcome | The simplest. But relays would again send, and replicas decode, all that the design had saved: see "slices from the log" above |
+| The relay sends only the record, the payer and the digest of each entry | About 100 bytes a result, from the nodes that are nearest their budgets |
+| **The replica sends a checksum, and the relay compares it** | Chosen: about 15 bytes to the relay, and one back |
+
+The runner now sends the whole outcome. The replica works out its digest, checks each change's and event's group against the placement, and sums up the digest, the record and the payer (`runner/told.go`).
+The relay works out the same sum from the packed entry and its settlement, and leaves out only the entries that match. All others come as usual, and are run. So are entries with moves, a page that the relay must read from its disk, and a page for which the replica lacked a placement.
+
+`TestReplicasStoreNothingThatOnlyTheRunnersCopyOfAnEntrySays` has a runner whose entries arrive altered. `TestAReplicaKeepsNoResultThatDiffersFromTheLog` spoils each field in turn.
+
+Two faults showed only once this design met the fixes that had been made meanwhile:
+- **A runner with a damaged store found no replica to copy,** but by chance. A stand-in must have all that the damaged store has synced, and a runner's replicas are always a little behind it. A test that had taken 11 s on the fake clock took 70, and passed. The host now urges its replicas to that position first, and it takes 13.
+- **A stranded archive host refused gathered reads,** though it answers single ones. A busy gateway would have gathered them again until they timed out. This was found by reading.
+
 ## What it gives up
 - **Three computations became two.** A result on which a finisher and a runner agree wrongly is stored by all.
-- What a result copies from its entry is not confirmed: the transaction's hash, its block, its payer, the groups, and what a move mirrors. Nor is the runner's encoding of it.
 - A replica that runs an entry for a waiting reader has seldom run its writers, so it takes the settlement's inputs more often than before. It checks them before it stores the result: see the review below.
 - A host that is catching up still took a replica's stored results, confirmed or not. That was [bug 361](bug-361-a-replica-copied-unconfirmed-results.md).
 

@@ -159,6 +159,10 @@ func TestAStrandedArchiveHostAnswersForWhatItHolds(t *testing.T) {
 	if value, err := n.try("eth_getStorageAt", last.Get("to").Str, "0x0", object{"position": positionOf(missed)}); err == nil || !strings.Contains(err.Error(), "pruned") {
 		t.Errorf("a read beyond the archive gives %s, %v", value, err)
 	}
+	gathered := &protocol.ReadsRequest{Reads: []protocol.ReadRequest{{At: positionOf(last), Keys: make([]entry.Key, 1)}}}
+	if reply, err := protocol.Reads.Call(t.Context(), n.operator.Member(name).Peer, gathered); err != nil || len(reply.Late) > 0 {
+		t.Errorf("a busy gateway would ask for its gathered reads for ever: %+v, %v", reply, err)
+	}
 }
 
 // Code that no entry has witnessed is at no relay.

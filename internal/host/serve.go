@@ -18,7 +18,7 @@ import (
 func (h *host) serve() {
 	handle(h, protocol.Witness, (*engine).witness)
 	handleOld(h, protocol.Read, (*engine).read, (*replica).readStranded)
-	handle(h, protocol.Reads, (*engine).reads)
+	handleOld(h, protocol.Reads, (*engine).reads, (*replica).readsStranded)
 	handleOld(h, protocol.Code, (*engine).ownCode, (*replica).storedCode)
 	handle(h, protocol.Logs, (*engine).logs)
 	handleOld(h, protocol.Scan, (*engine).scan, (*replica).scanOnTrial)

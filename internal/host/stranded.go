@@ -39,6 +39,11 @@ func (r *replica) readStranded(ctx context.Context, request *protocol.ReadReques
 	return reply, nil
 }
 
+// readsStranded answers none, which has the gateway send each read alone. After a refusal it would only gather them again.
+func (r *replica) readsStranded(_ context.Context, request *protocol.ReadsRequest) (*protocol.ReadsReply, error) {
+	return &protocol.ReadsReply{Replies: make([]protocol.ReadReply, len(request.Reads))}, nil
+}
+
 // isLost reports whether a position beyond the store is of no use to wait for: neither history nor the log leads there, and no archive host that may have it is away.
 func (r *replica) isLost(ctx context.Context, p entry.Position) bool {
 	if !r.history.dropped.Load() || rpc.CodeOf(r.findLog(ctx, p, false)) != rpc.Pruned {
