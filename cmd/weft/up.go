@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 	"text/tabwriter"
 	"time"
@@ -25,7 +27,11 @@ func upCommand() *cobra.Command {
 		Short: "Run whatever nodes the log assigns to this machine",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Binary, err = os.Executable(); err != nil { // now, before another release takes its place
+			// By the name that it was started with, so that a restart follows a link to another release.
+			if config.Binary, err = exec.LookPath(os.Args[0]); err == nil {
+				config.Binary, err = filepath.Abs(config.Binary)
+			}
+			if err != nil {
 				return err
 			}
 			err = runMachine(cmd.Context(), config)

@@ -250,3 +250,24 @@ func TestNodesThatArePlacedAgainKeepTheirNames(t *testing.T) {
 		t.Errorf("got %v, %v; want %v", nodes, err, file.Nodes)
 	}
 }
+
+func TestNoOtherMachineMaySignForANodeThatIsPlacedAgain(t *testing.T) {
+	const list = "a\nb\nc\n"
+	file, err := place(list, cluster.Shape{Sequencers: 3, Gateways: 1, Groups: 1, Replicas: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range file.Nodes {
+		file.Nodes[i].Name += ".m2" // as if healing had made them all there
+	}
+	machines, _ := ParseMachines(list)
+	nodes, err := PlaceAgain(machines, file, layout.Ports{Base: 7100, RPC: 8545})
+	if err := errors.Join(err, cluster.ValidateMachines(machines)); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range machines {
+		if i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return m.MaySignFor(n) && !m.Is(n.Machine()) }); i >= 0 {
+			t.Errorf("%s may sign for %s, which runs on %s", m.Address, nodes[i].Name, nodes[i].Machine())
+		}
+	}
+}

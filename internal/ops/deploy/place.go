@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"slices"
+	"strings"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -38,7 +39,7 @@ func Place(machines []cluster.Machine, shape cluster.Shape, ports layout.Ports) 
 }
 
 // PlaceAgain lays out as many nodes of each role as a network has, and as many hosts in each group, but no archive hosts.
-// They keep their names, which quarantines go by.
+// They keep their names, which quarantines go by. So it gives the machines numbers that none of those names ends in: see cluster.Machine.MaySignFor.
 func PlaceAgain(machines []cluster.Machine, file *cluster.File, ports layout.Ports) ([]cluster.Node, error) {
 	shape, replicas := file.Shape(), map[entry.Group]int{}
 	for _, n := range file.WithRole(cluster.Host) { // groups may have been added
@@ -69,6 +70,15 @@ func PlaceAgain(machines []cluster.Machine, file *cluster.File, ports layout.Por
 			n.Name, names[t] = names[t][0], names[t][1:]
 		}
 		nodes = append(nodes, n)
+	}
+	var last int
+	for _, n := range nodes {
+		if dot := strings.LastIndex(n.Name, "."); dot >= 0 {
+			last = max(last, cluster.Machine{Name: n.Name[dot+1:]}.Number())
+		}
+	}
+	for i := range machines {
+		machines[i].Name = cluster.MachineName(last + 1 + i)
 	}
 	return placeNodes(machines, nodes, ports)
 }

@@ -4,16 +4,20 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/historyadmin"
+	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -82,6 +86,36 @@ func TestAnImportedNetworkComesBackFromASequencerAndHostsWithoutHistory(t *testi
 	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1 // as the command advises
 	n.usedNonce = "its nonce has been used"
 	n.hideImport()
+	n.bringBack(b)
+	n.round()
+}
+
+// The cluster file is from before the groups were changed. Those that are left have numbers up to their count, and not below it.
+func TestSplitAndRemovedGroupsComeBackFromSurvivorsWithoutHistory(t *testing.T) {
+	if clocktest.Run(t, TestSplitAndRemovedGroupsComeBackFromSurvivorsWithoutHistory) {
+		return
+	}
+	n := newNetwork(t, 2)
+	n.round()
+	editor := must(membership.OpenOver(t.Context(), n.Sockets, n.Path, t.Output()))
+	check(editor.SplitGroup(t.Context(), 1, new(entry.Group(2)), false))
+	check(editor.RemoveGroups(t.Context(), []entry.Group{0}, new(entry.Group(2)), false))
+	editor.Close()
+	n.round()
+	time.Sleep(time.Minute)
+	n.awaitPruned()
+	b, left := n.newBackup(), n.leave("sequencer-0", "host-1-1", "host-2-1")
+	if _, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left.Logs[:2]}); err == nil || !strings.Contains(err.Error(), "the state of group 2") {
+		t.Fatalf("without a host of group 2, the recovery gave %v", err)
+	}
+	recovery := must(b.RecoverWith(t.Context(), left))
+	if len(recovery.NewGroups) > 0 || !slices.Equal(recovery.RemovedGroups, []entry.Group{0}) {
+		t.Fatalf("the recovery is %+v", recovery)
+	}
+	saved := b.FS.PathJoin(b.Dir, cluster.FileName)
+	b.Cluster = must(cluster.Decode(n.Path, must(io.ReadAll(must(b.FS.Open(saved))))))
+	n.File, n.usedNonce = b.Cluster, "its nonce has been used"
+	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1
 	n.bringBack(b)
 	n.round()
 }

@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"context"
+	"crypto/tls"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,26 +61,83 @@ func TestAStolenAuthorityIsShutOutOfARunningNetwork(t *testing.T) {
 		write(inUse, name+".key", read(fresh, name+".key"))
 	})
 	stolen.RootCAs.AppendCertsFromPEM(read(fresh, "ca.crt")) // which is no secret
-	answering := func() (count int) {
-		thief := peers.New(n.File, certs.Operator, stolen)
-		defer thief.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		for _, m := range thief.Members() {
-			if _, err := protocol.Health.Call(ctx, m.Peer, new(protocol.None)); err == nil {
-				count++
-			}
-		}
-		return count
-	}
-	n.Until("every node still answers the thief", func() bool { return answering() == len(n.File.Nodes) })
+	n.Until("every node still answers the thief", func() bool { return answering(n, stolen) == len(n.File.Nodes) })
 	write(inUse, "ca.crt", read(fresh, "ca.crt"))
 	restartInTurn(func(string) {})
 	n.AwaitReady(launch.All)
 
-	if count := answering(); count > 0 {
+	if count := answering(n, stolen); count > 0 {
 		t.Errorf("%d nodes answer the thief", count)
 	}
 	n.Weft("operator", "replace", "--cluster", newFile)
 	n.Weft("team", "list", "--cluster", newFile)
+}
+
+// answering counts the nodes that answer an operator.
+func answering(n *testnet.Net, identity *tls.Config) (count int) {
+	operator := peers.New(n.File, certs.Operator, identity)
+	defer operator.Close()
+	ctx, cancel := context.WithTimeout(n.T.Context(), time.Minute)
+	defer cancel()
+	for _, m := range operator.Members() {
+		if _, err := protocol.Health.Call(ctx, m.Peer, new(protocol.None)); err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// The same steps, where machines have keys of their own, and one has made a node's certificate.
+func TestAStolenAuthorityIsShutOutOfANetworkOfMachines(t *testing.T) {
+	n := testnet.Init(t, "--groups", "1", "--sequencers", "3", "--history", "1")
+	read := func(path ...string) []byte {
+		data, err := os.ReadFile(filepath.Join(path...))
+		n.Must(err)
+		return data
+	}
+	write := func(data []byte, path ...string) { n.Must(os.WriteFile(filepath.Join(path...), data, 0o600)) }
+	n.Operate("group", "add")
+	n.Operate("heal", "pause")
+	refresh(n)
+	old := certs.Beside(n.ClusterFile)
+	stolen, err := certs.AsAuthority(old)
+	n.Must(err)
+
+	newFile := filepath.Join(t.TempDir(), cluster.FileName)
+	fresh := certs.Beside(newFile)
+	n.Must(os.Mkdir(fresh, 0o700))
+	write(read(n.ClusterFile), newFile)
+	write(read(old, certs.CheckpointsFile), fresh, certs.CheckpointsFile)
+	n.Weft("certs", "--cluster", newFile)
+	restartAfter := func(change func(inUse, made string)) {
+		for _, m := range n.File.Machines {
+			change(filepath.Join(n.Dir, "etc", m.Address, "certs"), filepath.Join(filepath.Dir(newFile), "machines", m.Address, "certs"))
+		}
+		n.Operate("restart")
+	}
+	both := slices.Concat(read(old, "ca.crt"), read(fresh, "ca.crt"))
+	write(both, old, "ca.crt")
+	restartAfter(func(inUse, _ string) { write(both, inUse, "ca.crt") })
+	restartAfter(func(inUse, made string) {
+		files, err := os.ReadDir(made)
+		n.Must(err)
+		for _, file := range files {
+			if file.Name() != "ca.crt" {
+				write(read(made, file.Name()), inUse, file.Name())
+			}
+		}
+	})
+	stolen.RootCAs.AppendCertsFromPEM(both)
+	n.Until("every node still answers the thief", func() bool { return answering(n, stolen) == len(n.File.Nodes) })
+	n.ClusterFile = newFile
+	n.Operate("operator", "replace")
+	restartAfter(func(inUse, made string) { write(read(made, "ca.crt"), inUse, "ca.crt") })
+
+	if count := answering(n, stolen); count > 0 {
+		t.Errorf("%d nodes answer the thief", count)
+	}
+	n.Operate("operator", "replace")
+	n.Operate("heal", "resume")
+	n.Operate("group", "add")                                                                     // with the machines' new keys
+	n.Operate("node", "add", "extra", "--role", "relay", "--machine", n.File.Machines[0].Address) // with a grant that is sealed for one
 }
