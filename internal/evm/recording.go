@@ -52,7 +52,9 @@ func (m *Machine) Record(env Env, msg *Message, state State, varies func(*entry.
 // Replay reads the first value of each key that may vary, and writes the last value of each that may then differ. Both go by their numbers
 // among the recorded run's accesses. It reports whether a whole run would have the recorded result, but for those values, its Output, and its
 // logs' topics and data. It does not if the run would take another branch, use another key or cost other gas, and what it has written then means nothing.
-func (m *Machine) Replay(rec *Recording, read func(access int) *common.Hash, write func(access int, after common.Hash)) bool {
+// Nor does it after a panic: the whole run is made then, and reports that if it crashes too.
+func (m *Machine) Replay(rec *Recording, read func(access int) *common.Hash, write func(access int, after common.Hash)) (holds bool) {
+	defer func() { holds = recover() == nil && holds }()
 	for _, p := range rec.pinned {
 		if *read(p.access) != p.value {
 			return false

@@ -187,3 +187,10 @@ func TestReplaysInRareCases(t *testing.T) {
 		})
 	}
 }
+
+// No input is known that makes a replay panic, so this one has lost its steps.
+func TestAReplayThatPanicsOnlyFails(t *testing.T) {
+	if newTwins(t).quick.Replay(new(Recording), nil, nil) {
+		t.Error("it holds")
+	}
+}

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func (s *submission) isNew(want bool) {
@@ -17,7 +20,7 @@ func (s *submission) isNew(want bool) {
 	}
 }
 
-// inBothWays runs a test on a transaction that its gateway submits, and on one that the lane does.
+// inBothWays runs a test on a transaction that its gateway submits, and on one that the lane does, with a prediction and without.
 func inBothWays(t *testing.T, test func(n *network, tx *evm.Tx)) {
 	t.Run("directly", func(t *testing.T) {
 		n := start(t, setup{gateways: 2})
@@ -26,6 +29,13 @@ func inBothWays(t *testing.T, test func(n *network, tx *evm.Tx)) {
 	t.Run("through the lane", func(t *testing.T) {
 		n := startHot(t, setup{gateways: 2})
 		test(n, n.newAccount().call(0, hot, nil))
+	})
+	t.Run("on the short path", func(t *testing.T) {
+		n := startSteady(t, counting())
+		before := n.lane.Counts.Short
+		if test(n, n.newAccount().call(0, nearPool, nil)); n.lane.Counts.Short == before {
+			t.Error("it was predicted")
+		}
 	})
 }
 
@@ -130,5 +140,31 @@ func TestAResendOfWhatHistoryHasDroppedIsToldSo(t *testing.T) {
 	s := g.take(tx)
 	if s.await(time.Second); !errors.Is(s.err, txpool.ErrForgotten) {
 		t.Errorf("the answer is %v", s.err)
+	}
+}
+
+// The first offer's attempt has run, and its gateway has restarted before the lane could say so.
+func TestAnOfferAfterARestartIsNotProvedNewByTheOldOnesAttempt(t *testing.T) {
+	for name, code := range map[string][]byte{"predicted": mint().Bytes(), "on the short path": counting()} {
+		t.Run(name, func(t *testing.T) {
+			n := startWithHot(t, map[common.Address][]byte{nearPool: code})
+			longestOf(n.load("client", 1000, 300*ms, nearPool, firstGateway))
+			g, tx, short := n.gateways[0], n.newAccount().call(0, nearPool, nil), n.lane.Counts.Short
+			var again protocol.Offered
+			g.onOffer = func(o *protocol.Offered) { again = *o }
+			n.lane.holdAnswers[submissions] = true
+			first := g.take(tx)
+			n.until("it is saved", time.Second, func() bool { return len(first.attempts()) > 0 })
+			if isShort := n.lane.Counts.Short > short; isShort != (name == "on the short path") {
+				t.Fatal("it took the other path")
+			}
+			again.Ticket = protocol.NextTicket(again.Ticket)
+			g.Offer(n.lane.name, &protocol.OfferRequest{Offers: []protocol.Offered{again}}, func(error) {})
+			if n.pass(4 * hop); n.lane.Counts.Repeated > 0 {
+				t.Error("the lane would report the old attempt under the new ticket")
+			}
+			n.lane.holdAnswers[submissions] = false
+			first.isNew(true)
+		})
 	}
 }

@@ -30,6 +30,16 @@ func startWithHot(t *testing.T, code map[common.Address][]byte) *network {
 	return n
 }
 
+// startSteady returns a network in which the calls of nearPool, which has this code, take the short path.
+func startSteady(t *testing.T, code []byte) *network {
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code})
+	n.perGas = 0
+	if longestOf(n.load("client", 1000, 300*ms, nearPool, firstGateway)); n.lane.Counts.Short == 0 {
+		t.Fatal("none was on the short path")
+	}
+	return n
+}
+
 func TestOnlyCallsWhoseKeysStayTheSameTakeTheShortPath(t *testing.T) {
 	nft := addressIn(0, "nft")
 	n := startWithHot(t, map[common.Address][]byte{nearPool: counting(), nft: mint().Bytes()})

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/limits"
 )
 
 // startSlowCall saves a call that takes 0.4 s to run, and follows five links from the value of a counter that is kept busy.
@@ -53,4 +54,27 @@ func TestASlowCallInTheLaneHoldsUpNoOtherBusyContract(t *testing.T) {
 	call.runs(45 * time.Second)
 	_, longest := stop()
 	atMost(n, "a stranger's wait", longest, 250*ms)
+}
+
+// The call takes 0.12 s, and its slot follows a tally that the short path writes. So does a stranger's pool, which the call does not read.
+func TestASlowCallStopsOnlyItsOwnKeysWritersOnTheShortPath(t *testing.T) {
+	for name, voids := range map[string]int{"after one void": 1, "exact": limits.Voids} {
+		t.Run(name, func(t *testing.T) {
+			tally, slow := addressIn(0, "tally"), addressIn(0, "slow")
+			n := startWithHot(t, map[common.Address][]byte{tally: tallyCode(), slow: chaser(tally, vm.PUSH0, 1), nearPool: counting()})
+			stopWriters, stopStrangers := n.stream(ms, tally, []byte{1}), n.stream(ms, nearPool, nil)
+			n.until("both are loose", 10*time.Second, func() bool { return n.lane.Counts.Short > 1200 })
+			n.perGas = 10 * time.Nanosecond
+			call := n.save("slow", n.newAccount().withGas(limits.TxGas, &slow, []byte{1}), voids)
+			call.runs(10 * time.Second)
+			if t.Logf("%v %+v", call.took, n.lane.Counts); n.lane.Counts.Holds == 0 {
+				t.Error("the lane did not run the call")
+			}
+			atMost(n, "voids in the lane", n.lane.Counts.Voids, 1)
+			atMost(n, "reservations", n.lane.Counts.Reservations, 0)
+			stopWriters()
+			_, longest := stopStrangers()
+			atMost(n, "a stranger's wait", longest, promptly)
+		})
+	}
 }

@@ -45,6 +45,8 @@ type client struct {
 	cost    time.Duration // of its runs, on average
 	wasSlow bool          // its last run
 	leftAt  time.Duration
+	// standing is its virtual time in the queue, when a job of its last left that or was taken back. See requeue.
+	standing int64
 
 	guessWindow, guessing int
 	lapses                fair.Debt

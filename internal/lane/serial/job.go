@@ -223,6 +223,9 @@ func (l *Lane) dequeue(isAhead bool) (j *job) {
 	} else {
 		j = l.queue.Pop()
 	}
+	if at, isKnown := l.queue.TimeOf(j.client.id); isKnown {
+		j.client.standing = at
+	}
 	l.chain.begun++
 	j.leaveQueue()
 	return j

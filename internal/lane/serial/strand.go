@@ -233,12 +233,17 @@ func (l *Lane) leaveBacklog(s *strand, j *job) *job {
 	return j
 }
 
-// requeue takes back a job that has left the queue, but has not been served.
+// requeue takes back a job that has left the queue, but has not been served. Its client then stands where it stood, though the queue may
+// have moved on and forgotten it. Otherwise one with a single job would come back behind those with many, every time (bug 358).
 func (l *Lane) requeue(j *job) {
-	l.queue.Charge(j.client.id, -int64(j.cost))
-	queuedAt := j.queuedAt
+	c, queuedAt := j.client, j.queuedAt
+	if at, isKnown := l.queue.TimeOf(c.id); isKnown {
+		c.standing = at
+	}
+	c.standing -= int64(j.cost)
 	l.admit(j)
 	j.queuedAt = queuedAt
+	l.queue.SetTime(c.id, c.standing)
 }
 
 // board adds a job to a strand's next train, and lets its sender's next nonce into the queue.

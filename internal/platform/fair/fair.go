@@ -185,6 +185,17 @@ func (q *Queue[T]) Charge(client uint64, extra int64) {
 	q.forgetDebts()
 }
 
+// TimeOf returns a client's virtual time, or 0 and false if the queue has forgotten that.
+func (q *Queue[T]) TimeOf(client uint64) (_ int64, isKnown bool) {
+	if c := q.branches[path{client: client}]; c != nil {
+		return c.order, true
+	}
+	return 0, false
+}
+
+// SetTime gives a client a virtual time, even one that the others have passed.
+func (q *Queue[T]) SetTime(client uint64, to int64) { q.Charge(client, to-q.client(client).order) }
+
 func (b *Item[T]) charge(cost int64) {
 	b.order += cost
 	if b.parent != nil {
