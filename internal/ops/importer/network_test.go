@@ -2,7 +2,6 @@ package importer_test
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/json"
@@ -53,10 +52,10 @@ const dumpedBlock = 5_000_000_000
 // A network began with an import, in which two keys had sent 40 transactions each. The second had delegated to the counter.
 type network struct {
 	*nodetest.Cluster
-	t         *testing.T
-	keys      []*ecdsa.PrivateKey
-	rounds    int
-	usedNonce string // the words for one, if history has lost blocks
+	t      *testing.T
+	keys   []*ecdsa.PrivateKey
+	rounds int
+	hasGap bool // history has lost blocks, so it can't tell whether a transaction with a used nonce has run
 }
 
 func newNetwork(t *testing.T, retentionSeconds int) *network {
@@ -129,7 +128,7 @@ func (n *network) round() {
 		if got := must(client.PendingNonceAt(ctx, n.sender(i))); got != first {
 			n.t.Fatalf("the nonce of key %d is %d, not %d", i, got, first)
 		}
-		if err := client.SendTransaction(ctx, types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: 0, To: &counter, Gas: 100_000})); err == nil || !strings.Contains(err.Error(), cmp.Or(n.usedNonce, "nonce too low")) {
+		if err := client.SendTransaction(ctx, types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: 0, To: &counter, Gas: 100_000})); err == nil || !n.hasGap && !strings.Contains(err.Error(), "nonce too low") {
 			n.t.Fatalf("a nonce that was used before the import got %v", err)
 		}
 		for j, to := range []common.Address{counter, n.sender(1), payee} {

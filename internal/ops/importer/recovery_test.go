@@ -84,7 +84,7 @@ func TestAnImportedNetworkComesBackFromASequencerAndHostsWithoutHistory(t *testi
 	b := n.newBackup()
 	recovery := must(b.RecoverWith(t.Context(), n.leave("sequencer-0", "host-0-1", "host-1-1", "host-2-1")))
 	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1 // as the command advises
-	n.usedNonce = "its nonce has been used"
+	n.hasGap = true
 	n.hideImport()
 	n.bringBack(b)
 	n.round()
@@ -95,16 +95,28 @@ func TestSplitAndRemovedGroupsComeBackFromSurvivorsWithoutHistory(t *testing.T) 
 	if clocktest.Run(t, TestSplitAndRemovedGroupsComeBackFromSurvivorsWithoutHistory) {
 		return
 	}
+	t.Run("without a backup", func(t *testing.T) { recoverRegrouped(t, false) })
+	t.Run("with a backup that ends before the gap", func(t *testing.T) { recoverRegrouped(t, true) })
+}
+
+func recoverRegrouped(t *testing.T, hasBackup bool) {
 	n := newNetwork(t, 2)
 	n.round()
 	editor := must(membership.OpenOver(t.Context(), n.Sockets, n.Path, t.Output()))
 	check(editor.SplitGroup(t.Context(), 1, new(entry.Group(2)), false))
 	check(editor.RemoveGroups(t.Context(), []entry.Group{0}, new(entry.Group(2)), false))
 	editor.Close()
+	b := n.newBackup()
+	if hasBackup {
+		check(b.Keep(t.Context(), n.Dial(certs.Operator), backup.Schedule{}))
+	}
 	n.round()
 	time.Sleep(time.Minute)
 	n.awaitPruned()
-	b, left := n.newBackup(), n.leave("sequencer-0", "host-1-1", "host-2-1")
+	n.Stop("host-2-1") // so its restore has entries to replay
+	n.round()
+	time.Sleep(time.Second) // and the sequencer's ledger has passed them
+	left := n.leave("sequencer-0", "host-1-1", "host-2-1")
 	if _, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left.Logs[:2]}); err == nil || !strings.Contains(err.Error(), "the state of group 2") {
 		t.Fatalf("without a host of group 2, the recovery gave %v", err)
 	}
@@ -114,7 +126,7 @@ func TestSplitAndRemovedGroupsComeBackFromSurvivorsWithoutHistory(t *testing.T) 
 	}
 	saved := b.FS.PathJoin(b.Dir, cluster.FileName)
 	b.Cluster = must(cluster.Decode(n.Path, must(io.ReadAll(must(b.FS.Open(saved))))))
-	n.File, n.usedNonce = b.Cluster, "its nonce has been used"
+	n.File, n.hasGap = b.Cluster, true
 	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1
 	n.bringBack(b)
 	n.round()
