@@ -29,3 +29,12 @@ An unrelated mint waited for up to 337 ms without the fix, and 60 ms with it. Wi
 A second reader ran 543 heavy runs and 2 scouts of the pool's tests on goroutines of their own, under the race detector, which reported nothing.
 
 **Cost.** A heavy run waits for a step of the loop at each key that the lane has, and that its last run did not read. The writers of its keys wait meanwhile. Not measured.
+
+## Again, on the lane with workers and a short path
+That lane's workers already read the map from other cores, so a heavy run needs no errand: it locks each cell itself, and then reads it (`locks`, in `heavy.go`). It never waits for the loop. Only scouts still have errands.
+The hold also stops the short path's writers of its keys. An exact job on loose keys waits only for the attempts from before its hold, and no longer stops the whole short path.
+
+`TestASlowCallStopsOnlyItsOwnKeysWritersOnTheShortPath` covers that. If the short path ignores the locks, its exact call has no receipt after 10 s. The two older tests of strangers and of holds failed on this lane before the change.
+
+**We made the same mistake twice.** A job that waited for the heavy hold was at first `deferred`. A reservation takes that for a wait for its block, and so handed the job back at once, in a loop that took 90 GB. That may also have been the earlier loop.
+Such a job now has a stage of its own. So has one behind a narrow hold: by our reading, the end of its reservation could have queued it twice. No test shows that.

@@ -39,3 +39,6 @@ A finisher then asks the hosts, and history reports an error. A host logs the st
 `TestAHostOutlivesAnEntryThatCrashesTheEVM` and `TestACrashThatNoPredictionForesawEndsNoNode` fail without that. History's and the relay's part have no test.
 
 **Still open:** no node may invent the outcome, so its groups store nothing further until a release mends the EVM. `TestASavedTransactionThatCrashesTheEVMEnds` is marked.
+
+The short path makes no prediction in the lane, so a call there that panics only on a newer value is saved, where a prediction would have kept it out. That widens what is open.
+A replay that panics only fails, and the whole run is made (`TestAReplayThatPanicsOnlyFails`).

@@ -74,3 +74,7 @@ Over HTTP, a block's transactions, receipts, logs and traces are now [streamed](
 `TestEveryBlockFitsInAReply` reads over a WebSocket, so that it still tests the bound. The tools' own bounds, above, remain, and are listed with [bug 245](bug-245-a-trace-stops-indexers.md).
 
 **Still open** on a WebSocket, which streams nothing: `TestTheReceiptsOfSeveralBlocksFitInAReplyOnAWebSocket` is expected to fail.
+
+## On the short path
+The lane compared two claims of logs as numbers, and had every call with long logs predicted. It now compares the count and the bytes, so such calls may take the short path.
+`TestCallsWhoseLogsFollowAHotValueStayOffTheShortPath` fails with the comparison as numbers. `TestNoBlocksLogsPassAReplyOnTheShortPath` has that path meet a full block.

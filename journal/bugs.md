@@ -501,7 +501,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [353](archive-in-segments.md#bug-353-a-catalogs-marker-could-outlive-its-name) | A loss of power during a start could leave a database that does not open | fixed |
 | [356](one-kind-of-admission.md#review) | A swamped host whose progress came in slow jumps passed for down, so its lag grew without bound | fixed |
 | [357](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | A sender whose creations fail goes on at about 30 nonces a second | [fixed](short-path.md#bug-357) |
-| [358](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | With one host in each group, a light call waited for over a second | a [known issue](../docs/known-issues.md) |
+| [358](bug-358-a-new-client-starved-in-the-lane.md) | A new client starved in a lane whose runs were all slow | fixed |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
 | [360](bug-360-a-number-found-a-strangers-transaction.md) | A number in the console's search found a stranger's transaction | fixed |
 | [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | a [known issue](../docs/known-issues.md) |
@@ -512,6 +512,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/serial -run ComeTogether` |
 | [377](the-lanes-waste.md#the-causes) | A backlog had swaps predicted, and so grew | `go test ./internal/gateway/txpool -run UntilTheNextSecond` |
 | [378](the-lanes-waste.md#the-causes) | One revert kept a busy sender off the short path | `go test ./internal/gateway/txpool -run BusySenderStays` |
+| [379](bug-379-an-unsettled-entry-waits.md) | A replica that nobody asks holds an unsettled entry for over a second | a [known issue](../docs/known-issues.md) |
+| [380](bug-380-a-doubted-witness-revived-old-uses.md) | A doubted witness revived old uses in the lane's map | fixed |
 | [373](bug-373-finishers-borrow-entries.md) | `peak` collapsed at 400 groups: finishers asked hosts, which slept off their recomputations | `go test ./internal/attempt/finish ./internal/host -run 'ADeadNodesBacklog\|WithoutRecomputationsLeft'` |
 | [374](bug-374-racing-authorizations.md) | Racing authorizations kept their client distrusted, so their backlog drained slowly | `go test ./internal/gateway/txpool -run 'RacingAuth\|JustDelegated'` |
 | [375](bug-374-racing-authorizations.md#bug-375-a-sequencers-pruned-was-remembered) | After a sequencer's "pruned", reads within the retention needed history | `go test ./internal/platform/peers -run TestHostsGiveWhat` |

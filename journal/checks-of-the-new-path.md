@@ -3,7 +3,7 @@
 ## Bugs 357 and 358: two simulated seeds
 About one seed in a thousand fails a bound on waits. Neither gave a wrong answer, and each has a marked test in `lab/sim`.
 - **357, seed 200570.** One sender goes on at about 30 nonces a second. Its creations are predicted to succeed, but fail, and so make their followers void. Predictions ignore `NoDeploy`, which is the likely cause.
-- **358, seed 1832.** With one host in each group, a light call has no receipt after a second. It is not traced.
+- **358, seed 1832.** With one host in each group, a light call has no receipt after a second. It was [traced later](bug-358-a-new-client-starved-in-the-lane.md).
 
 ## The promises on a starved machine
 The first run of `lab/promises -strict -seed 4601` shared 32 cores with about 300 runnable threads, and was ended after 23 of its first 27 scenarios had failed. Most broke only bounds on waits. Others ended with thousands of calls still open.

@@ -62,4 +62,4 @@ The rows of `links`, `ranges` and `all-at-once` rest on the judge's report and a
 
 ## A whole sweep, afterwards
 10,000 further seeds from 520001 ran on the quiet machine, and two failed. Seed 521002 is like 512834, which is bug 379.
-In seed 524966 the lane's map has a use whose input is not the output before it. That is bug 380, and is not traced. The map holds only predictions, and the seed stops there, so its receipts were not judged to the end.
+In seed 524966 the lane's map has a use whose input is not the output before it. That is bug 380, and is not traced. The map holds only predictions, and the seed stops there, so its receipts were not judged to the end. [Both were done later](bug-380-a-doubted-witness-revived-old-uses.md).
