@@ -233,7 +233,7 @@ func TestACallWithManyLogsOnKeysThatTheShortPathWritesIsNotRefused(t *testing.T)
 
 // The rogue's contract has the same length and pattern of keys as the pool, but the slot that it reads follows its count.
 func TestOneClientDoesNotKeepOthersOffTheShortPath(t *testing.T) {
-	known.Bug(t, 371)
+	known.Bug(t, 371).FailsWith("that is more than 400")
 	reading := func(step byte) []byte {
 		return program.New().Append(counting()).Op(vm.PUSH0, vm.SLOAD, vm.PUSH1, vm.OpCode(step), vm.MUL).Push(1).Op(vm.ADD, vm.SLOAD).Bytes()
 	}

@@ -125,7 +125,7 @@ func TestCallsThatBeginToMeetComeTogetherOnceTheOldLoopIsDoneWithThem(t *testing
 }
 
 func TestOneSenderDoesNotKeepUnrelatedCallsInOneLoop(t *testing.T) {
-	known.Bug(t, 371)
+	known.Bug(t, 371).FailsWith("they are in one loop")
 	d := newDivided()
 	d.run(20, true, func(round int) {
 		d.call(0, 1, 1)
