@@ -22,6 +22,9 @@ Whole files got the tag, and no test changed. So a few that start nothing moved 
 The runner had looked only for `Test…`, and would have lost the fuzz target's seeds. It now finds `Fuzz…` too.
 The gateway's tests share one network, so they still run in one process. With a network each, they would have met an empty chain, which is a lighter workload.
 
+The console's two tests in a browser followed. They had been put on the fake clock on a machine without Chromium, where they skip. In CI they hung, since a browser can't reach a network in memory.
+One then failed on the real clock too: a network without history had meanwhile become a problem in the console, so it now has a history node.
+
 `lab/lint` refuses a file without the tag that builds or starts a node.
 
 ## How many cores

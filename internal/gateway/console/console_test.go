@@ -89,7 +89,7 @@ func (b browser) sees(selector string, texts ...string) {
 
 func TestTheDemoInABrowser(t *testing.T) {
 	b := newBrowser(t)
-	c := rolestest.Start(t, cluster.Shape{Gateways: 2, Groups: demo.Groups})
+	c := rolestest.Start(t, cluster.Shape{Gateways: 2, Groups: demo.Groups, History: 1})
 	exchange, err := demo.Open(t.Context(), c.File.URLs()[0])
 	if err != nil {
 		t.Fatal(err)
