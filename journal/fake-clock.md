@@ -63,3 +63,32 @@ Those that are left:
 | `crypto/tls`'s locks for reading, writing and the handshake; `net/http`'s for a body | `rpc` has one reader and one writer for a connection, and a handler reads its own body |
 | A `sync.OnceFunc` in `replica.advance` | Only one goroutine calls it |
 | A WebSocket's `queue`, while its client does not read | Every reply takes it, and we did not measure what a channel would cost there. The two tests that reach this stay on the real clock |
+
+## Time and CPU
+
+One run of each, on six cores of a machine that was busy with other work, three packages at a time. The real clock's runs are the same tests with `clocktest.Run` switched off.
+They also counted coverage, and could run six parallel tests at once, against four.
+
+| Seconds | Real clock | Its CPU | Fake clock | Its CPU |
+|---|---|---|---|---|
+| `host` | 233 | 209 | 111 | 267 |
+| `ops/backup` | 303 | 279 | 125 | 350 |
+| `sequencer` | 347 | 92 | 35 | 70 |
+| `ops/roles` | 288 | 60 | 28 | 45 |
+| `history` | 162 | 54 | 25 | 35 |
+| `history/catalog` | 86 | 7 | 2 | 4 |
+| `gateway/{chain,submit,filters}` | 98 | 21 | 10 | 16 |
+| `platform/{node,peers,snapshot}` | 51 | 7 | 3 | 7 |
+| `relay` | 14 | 17 | 11 | 18 |
+| `ops/teamadmin` | 17 | 11 | 2 | 5 |
+| **Sum** | **1,599** | **757** | **352** | **817** |
+
+The waiting is gone, and the work is not. `hosttest` keeps a load running, and its senders never slow down now, whatever the machine. So `host` and `ops/backup` use a quarter more CPU.
+For the same reason the race detector costs them more: eight of `host`'s tests took 164 s of CPU under it.
+
+## What the fake clock no longer reaches
+
+With both clocks we counted the statements that these packages' tests reach in `internal/`, leaving out `model` and `evm`: 27,182 on the real clock, and 26,930 on the fake one. 290 were reached only on the real one, and 38 only on the fake one.
+About 80 of the 290 need a real socket. Most others are what a node does when it is late: the lane runs attempts again that have missed their block, a host hurries its relay, a peer is suspected.
+We traced one test, `TestEveryTransactionOnAHotKeyComesBackFromTheLane`. It still breaks the chain and has it repaired, as it says. On the real clock it also ran late attempts again, in two runs of three.
+Lateness that comes from work is left to the simulation, where work takes time, and to the tests on real processes.

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// Ports that nobody has named come from Linux's ephemeral range.
-	firstPort, lastPort = 32768, 60999
+	// Callers get ports of Linux's ephemeral range. Listeners get those above it, so that
+	// a real client which is given such an address by mistake reaches no other test's server.
+	firstCaller, firstListener, endOfPorts = 32768, 61000, 65536
 	// backlog is how many connections may wait to be accepted. Further ones get no answer.
 	backlog = 4096
 )
@@ -51,11 +52,11 @@ func failure(op string, addr net.Addr, err error) error {
 	return &net.OpError{Op: op, Net: "tcp", Addr: addr, Err: err}
 }
 
-// ephemeral returns a port on which nobody listens. The lock is held.
-func (n *Network) ephemeral() uint16 {
+// ephemeral returns a port of a range on which nobody listens. The lock is held.
+func (n *Network) ephemeral(first, end int) uint16 {
 	for {
 		n.handedOut++
-		if port := uint16(firstPort + n.handedOut%(lastPort-firstPort)); n.listeners[port] == nil {
+		if port := uint16(first + n.handedOut%(end-first)); n.listeners[port] == nil {
 			return port
 		}
 	}
@@ -70,7 +71,7 @@ func (n *Network) Listen(addr string) (net.Listener, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if at.Port() == 0 {
-		at = netip.AddrPortFrom(at.Addr(), n.ephemeral())
+		at = netip.AddrPortFrom(at.Addr(), n.ephemeral(firstListener, endOfPorts))
 	}
 	if n.listeners[at.Port()] != nil {
 		return nil, failure("listen", net.TCPAddrFromAddrPort(at), syscall.EADDRINUSE)
@@ -104,7 +105,7 @@ func (n *Network) DialFrom(ctx context.Context, from netip.Addr, addr string) (n
 		n.mu.Unlock()
 		return nil, failure("dial", remote, syscall.ECONNREFUSED)
 	}
-	near, far := connect(net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, n.ephemeral())), remote)
+	near, far := connect(net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, n.ephemeral(firstCaller, firstListener))), remote)
 	select {
 	case l.waiting <- far:
 		n.mu.Unlock()
