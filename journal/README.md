@@ -15,7 +15,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 ## Ordering and delivery
 
 - [Raft on disks that forget](consensus.md): a sequencer may return with an old or empty disk.
-- [Six sequencers](six-sequencers.md): a survey that needs no leader, and followers that pass records on.
+- [Six sequencers](six-sequencers.md): a survey that needs no leader, and followers that pass records on. Left out of the product.
 - [Changing nodes, and telling logs apart](nodes.md)
 - [Machines that run what the log assigns, and a healer](machines-and-healing.md); also certificates without the root key.
 - [A chain moves in](import.md): importing a dump of any size, and the first block's number.
@@ -28,7 +28,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The archive in segments](archive-in-segments.md), and parts that are not decoded; [a relay, when hundreds catch up](catching-up.md).
 - [The record's format, and a pipelined applier](log-format-and-applier.md): a prototype for 100,000 tx/s.
 - [The log's format and pipeline, as built](log-pipeline.md): three times the sequencers' rate, and records of under half the size.
-- [The sequencers and history, with slack at 100,000 tx/s](sequencers-at-100000.md): rules that read less, a short tail, and a zone that returns.
+- [The sequencers and history, with slack at 100,000 tx/s](sequencers-at-100000.md): rules that read less, a short tail (left out), and a zone that returns.
 
 ## Execution and state
 
@@ -158,15 +158,9 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Promises that were weakened](weakened-promises.md) after the first release, and what became of each.
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
-<<<<<<< HEAD
 - [Whole networks on a fake clock](fake-clock.md)
 - [Tests that failed by chance](flaky-tests.md), and [the later ones](chance-failures.md)
-- [The faster design](the-faster-design.md), which is kept as patches.
-||||||| d9dab741
-- [Tests that failed by chance](flaky-tests.md)
-=======
-- [Tests that failed by chance](flaky-tests.md)
 - [CI failed twice, each time in one test of 275](ci-that-passes-every-time.md)
->>>>>>> faster
+- [The faster design](the-faster-design.md), and [merging the laboratory and the manual](merging-the-laboratory.md).
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.

@@ -40,12 +40,8 @@ A whole trace can have gigabytes, which these tools can't hold. So a reply that 
 None: nothing changed.
 
 ## Review
-<<<<<<< HEAD
 A later developer of the gateway checked the argument, and built nothing. The marked test's trace has 1 GB as JSON, and Node.js holds no string of over 512 MiB. So for these tools every possible reply either lacks something or can't be read.
 A higher bound, or a stream, only raises the price of such a transaction, to under 3M gas. What is left is to fail the transaction, by a bound on the bytes that its calls pass, which Ethereum does not have.
-||||||| d9dab741
-=======
 
 ## Later: streamed up to 512 MiB
 Over HTTP, a saved transaction's `callTracer` trace is now [streamed](standard-methods.md#streaming), whole. That covers the sizes of all three paddings above. The test's trace has a gigabyte, which these tools could not hold, so it is still expected to fail. It now asks over HTTP.
->>>>>>> faster

@@ -252,7 +252,6 @@ The fix of snapshots, ledgers and pruned proofs, which the two sections above de
 It refused an honest recovery that the first release makes. In `TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery`, a segment of empty blocks after the snapshot is damaged. If no merged index covers that segment yet,
 the snapshot lies "before a gap without an index", and `weft recover` demands `--join-gaps`. That depends on the merges' timing, so the test had passed before, and the review had not found it.
 
-<<<<<<< HEAD
 Before the patch goes in, decide whether a gap that holds no position, after a snapshot whose own hash history confirms, needs the operator's word. The patch's other two cases don't depend on that.
 
 ## The eighth fix: more evidence, and no new refusal without it
@@ -316,10 +315,10 @@ A host needs history or the operator only if its store is older than 16 million 
 We feared that an idle network's stores would be that old at an upgrade. So the first two releases each ran with and without history, idled for eight retentions, and were killed. On this release no host of the four asked or rebuilt.
 
 `TestAStoreThatNoHashLinksWaitsForHistoryOrTheOperator`, `TestAStoreOfAForksOtherSideIsNotUsedInAnHonestFolder` and `TestAStoreThatNoHashLinksIsRebuiltIfHistoryIsWhole` edit a store's proof, or a relay's hashes. None has a fork between two real binaries.
-||||||| d9dab741
-Before the patch goes in, decide whether a gap that holds no position, after a snapshot whose own hash history confirms, needs the operator's word. The patch's other two cases don't depend on that.
-=======
-## The eighth fix: the last two cases
+
+## The faster design's own fix, which is not in the product
+It was written beside the eighth fix, from the same start. The merge kept the fixes above, since this one refuses an honest recovery.
+
 **The seventh fix is back, and its rule stands:** a snapshot that no hash links to history's end needs the operator's word, even across a gap of empty blocks.
 We weighed an exception for a gap after which no position follows. But two sides of a fork can have the same last position, so a snapshot from before the gap and a ledger from after it could still be joined.
 The test above demanded a recovery without that word, which is what this bug forbids. It now gives `--join-gaps`, and demands the same state.
@@ -346,4 +345,3 @@ A tester who had not written the eighth fix found no way for the wrong side to p
 - By reading: an idle host saves its proof each time that it prunes, so only a host that is *down* for 16 million batches outlives the hashes.
 - **`--join-gaps` in the test of damaged empty blocks was right, but less strict.** It also vouched where an index links the blocks, so a needless refusal would have passed, and it never demanded the refusal. The test now makes both cases on purpose: with an index the recovery takes no flag, and without one it must be refused first.
   Its two neighbours don't depend on the merges' timing. They pass with every index deleted, and now delete them.
->>>>>>> faster

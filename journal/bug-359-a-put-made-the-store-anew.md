@@ -1,6 +1,5 @@
 # Bug 359: a write made history's folder anew
 
-<<<<<<< HEAD
 ## How it showed
 `TestReceiptsOutlastHistorysStore` failed once in CI. It had moved history's folder away, and could not move it back, because another folder had that name.
 The developers of [the faster design](the-faster-design.md) found the cause by reading. The failed run left no trace.
@@ -17,12 +16,3 @@ The draft is written first. A missing directory is made only afterwards, and onl
 
 ## Cost, and what is left
 No cost. A window of two system calls is left, for the first object of each directory, since the file system's interface can't make a directory without its parents.
-||||||| d9dab741
-=======
-`TestReceiptsOutlastHistorysStore` failed once: it had moved history's folder away, and could not move it back, because another folder had that name.
-
-A `Put` checked that the store was there, and a few system calls later made the object's directory with all its parents. If the store went away in between, that made the store's own folder again.
-The object was not called stored, so nothing was lost. We found this by reading, and have no trace of the failed run. `TestAPutDoesNotMakeAFolderAnewThatHasGoneAway` shows the same effect.
-
-A missing directory is now made only if the object's draft is still there. What remains is the time of two system calls, for the first object of each directory: the file system's interface can't make a directory without its parents.
->>>>>>> faster

@@ -1,13 +1,7 @@
 # Bug 49: a majority of sequencers with whole disks waited for a dead one for ever
 
-<<<<<<< HEAD
 **Fixed where processes restart, or [machines reboot](#pledges-a-reboot-beside-a-dead-sequencer), beside others that keep running. Open for the rest,** which takes `weft node give-up`: a loss of power, and processes that all restart together.
-||||||| d9dab741
-**Fixed where processes restart beside others that keep running. Open for the rest,** which takes `weft node give-up`: a loss of power, and processes that all restart together.
-=======
-**Fixed wherever half of the sequencers keep running,** as of [six](six-sequencers.md) after a lost zone and a reboot. **Open for the rest,** which takes `weft node give-up`.
-The vouching that this page describes has since been [deleted](six-sequencers.md#the-vouching-is-deleted).
->>>>>>> faster
+The faster design had [another fix](six-sequencers.md), which is not in the product.
 
 ## How it showed
 A reviewer of the log found it, and the documents admitted it. Of three sequencers one was dead, and another's process restarted. Nothing was saved again. So too with four of five up.

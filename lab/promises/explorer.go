@@ -5,21 +5,20 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/proofs"
 )
 
-// browser is the client that explores during the faults. Only its answers are judged, since proofs and lists need most of history.
-const browser = "browser"
-
 // startBrowser leaves odd seeds out. To explore has history seal every few seconds, and faults must meet long unsealed stretches too.
 func (l *load) startBrowser() {
-	if c := l.client(browser, true); l.record.Seed%2 == 0 {
+	if c := l.client("browser", true); l.record.Seed%2 == 0 {
 		l.every(&l.reading, l.stopped, 1, func(r *rand.Rand) { l.explore(c, r) })
 	}
 }
@@ -35,6 +34,19 @@ func (l *load) explore(c *client, r *rand.Rand) {
 	if to := body.To(); to != nil && (*to == l.pool || slices.Contains(l.knots[:], *to)) { // these make only plain calls, which all formats show alike
 		c.call(g, Needs{Any: true}, pick(r, []string{"ots_traceTransaction", "trace_transaction"}), tx.hash)
 	}
+}
+
+func isTrace(c *Call) bool {
+	return strings.HasPrefix(c.Method, "debug_") || c.Method == "ots_traceTransaction" || c.Method == "trace_transaction"
+}
+
+// needsHistory reports whether only history can answer a call, however new its subject is.
+func needsHistory(c *Call) bool {
+	return c.Method == "weft_getReceiptProof" || c.Method == "weft_getTransactionsByAddress"
+}
+
+func (f *Fault) strikesHistory() bool {
+	return slices.ContainsFunc(f.Nodes, func(name string) bool { return strings.HasPrefix(name, string(cluster.History)) })
 }
 
 func (j *judge) judgeFlatTrace(c *Call, frames []*frame) {

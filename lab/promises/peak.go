@@ -59,23 +59,6 @@ func lostZone(s *stage) {
 	}
 }
 
-// zoneAndReboots is bug 49. The log stands still while the third sequencer is away, and must then go on before the zone is back.
-func zoneAndReboots(s *stage) {
-	s.copyDisks(s.role(cluster.Sequencer)...)
-	zone := s.zoneOf(s.leader()[0])
-	left := s.some(3, without(s.role(cluster.Sequencer), zone...))
-	lasting := cutOff
-	lasting.do = func(s *stage, names []string, d time.Duration) {
-		defer s.board.Part(names, without(s.names(nil), names...))()
-		for i, m := range []mishap{powerless, rolledBack, wiped} {
-			s.wait(d / 4)
-			s.strike(Fault{Class: severe, Nodes: left[i : i+1], QuorumReturns: true}, m, 1)
-		}
-		s.wait(d / 4)
-	}
-	s.strike(minor(zone...), lasting, 28)
-}
-
 func starved(period time.Duration) mishap {
 	return mishap{what: fmt.Sprint("given a twentieth of each ", period), silent: true, do: func(s *stage, names []string, d time.Duration) {
 		for _, p := range s.do(launch.Status, names...) {

@@ -27,7 +27,7 @@ import (
 	"weft.dev/weft/lab/testnet"
 )
 
-// Both faults need what the second release lacked: a quota in its log, and relays that name their log.
+// The second release kept no quota in its log, and its relays did not name their log.
 func TestFaultsAsTheSecondReleaseIsLeft(t *testing.T) {
 	source := checkOut(t, "d9dab741")
 	old := source.build()
@@ -104,7 +104,8 @@ func rebootBesideAnEmptyRelay(t *testing.T, old string) {
 	const sequencer, empty = "sequencer-0", "relay-0"
 	r := startSmall(t, old, 2)
 	go confirm.Follow(t.Context(), r.ClusterFile, protocol.TopicAnonymous) // the log is young, and the file unedited
-	r.run(r.new, sequencer)
+	r.pointAt(r.new)
+	r.Restart(launch.All)
 	r.AwaitReady(launch.All)
 	r.Client(0).MustSend(testnet.Call(common.Address{1}, nil))
 	r.Until("history has noted that", func() bool {
@@ -114,9 +115,7 @@ func rebootBesideAnEmptyRelay(t *testing.T, old string) {
 	r.Do(launch.Kill, launch.All)
 	r.Must(node.DropMemos(node.MemoPath(certs.Beside(r.ClusterFile), sequencer)))
 	r.Do(launch.Wipe, empty)
-	r.run(r.old, empty)
-	r.run(r.new, "history-0") // with which it would be most of the nodes that keep data
-	r.run(r.new, sequencer)
+	r.Do(launch.Start, empty, "history-0", sequencer) // with history, the relay would make most of the nodes that keep data
 	r.Until("the sequencer is ready, or waits", func() bool {
 		why := r.NotReady(sequencer)
 		return why == "" || strings.Contains(why, "nodes that keep data")

@@ -28,12 +28,10 @@ import (
 var present, next = compat.Rules.Newest, compat.Rules.Newest + 1
 
 // What the old release says when it meets the new rules itself, and what it is told by a node that follows them.
-func (r *rehearsal) unknownRules() string {
-	return fmt.Sprintf("unknown version %d of the log's rules", r.to)
-}
-func (r *rehearsal) tooOld() string {
-	return fmt.Sprintf("the log follows version %d of its rules", r.to)
-}
+var (
+	unknownRules = fmt.Sprintf("unknown version %d of the log's rules", next)
+	tooOld       = fmt.Sprintf("the log follows version %d of its rules", next)
+)
 
 // nextRelease is the edits that make the next release from this one. Under its rules the participant with
 // the lowest number leads an entry. That changes most batches, so sequencers that disagreed on it would fork at once.
@@ -51,14 +49,11 @@ var nextRelease = []plant.Edit{
 	},
 }
 
+// loadFlags are for the check of the promises.
+var loadFlags = []string{"-scale", "0.3", "-probes", "-workload", "hot-pool", "-rate", "100"}
+
 func TestAnUpgradeUnderLoad(t *testing.T) {
 	r := start(t)
-	r.upgradeUnderLoad("next")
-	r.expectNewRulesFromOnePosition()
-}
-
-// upgradeUnderLoad takes the name by which the status calls one of the two releases, and more flags for the check of the promises.
-func (r *rehearsal) upgradeUnderLoad(release string, flags ...string) {
 	r.UnderLoad(func() {
 		// Half of the nodes get the new release, a sequencer of each leads, and they go back.
 		var half []string
@@ -67,7 +62,7 @@ func (r *rehearsal) upgradeUnderLoad(release string, flags ...string) {
 		}
 		r.restart(r.new, half...)
 		r.expectRefusal("not every node knows")
-		r.expectStatus(release, "follows rules "+fmt.Sprint(r.to-1))
+		r.expectStatus("next", "follows rules "+fmt.Sprint(present))
 		r.letLead(r.new)
 		r.letLead(r.old)
 		r.restart(r.old, half...)
@@ -84,11 +79,11 @@ func (r *rehearsal) upgradeUnderLoad(release string, flags ...string) {
 		r.restart(r.new, "host-0-0")
 
 		r.weft(r.new, "upgrade")
-		r.expectStatus("follows rules " + fmt.Sprint(r.to))
+		r.expectStatus("follows rules " + fmt.Sprint(next))
 
 		// From now on the old release does no work, and leaves its folder as the new one needs it.
 		for _, command := range [][]string{{"status"}, {"node", "list"}, {"verify"}} {
-			if output, err := r.try(r.old, command...); err == nil || !strings.Contains(output, r.tooOld()) {
+			if output, err := r.try(r.old, command...); err == nil || !strings.Contains(output, tooOld) {
 				r.T.Errorf("the old weft %s said %q", command, output)
 			}
 		}
@@ -97,20 +92,20 @@ func (r *rehearsal) upgradeUnderLoad(release string, flags ...string) {
 			r.run(r.old, name)
 		}
 		for _, name := range latecomers {
-			r.expectInLog(name, r.unknownRules(), r.tooOld())
+			r.expectInLog(name, unknownRules, tooOld)
 			r.run(r.new, name)
 		}
 		r.AwaitReady(launch.All)
 		r.advance()
-	}, append(flags, "-scale", "0.3", "-probes", "-workload", "hot-pool", "-rate", "100")...)
+	}, loadFlags...)
 	r.weft(r.new, "verify")
+	r.expectNewRulesFromOnePosition()
 }
 
 // A rehearsal is a network whose nodes start from a link, which points at either release.
 type rehearsal struct {
 	*testnet.Net
 	old, new, link string
-	to             compat.Version    // the new release's rules
 	runs           map[string]string // by node; old if absent
 }
 
@@ -121,23 +116,29 @@ func start(t *testing.T) *rehearsal {
 	old, err := devnet.Build(t.Context(), t.TempDir())
 	built, errNew := devnet.Build(t.Context(), t.TempDir(), "-overlay", plant.Overlay(t, nextRelease), "-ldflags", nameFlag+"next")
 	must(t, errors.Join(err, errNew))
-	return startOn(t, old, built, next)
+	return startOn(t, old, built, unknownRules)
 }
 
 const nameFlag = "-X weft.dev/weft/internal/platform/release.version="
 
-func startOn(t *testing.T, oldBinary, newBinary string, to compat.Version) *rehearsal {
-	r := &rehearsal{old: oldBinary, new: newBinary, to: to, link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
+// startOn runs a network from the old binary, whose nodes may exit with the words of a refusal.
+func startOn(t *testing.T, oldBinary, newBinary, refusal string) *rehearsal {
+	r := &rehearsal{old: oldBinary, new: newBinary, link: filepath.Join(t.TempDir(), "weft"), runs: map[string]string{}}
 	must(t, os.Symlink(r.old, r.link))
 	shape := cluster.Shape{Sequencers: 3, Relays: 1, Gateways: 2, Groups: 3, Replicas: 2}
-	r.Net = testnet.Start(t, devnet.Config{Binary: r.link, Shape: shape, Env: []string{"GOMAXPROCS=2"}}, testnet.NodesMayExitWith(r.unknownRules()))
+	r.Net = testnet.Start(t, devnet.Config{Binary: r.link, Shape: shape, Env: []string{"GOMAXPROCS=2"}}, testnet.NodesMayExitWith(refusal))
 	return r
+}
+
+// pointAt has nodes start from a binary from now on.
+func (r *rehearsal) pointAt(binary string) {
+	r.Must(errors.Join(os.Remove(r.link), os.Symlink(binary, r.link)))
 }
 
 // run kills a node, and starts it from a binary.
 func (r *rehearsal) run(binary, name string) {
 	r.Do(launch.Kill, name)
-	r.Must(errors.Join(os.Remove(r.link), os.Symlink(binary, r.link)))
+	r.pointAt(binary)
 	r.Do(launch.Start, name)
 	r.runs[name] = binary
 }
@@ -193,7 +194,7 @@ func (r *rehearsal) weft(binary, command string) {
 
 func (r *rehearsal) expectRefusal(why string) {
 	r.T.Helper()
-	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != r.to-1 {
+	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != present {
 		r.T.Fatalf("want a refusal with %q, got %q", why, output)
 	}
 }

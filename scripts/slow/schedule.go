@@ -5,22 +5,12 @@ package main
 import (
 	"cmp"
 	"iter"
-<<<<<<< HEAD
-||||||| d9dab741
-	"maps"
-	"os"
-=======
-	"maps"
-	"os"
-	"regexp"
->>>>>>> faster
 	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 )
 
-<<<<<<< HEAD
 // A job is a process, with all that it starts.
 type job struct {
 	cores   int     // how many it wants; a smaller machine gives it all that it has
@@ -29,55 +19,6 @@ type job struct {
 	// Beside a stage, only stages and jobs that mostly wait may begin.
 	isStage, mostlyWaits bool
 	run                  func(cores []string) []result
-||||||| d9dab741
-const (
-	coresInSet = 4
-	// A set of cores has this many shares.
-	wholeSet = 4
-)
-
-// A cost is what a test takes, with all the processes that it starts.
-type cost struct{ seconds, cpuSeconds float64 }
-
-// unknownCost gives a test that was never recorded a set to itself, and an early start.
-var unknownCost = cost{seconds: 60, cpuSeconds: 60 * coresInSet}
-
-// shares is how much of its set a test takes. Tests that share a set keep at most 60% of its cores busy, on average.
-func (c cost) shares() int {
-	switch cores := c.cpuSeconds / c.seconds; {
-	case cores < 0.6:
-		return wholeSet / 4
-	case cores < 1.2:
-		return wholeSet / 2
-	}
-	return wholeSet
-=======
-const (
-	coresInSet = 4
-	// A set of cores has this many shares.
-	wholeSet = 4
-)
-
-// A cost is what a test takes, with all the processes that it starts.
-type cost struct{ seconds, cpuSeconds float64 }
-
-// unknownCost gives a test that was never recorded a set to itself, and an early start.
-var unknownCost = cost{seconds: 60, cpuSeconds: 60 * coresInSet}
-
-// needsIdleCores matches tests that use little CPU, but whose nodes time each other. A neighbour's burst of work would slow the wrong node.
-var needsIdleCores = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog`)
-
-// shares is how much of its set a test takes. Tests that share a set keep at most 60% of its cores busy, on average.
-func (t *test) shares() int {
-	switch cores := t.expected.cpuSeconds / t.expected.seconds; {
-	case needsIdleCores.MatchString(t.name):
-	case cores < 0.6:
-		return wholeSet / 4
-	case cores < 1.2:
-		return wholeSet / 2
-	}
-	return wholeSet
->>>>>>> faster
 }
 
 // schedule runs each job once, on cores that no other has meanwhile, and yields the results as they come.
@@ -90,7 +31,6 @@ func schedule(jobs []*job, cores []string) iter.Seq[result] {
 		results []result
 	}
 	return func(yield func(result) bool) {
-<<<<<<< HEAD
 		free, stages, endings := slices.Clone(cores), 0, make(chan ending, len(jobs))
 		waiting := slices.SortedStableFunc(slices.Values(jobs), byUrgency)
 		mayBegin := func(j *job) bool { return stages == 0 || j.isStage || j.mostlyWaits }
@@ -113,44 +53,8 @@ func schedule(jobs []*job, cores []string) iter.Seq[result] {
 		}
 		for range jobs {
 			for beginNext() {
-||||||| d9dab741
-		waiting := slices.SortedStableFunc(slices.Values(tests), func(a, b *test) int { return cmp.Compare(b.expected.seconds, a.expected.seconds) })
-		taken, endings := make([]int, len(sets)), make(chan ended, len(tests))
-		for range tests {
-			// The emptiest set takes tests only in order, so that it drains for a long test that needs all of it.
-			emptiest := slices.Index(taken, slices.Min(taken))
-			for set, cores := range sets {
-				passedOver := false
-				waiting = slices.DeleteFunc(waiting, func(t *test) bool {
-					if taken[set]+t.expected.shares() > wholeSet || passedOver && set == emptiest {
-						passedOver = true
-						return false
-					}
-					taken[set] += t.expected.shares()
-					go func() { endings <- ended{run(t, cores), set} }()
-					return true
-				})
-=======
-		waiting := slices.SortedStableFunc(slices.Values(tests), func(a, b *test) int { return cmp.Compare(b.expected.seconds, a.expected.seconds) })
-		taken, endings := make([]int, len(sets)), make(chan ended, len(tests))
-		for range tests {
-			// The emptiest set takes tests only in order, so that it drains for a long test that needs all of it.
-			emptiest := slices.Index(taken, slices.Min(taken))
-			for set, cores := range sets {
-				passedOver := false
-				waiting = slices.DeleteFunc(waiting, func(t *test) bool {
-					if taken[set]+t.shares() > wholeSet || passedOver && set == emptiest {
-						passedOver = true
-						return false
-					}
-					taken[set] += t.shares()
-					go func() { endings <- ended{run(t, cores), set} }()
-					return true
-				})
->>>>>>> faster
 			}
 			e := <-endings
-<<<<<<< HEAD
 			if free = append(free, e.had...); e.isStage {
 				stages--
 			}
@@ -158,15 +62,6 @@ func schedule(jobs []*job, cores []string) iter.Seq[result] {
 				if !yield(r) {
 					return
 				}
-||||||| d9dab741
-			taken[e.set] -= e.expected.shares()
-			if !yield(e.result) {
-				return
-=======
-			taken[e.set] -= e.shares()
-			if !yield(e.result) {
-				return
->>>>>>> faster
 			}
 		}
 	}

@@ -17,23 +17,18 @@ import (
 func TestAMajorityWithIntactDisksCarriesOn(t *testing.T) {
 	for _, c := range []struct{ sequencers, dead, restarted int }{
 		{3, 1, 0}, // the control
+		{3, 1, 1},
 		{4, 1, 1},
 		{5, 1, 1},
+		{5, 1, 2},
+		{5, 2, 1},
 		{6, 1, 2},
 		{6, 2, 1},
-		{3, 1, 1},
+		{5, 1, 4}, // only their processes: for a loss of power, see TestGivingUpASequencerAfterALossOfPower
 	} {
 		t.Run(fmt.Sprintf("of %d, %d dead, %d restarted", c.sequencers, c.dead, c.restarted), func(t *testing.T) {
-<<<<<<< HEAD
 			if c.dead+c.restarted == c.sequencers { // none kept running, to vouch for the others
 				known.Bug(t, 49).FailsWith("no receipt in")
-||||||| d9dab741
-			if c.dead+c.restarted == c.sequencers { // none kept running, to vouch for the others
-				known.Bug(t, 49)
-=======
-			if c.dead+c.restarted > c.sequencers/2 { // those that kept running miss some quorum
-				known.Bug(t, 49)
->>>>>>> faster
 			}
 			shape := small
 			shape.Sequencers, shape.Replicas = c.sequencers, 1

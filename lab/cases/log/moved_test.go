@@ -15,7 +15,7 @@ import (
 	"weft.dev/weft/lab/testnet"
 )
 
-// announced is long enough for the sequencers to have heard their leader, and brought their memos up to date.
+// announced is long enough for the sequencers to have counted each other's lives.
 const announced = 2500 * time.Millisecond
 
 func (n *network) announcedRoles() (leader string, followers []string) {
@@ -70,7 +70,7 @@ func (n *network) keepsWaiting(name, holder string, saved *savedCalls) {
 	saved.goOn(n)
 }
 
-// The laggard keeps running throughout, and makes a quorum with the old disk.
+// The laggard keeps running throughout, so it could vouch. Only the memo, or the laggard's count of lives, tells that the disk is old.
 func TestAPeerThatKeptRunningVouchesForNoOldDisk(t *testing.T) {
 	for _, how := range []string{"an old disk", "back from another machine"} {
 		t.Run(how, func(t *testing.T) {
@@ -199,9 +199,9 @@ func TestACopyFromAnotherMachineIsNotVouchedForAmongFewerVoters(t *testing.T) {
 	n.keepsWaiting(mover, holder, &saved)
 }
 
-// Nodes change while one of four is down, and then the leader dies.
+// Nodes change while one of three is down, and then the leader dies.
 func TestASequencerRestartsBesideADeadOneThoughOtherNodesHaveChanged(t *testing.T) {
-	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(4)})
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	dead, left := n.announcedRoles()
 	n.Do(launch.Kill, left[0])
 	n.Operate("node", "add", "gateway-1", "--role", "gateway")

@@ -78,7 +78,7 @@ func TestAKillAmidReplacingRecords(t *testing.T) {
 				n.Do(launch.Pause, holder)
 				n.Do(launch.Kill, former)
 				n.SetCondition(fault.Condition{}, former)
-				n.rejoinWithout(former, holder) // which is refused if its disk is taken for old
+				n.rejoin(former)
 				saved.bump(n, 2)
 				n.Do(launch.Resume, holder)
 				saved.check(n, 0)

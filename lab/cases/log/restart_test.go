@@ -89,13 +89,13 @@ func TestARestartOnAnOldDiskStillWaits(t *testing.T) {
 }
 
 func TestSequencersRestartInTurnWhileOneIsDead(t *testing.T) {
-	n, saved := startWithCalls(t, devnet.Config{Shape: tinyWith(4)})
+	n, saved := startWithCalls(t, devnet.Config{Shape: tiny})
 	dead, left := n.roles()
 	n.Do(launch.Kill, dead)
 	for i := range 6 {
 		saved.bump(n, 1)
-		n.Do(launch.Kill, left[i%3])
-		n.rejoin(left[i%3])
+		n.Do(launch.Kill, left[i%2])
+		n.rejoin(left[i%2])
 	}
 	saved.goOn(n)
 }
