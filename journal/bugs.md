@@ -498,11 +498,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
 | [355](bug-355-a-token-was-blamed-as-a-structure.md) | One void sent all transfers of the stablecoin through the lane, for two minutes | bounded: a mistaken blame now diverts 10,000 transactions at each gateway |
 | [354](bug-354-an-adopters-copy-forgot-reservations.md) | A long search began its reservations anew if an adopter offered it first | fixed |
-| [353](archive-in-segments.md#bug-353-a-catalogs-marker-could-outlive-its-name) | A loss of power during a start could leave a database that does not open | fixed |
 | [356](one-kind-of-admission.md#review) | A swamped host whose progress came in slow jumps passed for down, so its lag grew without bound | fixed |
 | [357](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | A sender whose creations fail goes on at about 30 nonces a second | [fixed](short-path.md#bug-357) |
 | [358](bug-358-a-new-client-starved-in-the-lane.md) | A new client starved in a lane whose runs were all slow | fixed |
-| [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
 | [360](bug-360-a-number-found-a-strangers-transaction.md) | A number in the console's search found a stranger's transaction | fixed |
 | [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | a [known issue](../docs/known-issues.md) |
 | [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |

@@ -55,7 +55,7 @@ Longer runs report twice that or more. In a file that is used again, Linux count
 Probably it counts a whole large folio of the page cache; we did not measure what reaches the device.
 To write it once, the archive would have to be Raft's log with stamps beside it. But records hold refused submissions, IP addresses and the log's seed, which relays must not get, and a recovery reads the sequencers' archives. It would save about 3 µs and 600 bytes (*reasoned*), and was not built.
 
-**A sequencer now keeps two minutes** where history and two relays exist. At 100,000 tx/s that is 9 GB in place of 45, and 200 MB less of filters (*reasoned*). Nothing is pruned before history has sealed it, as before.
+**The short tail, which the merge [left out](the-faster-design.md): a sequencer keeps two minutes** where history and two relays exist. At 100,000 tx/s that is 9 GB in place of 45, and 200 MB less of filters (*reasoned*). Nothing is pruned before history has sealed it, as before.
 It costs more frequent pruning. In a run with 12 s of retention, pruning took two fifths of all CPU, and three fifths of that went on reading entries whose settlements state no inputs. Nearly all of those have none, which the index now notes. That gain was not timed.
 It also makes sequencers spare a stopped group's entries after two minutes, and sparing is slow: with no hosts at all, the same run spared every entry, and lost its leader.
 

@@ -1,5 +1,7 @@
 # Six sequencers
 
+**This is not in the product:** the merge [left it out](the-faster-design.md).
+
 ## The problem
 Five sequencers in three zones are two, two and one. If a zone with two is lost and a third sequencer reboots, the log stops until a person acts ([bug 49](bug-49-a-majority-waits-for-a-dead-sequencer.md)).
 No rule can mend that: the rebooted one and the lost two were a quorum, and its disk may be an old copy.

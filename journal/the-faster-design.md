@@ -1,18 +1,24 @@
-# The faster design, which is not in the product
+# The faster design
 
-After the second release, much of Weft was redesigned for 100,000 transactions a second, and gained features such as proofs, an explorer and EIP-7702. That work never passed CI: three runs failed, each in one slow test, [by chance](chance-failures.md).
-Its own last check of the promises was incomplete, and it had open bugs that the release does not have. So the work on correctness began again from `d9dab741`.
+After the second release, much of Weft was redesigned for 100,000 transactions a second, and gained features such as proofs, an explorer and EIP-7702. That work did not pass CI at the time: three runs failed, each in one slow test, [by chance](chance-failures.md).
+Its own last check of the promises was incomplete, and it had open bugs. So the work on correctness began again from `d9dab741`, and became the third release.
 
-Both patches apply to `d9dab741`:
+The two lines have since been merged, as [version 4](version-4-formats.md). The commit `24a10cf7` is the faster design as it stood. Its pages in this journal, with bugs 353 to 380, describe that commit. These parts were left out:
 
-| Patch | Holds |
+| Part | Why |
 |---|---|
-| [the-faster-design.patch](patches/the-faster-design.patch) | The code, tests and manual. It changes the seeds of the simulation's planted bugs, which must not be taken over unchecked |
-| [the-faster-design-journal.patch](patches/the-faster-design-journal.patch) | Its journal: about fifty pages, with every measurement, and bugs 353 to 380 |
+| [The fence, and six sequencers](six-sequencers.md) | The third release mended bug 49 with pledges, which build on the vouching that the fence replaced. Both together would be five ways to rejoin, with no argument for their safety |
+| Carriers: followers that pass records on | Three sequencers have none, and they were never tried with pledges |
+| [The sequencers' short tail](sequencers-at-100000.md#what-a-sequencer-keeps) | It shortened the retention in four ways, and left fewer copies from which to seal damage again |
+| [Its fix of bug 266](bug-266-a-recovery-spliced-two-sides.md) | It refused an honest recovery |
+
+[A patch](patches/fence-carriers-and-short-tail.patch) against `d9dab741` has the first three's own files. Their callers, and the fourth, are only in that commit.
 
 On one machine it carried 1.8 to 2 times the release's rate. On 400 groups it held 30,000 transactions a second for ten minutes, and missed the aim of 100,000.
 
-## Its bugs that the release has too
+## Its bugs that the third release had too
+
+This was written before the merge.
 
 [Bug 359](bug-359-a-put-made-the-store-anew.md) was taken over with its fix and test, and so were its corrections of tests that failed by chance.
 [Bug 361](bug-361-a-replica-copied-unconfirmed-results.md) and bug 266 were mended anew, since its fixes changed messages.

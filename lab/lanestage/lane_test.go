@@ -245,6 +245,15 @@ func (s *predictor) Lap(uint64) time.Duration {
 	return s.lapAt - before
 }
 
+func (s *predictor) Aside(work func() uint64, done func(time.Duration)) {
+	go func() {
+		began := loop.Now()
+		work()
+		took := loop.Now() - began
+		s.hosts.Post(func() { done(took) })
+	}()
+}
+
 // finishing is the finisher's loop and finish.World.
 type finishing struct {
 	*loop.Loop
