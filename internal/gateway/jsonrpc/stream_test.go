@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 type streaming struct{}
@@ -43,11 +43,10 @@ func thousandEach(digits int) (text string) {
 }
 
 func fetch(t *testing.T, s *Server, encodings, request string) (reply, encoding string, _ error) {
-	server := httptest.NewServer(s)
-	defer server.Close()
+	server := clocktest.NewServer(t, s)
 	r, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, strings.NewReader(request))
 	r.Header.Set("Accept-Encoding", encodings)
-	response, err := server.Client().Do(r)
+	response, err := http.DefaultClient.Do(r)
 	if err != nil {
 		return "", "", err
 	}
@@ -63,6 +62,9 @@ func fetch(t *testing.T, s *Server, encodings, request string) (reply, encoding 
 }
 
 func TestAResultThatFitsInNoReplyIsStreamed(t *testing.T) {
+	if clocktest.Run(t, TestAResultThatFitsInNoReplyIsStreamed) {
+		return
+	}
 	s := newServer(t, cluster.Limits{ReplyBytes: 8000}, nil)
 	if err := s.api.Reads.RegisterName("test", streaming{}); err != nil {
 		t.Fatal(err)
@@ -87,6 +89,9 @@ func TestAResultThatFitsInNoReplyIsStreamed(t *testing.T) {
 }
 
 func TestALargeReplyIsCompressedIfTheClientAsks(t *testing.T) {
+	if clocktest.Run(t, TestALargeReplyIsCompressedIfTheClientAsks) {
+		return
+	}
 	s := newServer(t, cluster.Limits{}, nil)
 	for _, c := range []struct {
 		bytes           int

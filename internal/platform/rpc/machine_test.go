@@ -6,17 +6,21 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"net"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/rpc/rpctest"
 )
 
 func TestAMachineSignsOnlyForItsOwnNamesAndNeverForAnOperatorOrASequencer(t *testing.T) {
+	if clocktest.Run(t, TestAMachineSignsOnlyForItsOwnNamesAndNeverForAnOperatorOrASequencer) {
+		return
+	}
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -27,8 +31,7 @@ func TestAMachineSignsOnlyForItsOwnNamesAndNeverForAnOperatorOrASequencer(t *tes
 	check(certs.MakeMachines(dir, []cluster.Machine{{Name: "m1"}}))
 	config, err := certs.Load(dir, "server", cluster.Relay)
 	check(err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(err)
+	listener := clocktest.Listen(t)
 	go new(rpc.Server).Serve(t.Context(), listener, config)
 	machine, err := tls.LoadX509KeyPair(filepath.Join(dir, "m1.machine.crt"), filepath.Join(dir, "m1.machine.key"))
 	check(err)
@@ -48,7 +51,7 @@ func TestAMachineSignsOnlyForItsOwnNamesAndNeverForAnOperatorOrASequencer(t *tes
 		check(err)
 		caller := config.Clone()
 		caller.Certificates = []tls.Certificate{{Certificate: [][]byte{signed, machine.Leaf.Raw}, PrivateKey: private}}
-		peer, answered := rpc.NewPeer("server", listener.Addr().String(), caller), make(chan error, 1)
+		peer, answered := rpctest.Peer("server", listener.Addr().String(), caller), make(chan error, 1)
 		peer.Ping(func(err error) { answered <- err })
 		if err := <-answered; (err == nil) != c.admitted {
 			t.Errorf("%s as a %s: %v", c.name, c.role, err)
