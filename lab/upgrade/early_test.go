@@ -62,8 +62,8 @@ func (c checkout) putOffSnapshots() {
 func editAYoungLogsQuota(t *testing.T, old string) {
 	r := startSmall(t, old, 1)
 	before := r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
-	saved := r.head().Seq
-	r.Until("a record follows", func() bool { return r.head().Seq > saved+10 })
+	saved := r.number("eth_blockNumber")
+	r.Until("records follow", func() bool { return r.number("eth_blockNumber") > saved+10 })
 	r.Do(launch.Kill, launch.All)
 	stored, err := raftlog.Peek(vfs.Default, filepath.Join(r.Process("sequencer-0").Dir, "raft"))
 	if r.Must(err); len(stored.Snapshot.GetData()) > 0 || len(stored.Entries) == 0 {

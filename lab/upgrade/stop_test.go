@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"crypto/sha256"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -15,10 +16,12 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/lab/testnet"
 )
 
 // lastRelease is the commit whose real binary these tests begin with.
@@ -81,6 +84,50 @@ func TestAnUpgradeOfTheLastReleaseNodeByNodeConvertsNothingUntilAllHaveStopped(t
 	})
 }
 
+// This follows docs/upgrades.md, there and back.
+func TestTheWayBackToTheLastRelease(t *testing.T) {
+	r := startOnLastRelease(t)
+	backup, copies, out := filepath.Join(t.TempDir(), "backup"), t.TempDir(), t.TempDir()
+	store := filepath.Join(r.Dir, devnet.HistoryFolder)
+	with := func(binary string, args ...string) {
+		r.Binary = func() string { return binary }
+		t.Log(r.Weft(args...))
+	}
+	deploy := func() gjson.Result {
+		return r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
+	}
+	isKept := func(receipt gjson.Result) bool {
+		now := r.Client(0).Call("eth_getTransactionReceipt", receipt.Get("transactionHash").Str)
+		return now.Get("status").Str == "0x1" && now.Get("blockHash").Str == receipt.Get("blockHash").Str &&
+			r.Client(0).Call("eth_getCode", receipt.Get("contractAddress").Str, "latest").Str == "0x00"
+	}
+
+	before := deploy()
+	with(r.new, "certs", "--cluster", r.ClusterFile)
+	with(r.old, "backup", "--cluster", r.ClusterFile, "--to", backup)
+	r.Do(launch.Kill, launch.All)
+	r.Must(errors.Join(os.CopyFS(filepath.Join(copies, "backup"), os.DirFS(backup)), os.CopyFS(filepath.Join(copies, "store"), os.DirFS(store))))
+	r.pointAt(r.new)
+	r.Do(launch.Start, launch.All)
+	r.AwaitReady(launch.All)
+	after := deploy()
+	with(r.new, "backup", "--cluster", r.ClusterFile, "--to", backup)
+	if !isKept(before) || !isKept(after) {
+		t.Fatalf("the upgraded network lacks one of %s and %s", before, after)
+	}
+
+	r.Stop()
+	r.Must(errors.Join(os.RemoveAll(store), os.Rename(filepath.Join(copies, "store"), store)))
+	with(r.old, "recover", "--from", filepath.Join(copies, "backup"), "--history", store, "--out", out)
+	with(r.old, "restore", "--cluster", devnet.ClusterFile(out), "--from", filepath.Join(copies, "backup"), "--machine", "127.0.0.1", "--dir", out)
+	r.pointAt(r.old)
+	r.Launch(devnet.Config{Dir: out})
+	r.AwaitReady(launch.All)
+	if !isKept(before) || isKept(after) || !isKept(deploy()) {
+		t.Errorf("the old release must have %s, lack %s, and go on", before, after)
+	}
+}
+
 func startOnLastRelease(t *testing.T) *rehearsal {
 	old := buildRelease(t, lastRelease)
 	this, err := devnet.Build(t.Context(), t.TempDir())
@@ -108,9 +155,12 @@ func (r *rehearsal) stopUnderLoad(upgrade func()) {
 
 // awaitReceipts is advance for nodes whose wire protocol this process does not speak.
 func (r *rehearsal) awaitReceipts() {
-	position := func() uint64 { return hexutil.MustDecodeUint64(r.Client(0).Call("weft_position").Str) }
-	from := position()
-	r.Until("transactions are saved", func() bool { return position() >= from+500 })
+	from := r.number("weft_position")
+	r.Until("transactions are saved", func() bool { return r.number("weft_position") >= from+500 })
+}
+
+func (r *rehearsal) number(method string) uint64 {
+	return hexutil.MustDecodeUint64(r.Client(0).Call(method).Str)
 }
 
 // filesOf hashes each file in a node's folder.
