@@ -19,6 +19,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Changing nodes, and telling logs apart](nodes.md)
 - [Machines that run what the log assigns, and a healer](machines-and-healing.md); also certificates without the root key.
 - [A chain moves in](import.md): importing a dump of any size, and the first block's number.
+- [Bringing recovery, machines and imports together](merging-operations.md): eleven faults that no test of either line met.
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
 - [Freezing version 1](freezing-version-1.md), so that formats may change and what was stored still opens.
 - [Asking the operator](asking-the-operator.md), where a node can't tell an honest case from one that loses data.

@@ -31,3 +31,8 @@ That needed no code. Nodes have always trusted each certificate in `ca.crt`, and
 It replaces a marked test, which wanted `weft operator replace` alone to shut the key out. The argument above shows that no command can.
 
 **Limits.** A memo's name follows `ca.crt`, so two of the rounds count as reboots, and need all sequencers. Until the last round, the thief can still do harm that only a recovery undoes.
+
+## With machines
+A listed machine's key follows from the authority's, and certifies the nodes that healing adds. `weft certs` makes new keys for the machines and for those nodes too, so again no code was needed.
+The steps pause healing, or a machine could certify a node that the new folder lacks. `weft restart` needs an operator's certificate throughout, so that is replaced before the last round, and again after it.
+`TestAStolenAuthorityIsShutOutOfANetworkOfMachines` follows them.

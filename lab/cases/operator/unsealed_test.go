@@ -81,9 +81,10 @@ func TestARecoveryKeepsWhatAKilledProcessHadGot(t *testing.T) {
 			n.Until("a transaction is in a file before it is flushed or sealed", func() bool {
 				raw := testnet.Call(common.Address{0xee}, nil)
 				last = n.client.MustSend(raw)
+				signature := raw[len(raw)-30:] // the files are compressed, which leaves these random bytes as they are
 				return testnet.Within(10*time.Second, func() bool {
 					paths, _ := filepath.Glob(files)
-					return slices.ContainsFunc(paths, func(path string) bool { data, _ := os.ReadFile(path); return bytes.Contains(data, raw) })
+					return slices.ContainsFunc(paths, func(path string) bool { data, _ := os.ReadFile(path); return bytes.Contains(data, signature) })
 				})
 			})
 			n.Do(launch.Kill, launch.All)
