@@ -7,14 +7,14 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/ops/roles/rolestest"
+	"weft.dev/weft/internal/ops/devnet"
 )
 
 func TestTheBridgeExample(t *testing.T) {
 	needClients(t)
 	t.Parallel()
 	dependOn(t, ".", "../examples/bridge", "../proofs")
-	network := rolestest.Start(t, cluster.Shape{Gateways: 1, Groups: 2, History: 1})
+	_, network := start(t, devnet.Config{Shape: cluster.Shape{Gateways: 1, Groups: 2, History: 1}})
 	want := regexp.MustCompile(`A raised amount: the proof fails, and the vault says TrieProofTraversalError. Alice has 0 wei.
 Another signer: the proof fails, and the vault says NotSigned. Alice has 0 wei.
 Another index: the proof fails, and the vault says TrieProofTraversalError. Alice has 0 wei.

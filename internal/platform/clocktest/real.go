@@ -30,6 +30,7 @@ var onTheRealClock = map[string][]string{
 	"A real browser is their client. They are slow tests, and so have cores of their own.": {
 		"TestFourHundredGroupsFitOnAScreen",
 		"TestTheDemoInABrowser",
+		"TestTheExplorerInABrowser",
 	},
 	"Writers to a full WebSocket wait for a sync.Mutex. Every reply takes that lock, so it is no wait.Mutex.": {
 		"TestABusySubscriptionLeavesTheSocketsOthersTheirTurn",
