@@ -102,11 +102,16 @@ So one machine's fault could reach all three stores, which widened [bug 177](bug
 The runner now sends the whole outcome. The replica works out its digest, checks each change's and event's group against the placement, and sums up the digest, the record and the payer (`runner/told.go`).
 The relay works out the same sum from the packed entry and its settlement, and leaves out only the entries that match. All others come as usual, and are run. So are entries with moves, a page that the relay must read from its disk, and a page for which the replica lacked a placement.
 
+In three alternating runs of `BenchmarkBusyGroup` on busy cores, a replica took 6.0, 8.0 and 7.4 µs an entry without the digest and the groups' check, and 7.1, 8.0 and 7.7 with them.
+That benchmark has one group and no relay. So neither the relay's sums nor the second encoding of an outcome that several groups share has been measured.
+
 `TestReplicasStoreNothingThatOnlyTheRunnersCopyOfAnEntrySays` has a runner whose entries arrive altered. `TestAReplicaKeepsNoResultThatDiffersFromTheLog` spoils each field in turn.
 
 Two faults showed only once this design met the fixes that had been made meanwhile:
 - **A runner with a damaged store found no replica to copy,** but by chance. A stand-in must have all that the damaged store has synced, and a runner's replicas are always a little behind it. A test that had taken 11 s on the fake clock took 70, and passed. The host now urges its replicas to that position first, and it takes 13.
 - **A stranded archive host refused gathered reads,** though it answers single ones. A busy gateway would have gathered them again until they timed out. This was found by reading.
+
+The host's tests also pass with the role moving every few seconds, which was tried once by shortening the rota's round to 12 s.
 
 ## What it gives up
 - **Three computations became two.** A result on which a finisher and a runner agree wrongly is stored by all.
