@@ -36,3 +36,8 @@ None of these options was measured against the other. They were chosen by the am
 - The golden logs of rules 2 and 3 pass unchanged, with their replies and snapshots. They fail if old batches are hashed in the new way.
 - On the stored network of each release, in `lab/upgrade`: Raft's records give the stored batch hashes, entries run to their stored digests, and a relay's converted archive and journal hold the Raft log's batches.
 - `TestEmptyStoredTypesAreThoseOfEveryRelease` fails if an empty new field is written.
+
+## Another log's archive
+A relay opened an unmarked archive to read its tenures, and opening converts it. So it had changed another network's archive for good by the time that it refused it.
+It now reads the tenures without opening the archive for use (`logstore.TenuresOf`). It still sets a flipped bit of the catalog right first: otherwise an archive that could not be read here would pass for damaged, and then open unchecked.
+`TestAnotherLogsArchiveIsRefusedBeforeItIsConverted` uses version 2's sample, since version 1's archives have no tenures.
