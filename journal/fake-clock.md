@@ -92,3 +92,11 @@ With both clocks we counted the statements that these packages' tests reach in `
 About 80 of the 290 need a real socket. Most others are what a node does when it is late: the lane runs attempts again that have missed their block, a host hurries its relay, a peer is suspected.
 We traced one test, `TestEveryTransactionOnAHotKeyComesBackFromTheLane`. It still breaks the chain and has it repaired, as it says. On the real clock it also ran late attempts again, in two runs of three.
 Lateness that comes from work is left to the simulation, where work takes time, and to the tests on real processes.
+
+## Stalled, on busy cores
+
+`scripts/stalled.sh 10` ran 549 tests ten times each, 96 at once on six cores, each stopped for 2 s in every 2.3. **5,480 runs passed, and none failed.**
+The last ten runs, of four long tests of `ops/backup`, had not ended when we stopped it after 48 minutes, so those tests passed 5, 7, 9 and 9 times. The 29 tests of `jsonrpc` and `objects` were moved later, and passed 15 times each on the same busy cores, without stops.
+
+**Our mistake:** we had also moved the console's two tests in a browser. They passed only because they skipped without Chromium. Once that was installed they failed or hung, since a browser can't reach a network in memory,
+and they held up a run of CI. They are slow tests on the real clock now. The watch for stalls missed the hang, and we did not trace why. Listeners in memory now get ports above the ephemeral range, so that a real client with such an address meets nobody.
