@@ -102,3 +102,18 @@ To treat the disk as one that has forgotten was considered. Then no disk of an u
 
 **Cost.** The search could show one wrong byte in a last record that no other node had seen, also to `weft recover`. That now passes for a torn write once the evidence above is in, as a lost sector always did.
 A crash just as a segment begins raises the doubt too, which matters only with one sequencer, or with one missing.
+
+## The search is back, and a lone sequencer asks
+A second reader did not accept that cost. "Every node that keeps data has answered" is no evidence about a record that none of them has seen, and such a record may have been called saved.
+So one wrong bit had stopped a lone sequencer or a recovery at `48af630c`, and now lost a transaction in silence. The lost sector was as silent as ever, without its mark.
+
+| Option | |
+|---|---|
+| Ask wherever a log has no watermark | Every recovery from the first two releases' disks would ask, with no sign of damage |
+| **Bring the search back** (`raftlog/flipped.go`, with its four tests) | Chosen. It can only turn a pass into a stop |
+| **A lone sequencer whose end is in doubt asks, whoever answers** | Chosen too, for the damage that no search finds. It is one question under `lone-sequencer`, also after a reboot, so `weft dev` answers it |
+
+`TestALoneSequencerWithoutAWatermarkAsksThoughEveryNodeAnswers` fails without the question, and three of the four tests without the search.
+
+**Cost.** One `weft confirm` when a single sequencer is upgraded from the second release, or was killed just as a segment began.
+A recovery still ends without a question before a last sector that reads as zeros, and names that position, as it does when the disk is [lost](../docs/known-issues.md#why-some-will-stay).

@@ -16,6 +16,20 @@ var loneQuestion = node.Question{
 	Instead: "put back the newest disk; or, if the network has more sequencers by now, start them, or give this one the present cluster file",
 }
 
+// loneEndQuestion is for a Raft log whose end is in doubt. A saved record may be on no other node, so no answer of theirs settles it.
+func loneEndQuestion(rebooted bool) node.Question {
+	q := node.Question{
+		Topic:   protocol.TopicLone,
+		Unknown: "whether the end of its Raft log is undamaged, since nothing says how far that was synced, and no other sequencer has a copy",
+		Risk:    "the last saved transactions are lost",
+		Instead: "if the disk has had errors, put back a sound copy from after the sequencer stopped",
+	}
+	if rebooted {
+		q.Unknown, q.Risk, q.Instead = loneQuestion.Unknown+"; and "+q.Unknown, loneQuestion.Risk, loneQuestion.Instead
+	}
+	return q
+}
+
 // mayLeadAlone is for a survey that could end but for this.
 func (s *sequencer) mayLeadAlone() bool {
 	st, recalled := &s.standstill, s.witness.proof.Load()
@@ -23,6 +37,10 @@ func (s *sequencer) mayLeadAlone() bool {
 	case len(s.seeds()) > 1:
 	case s.concerns(recalled) && recalled.Roster > s.env.Network.Revision():
 		st.aloneFor = "this machine has seen a newer list of nodes than its disk has, which is therefore an old one: " + loneQuestion.Instead
+	case s.log.EndIsInDoubt():
+		if !s.env.Confirmed(loneEndQuestion(st.rebooted)) {
+			st.aloneFor = `waiting for the operator, in case the end of the only Raft log is damaged; see "weft confirm"`
+		}
 	case st.rebooted && !s.env.Confirmed(loneQuestion):
 		st.aloneFor = `waiting for the operator, in case this disk is an old one: the only sequencer's machine has restarted; see "weft confirm"`
 	}

@@ -240,3 +240,21 @@ func TestALogWithoutAWatermarkNeedsAnotherLogOrEveryNodeThatKeepsData(t *testing
 		})
 	}
 }
+
+// Bug 414. The last record may have been saved, and seen by no other node.
+func TestALoneSequencerWithoutAWatermarkAsksThoughEveryNodeAnswers(t *testing.T) {
+	if clocktest.Run(t, TestALoneSequencerWithoutAWatermarkAsksThoughEveryNodeAnswers) {
+		return
+	}
+	l := withMemosOf(t, cluster.Shape{History: 1})
+	l.Unattended = true
+	l.meet("host-0-0", "history-0")
+	disks := l.stop(l.sequencers...)
+	l.must(disks["sequencer-0"].Remove(nodetest.Dir + "/raft/end"))
+	l.must(disks["sequencer-0"].Remove(nodetest.Dir + "/raft/spare-end"))
+	l.putBack(disks)
+	l.needsAnswer(protocol.TopicLone)
+	l.outgrow(l.save().Seq + 2)
+	l.putBack(l.stop(l.sequencers...))
+	l.save()
+}

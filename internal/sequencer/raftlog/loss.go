@@ -131,7 +131,7 @@ func parseForgot(name string) (lost protocol.LogEnd, ok bool) {
 }
 
 // EndIsInDoubt reports whether the log was found without a true watermark, at this start or an earlier one, as the first two releases leave it.
-// Damage to its last records then looks just like a torn write.
+// Damage to its last records may then look just like a torn write.
 func (l *Log) EndIsInDoubt() bool { return l.endInDoubt.Load() }
 
 // TrustEnd ends that doubt, if there is one. It is for the goroutine that writes.

@@ -171,6 +171,17 @@ func TestAPageThatTheSnapshotCoversLosesNothing(t *testing.T) {
 	}
 }
 
+// An earlier release wrote no watermark.
+func TestDamageToAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
+	m, fs := steady(t, 10)
+	m.must(errors.Join(fs.Remove(dir+"/"+watermarkFile), fs.Remove(dir+"/"+spareWatermarkFile)))
+	data, _ := fs.UnsafeGetFileDataBuffer(dir + "/" + m.log.segments[0].name())
+	data[len(data)-1] ^= 1
+	if m.open(fs); !m.log.forgot {
+		t.Error("the log lacks its last entry, and passes for whole")
+	}
+}
+
 // leftByEarlierRelease returns a log without a true watermark, and where its last record begins. With goneBack, this release has run on it before.
 func leftByEarlierRelease(t *testing.T, goneBack bool, lastBytes int) (m *model, fs *vfs.MemFS, segment string, last int) {
 	m, fs = steady(t, 3)
@@ -190,6 +201,44 @@ func (m *model) wouldLose(fs vfs.FS) bool {
 	loses, err := WouldLose(fs, dir, func(*pb.Snapshot) error { return nil })
 	m.must(err)
 	return loses
+}
+
+func TestAnyFlippedBitOfAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
+	for _, goneBack := range []bool{false, true} {
+		m, fs, segment, last := leftByEarlierRelease(t, goneBack, 100)
+		data, _ := fs.UnsafeGetFileDataBuffer(segment)
+		for bit := 8 * last; bit < 8*len(data); bit++ {
+			if data[bit/8] ^= 1 << (bit % 8); !m.wouldLose(fs) {
+				t.Fatalf("bit %d of the record is wrong, and the log passes for whole", bit-8*last)
+			}
+			data[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+func TestAnyWrongByteOfAnEarlierReleasesLastRecordIsNoticed(t *testing.T) {
+	for size, stride := range map[int]int{100: 1, 32000: 101} {
+		m, fs, segment, last := leftByEarlierRelease(t, false, size)
+		data, _ := fs.UnsafeGetFileDataBuffer(segment)
+		for at := last; at < len(data); at += stride {
+			for _, flipped := range []byte{0x03, 0x5a, 0xff} {
+				if data[at] ^= flipped; !m.wouldLose(fs) {
+					t.Fatalf("byte %d of %d is wrong by %#x, and the log passes for whole", at-last, len(data)-last, flipped)
+				}
+				data[at] ^= flipped
+			}
+		}
+	}
+}
+
+// In a file that is used again, a sector that was not written has its old bytes.
+func TestAWriteThatIsTornBeforeItsLastByteIsNoDamage(t *testing.T) {
+	empty, _, _, _ := leftByEarlierRelease(t, false, 0)
+	m, fs, segment, _ := leftByEarlierRelease(t, false, 513-empty.log.size)
+	data, _ := fs.UnsafeGetFileDataBuffer(segment)
+	if data[512] ^= 0x5a; m.wouldLose(fs) {
+		t.Error("a torn write passes for damage")
+	}
 }
 
 func TestAnEarlierReleasesTornWriteIsNoDamage(t *testing.T) {

@@ -126,7 +126,7 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 		l.segments, l.covered, l.newest, stored.Snapshot = nil, 0, nil, nil
 		err = nil
 	case err == nil:
-		damaged, err = l.replay(&stored, synced)
+		damaged, err = l.replay(&stored, synced, isLast)
 	}
 	if synced.isBeyond(l.reached()) {
 		l.noteLost(synced.last)
@@ -173,7 +173,7 @@ func (l *Log) setAside(names []string) error {
 }
 
 // replay follows the chain of records as far as it holds, and returns the segments beyond.
-func (l *Log) replay(stored *consensus.Stored, synced watermark) (broken []string, err error) {
+func (l *Log) replay(stored *consensus.Stored, synced watermark, isLast bool) (broken []string, err error) {
 	var entries []*pb.Entry
 	var newest []byte // the last segment of the chain so far
 	goOnWhile := func(endsEarly func() bool) {
@@ -206,6 +206,9 @@ func (l *Log) replay(stored *consensus.Stored, synced watermark) (broken []strin
 		entries = l.replaySegment(data, entries)
 	}
 	goOnWhile(func() bool { at := l.reached(); return at.segment == synced.segment && at.offset < synced.offset })
+	if !isLast {
+		l.noteFlipped(newest)
+	}
 	if n := len(entries); n > 0 && entries[0].GetIndex() > l.covered+1 { // a segment or a snapshot before them is gone
 		l.noteLost(protocol.LogEnd{Term: entries[n-1].GetTerm(), Index: entries[n-1].GetIndex()})
 	}
