@@ -1,6 +1,6 @@
 # Bug 173: a node that is cut off keeps revoked keys and the old list of nodes
 
-**Fixed by [leases](#leases), and for the operator's certificate by [a pass](#the-operators-pass).** The sections before that tell of the first, partial fix, and of why leases were turned down then.
+**Fixed by [leases](#leases), and for the operator's certificate by [a pass](#the-operators-pass). Open for [removed nodes that kept data](#removed-nodes).** The sections before that tell of the first, partial fix, and of why leases were turned down then.
 
 ## How it showed
 The documents admitted it, and the reviewer of the known limits listed it. A gateway that was cut off from the sequencers served a key that had been revoked meanwhile, and refused it once the cut was mended.
@@ -119,7 +119,7 @@ Hosts now answer no node without their lease, so a removed node gets no state. *
 So the log could save a transaction before any host followed it. Two tests of `ops/roles` that restart the sequencer just then failed, with a log that did not open: by the code, it waits for a host that has no batch. In an outage, hosts would also have asked every source ten times a second, and could not have copied the last batches.
 
 So sequencers, relays and history nodes still answer every listed node that keeps data. A removed one can copy the log from before its removal from a node that is cut off, and a removed sequencer can still send it Raft's messages.
-No lease can end the second, since Raft is how a lease comes about. docs/promises.md states that limit.
+No lease can end the second, since Raft is how a lease comes about. That is a known issue: `TestARelayThatHearsNoSequencerGivesARemovedNodeNoLog` is expected to fail.
 
 ### Cost and tests
 A command that needs no leader now needs `ca.key` in an outage of over 10 s, and a running backup without it pauses. A healthy network sends nothing more.

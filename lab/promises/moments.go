@@ -169,7 +169,7 @@ func (s *stage) holdVoid(fault func(group int, release func())) {
 			ran := false
 			for deadline := time.Now().Add(3 * time.Second); !held && !ran && time.Now().Before(deadline); s.rest(0.02) {
 				answer := s.follower.call(s.gateways[0], tx.needs, "eth_sendRawTransactionSync", tx.raw, 100)
-				held, ran = !answer.found() && saysWillRun(answer), answer.found()
+				held, ran = isLeftToRun(answer), answer.found()
 			}
 			if held {
 				fault(groupOf(tx.needs.Accounts[0]), release)

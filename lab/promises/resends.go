@@ -18,9 +18,10 @@ func isAcknowledged(c *Call) bool {
 }
 
 // saysWillRun reports whether a send's answer promises that the transaction runs, wherever that may be.
-func saysWillRun(c *Call) bool {
-	return c.found() || isAcknowledged(c) || c.says("will execute") || c.says("is saved")
-}
+func saysWillRun(c *Call) bool { return c.found() || isAcknowledged(c) || isLeftToRun(c) }
+
+// isLeftToRun reports whether a send has ended saved, but without an outcome. The second words are those of the first three releases.
+func isLeftToRun(c *Call) bool { return c.says("will execute") || c.says("is saved") }
 
 // mayBeOfThirdRelease reports whether a call's gateway may not have promised S8 and B7, nor a position with a hash.
 func (j *judge) mayBeOfThirdRelease(c *Call) bool { return c.Began < j.ThirdReleaseUntil }

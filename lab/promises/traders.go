@@ -86,7 +86,7 @@ func (l *load) setUpTraders(config workload.Config) (start func(), err error) {
 			l.persist(vandal, r, tx, l.one(r), 0)
 		case n < 2:
 			l.persist(c, r, tx, l.gateways, 0)
-		case n < 5 && c.call(pick(r, l.gateways), tx.needs, "eth_sendRawTransactionSync", tx.raw, 1+r.IntN(20)).says("will execute"): // the network must finish it alone
+		case n < 5 && isLeftToRun(c.call(pick(r, l.gateways), tx.needs, "eth_sendRawTransactionSync", tx.raw, 1+r.IntN(20))): // the network must finish it alone
 		case l.persist(c, r, tx, l.one(r), 0) && n < 8 && d.To != nil:
 			at, look := atPosition(l.recent(r).position), plan.Read(r.IntN(64))
 			c.call(pick(r, l.gateways), Needs{Accounts: []common.Address{*d.To}}, "eth_getStorageAt", d.To, common.Hash(words(r.IntN(4))), at)

@@ -152,7 +152,7 @@ func resume(t *testing.T, stored *sample.Network, dir string) *resumed {
 	n.client = n.Client(0)
 	n.Until("the log has switched by itself", func() bool {
 		head, _, err := peers.AskLeader(t.Context(), n.Operator, protocol.Latest, &protocol.None{})
-		return err == nil && head.Rules >= compat.Written
+		return err == nil && head.Rules == max(stored.Rules, compat.Written)
 	})
 	return n
 }

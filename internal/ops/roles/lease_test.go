@@ -10,12 +10,14 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/lab/known"
 )
 
 // answerTo returns a call's error, once the node has started far enough to judge it.
@@ -83,5 +85,29 @@ func TestWhoIsAnsweredWithoutALease(t *testing.T) {
 	c.Start("sequencer-2", roles.Run)
 	for answerTo(t, operator, "host-0-0", protocol.Stock, stock) != nil { // nobody has helped
 		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// The relay that stays is down during the removal, and returns while no sequencer runs.
+func TestARelayThatHearsNoSequencerGivesARemovedNodeNoLog(t *testing.T) {
+	known.Bug(t, 173).FailsWith("the removed node gets the log")
+	if clocktest.Run(t, TestARelayThatHearsNoSequencerGivesARemovedNodeNoLog) {
+		return
+	}
+	c := rolestest.Start(t, cluster.Shape{Relays: 2, History: 1})
+	removed := c.Dial("relay-1")
+	time.Sleep(time.Second) // so that the relays have some of the log
+	c.Stop("relay-1")
+	c.Stop("relay-0")
+	editor, err := membership.OpenOver(t.Context(), c.Sockets, c.Path, t.Output())
+	must(t, err)
+	defer editor.Close()
+	must(t, editor.Remove(t.Context(), "relay-1", true))
+	for _, n := range c.File.Nodes {
+		c.Stop(n.Name)
+	}
+	c.Start("relay-0", roles.Run)
+	if answerTo(t, removed, "relay-0", protocol.Tail, new(protocol.TailRequest)) == nil {
+		t.Error("the removed node gets the log")
 	}
 }

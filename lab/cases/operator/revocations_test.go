@@ -94,10 +94,10 @@ func TestALogThatHasLostARevocationStops(t *testing.T) {
 	}
 }
 
-// replaceOperatorBeside replaces the certificate while host-0-0 hears no other node. It reports whether that host then answers the old one.
-func replaceOperatorBeside(t *testing.T, hostIsPaused bool) (answered bool) {
+// replaceOperatorBeside replaces the certificate while host-0-0 hears no other node. It returns that host's error for the old one.
+func replaceOperatorBeside(t *testing.T, dial func(*testnet.Net) *peers.Network, hostIsPaused bool) error {
 	n := testnet.Start(t, devnet.Config{Shape: oneOfEach}, testnet.WithLinks)
-	former := dialWithoutAuthority(n)
+	former := dial(n)
 	stock := func() error {
 		_, err := protocol.Stock.Call(t.Context(), former.Member("host-0-0").Peer, &protocol.StockRequest{At: entry.Forever})
 		return err
@@ -116,8 +116,7 @@ func replaceOperatorBeside(t *testing.T, hostIsPaused bool) (answered bool) {
 		}
 		return rpc.CodeOf(err) != rpc.Unreachable
 	})
-	t.Log(err)
-	return err == nil || !strings.Contains(err.Error(), "certificate has been revoked")
+	return err
 }
 
 // dialWithoutAuthority has only what a thief of the operator's certificate has.
@@ -132,14 +131,15 @@ func dialWithoutAuthority(n *testnet.Net) *peers.Network {
 	return network
 }
 
+// The old certificate comes with a pass, so the end of the host's lease does not stop it.
 func TestAHostThatHearsOnlyTheOperatorRefusesAnOldCertificate(t *testing.T) {
-	if replaceOperatorBeside(t, false) {
-		t.Error("the host answers the old certificate")
+	if err := replaceOperatorBeside(t, (*testnet.Net).Dial, false); rpc.CodeOf(err) != rpc.Denied {
+		t.Errorf("the host answers the old certificate: %v", err)
 	}
 }
 
 func TestAHostThatHearsNobodyRefusesAnOldCertificate(t *testing.T) {
-	if replaceOperatorBeside(t, true) {
-		t.Error("the host answers the old certificate")
+	if err := replaceOperatorBeside(t, dialWithoutAuthority, true); err == nil || !strings.Contains(err.Error(), "certificate has been revoked") {
+		t.Errorf("the host answers the old certificate: %v", err)
 	}
 }

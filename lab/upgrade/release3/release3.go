@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"testing"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/lab/upgrade/sample"
 )
 
@@ -14,6 +15,6 @@ var packed []byte
 // Unpack makes a copy in a folder of the test's.
 func Unpack(t testing.TB) *sample.Network {
 	n := sample.Unpack(t, packed)
-	n.NeedsTime = true
+	n.NeedsTime, n.Rules = true, compat.Version3
 	return n
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/node"
 )
 
@@ -55,6 +56,8 @@ type Network struct {
 	Dir, Backup string
 	// NeedsTime says that the release's log waits for the operator to confirm the time, after so long a stop.
 	NeedsTime bool
+	// Rules are those that its log follows. They may be left out up to compat.Written, to which a log switches by itself.
+	Rules compat.Version
 }
 
 // Unpack makes a copy of a network.zip in a folder of the test's. Its nodes get ports that no other network has.
