@@ -9,8 +9,9 @@ from the fake clock to the fixes that ask the operator. A script left out the th
 |---|---|---|
 | The search for a wrong bit or byte in an earlier release's last record went, with its tests and the mark of bug 414 | A lone sequencer and `weft recover` had stopped at that damage, and now lost the record in silence | [The search and its tests are back, and a lone sequencer asks](bug-414-damage-is-taken-for-the-logs-end.md#the-search-is-back-and-a-lone-sequencer-asks) |
 | Bug 173 was listed as fixed, with a note on removed nodes | A note is no fix | It is a known issue, with a marked test |
-| `replaceOperatorBeside` took `ca.key` from the old operator, and accepted any error about a revoked certificate | The lapse of a lease has such words too. So the test of a host that hears the command would pass if the command told it nothing | That test has the key again, and demands `Denied`. The test of a host that hears nobody keeps the thief without the key: whoever has that is the authority |
+| `replaceOperatorBeside` took `ca.key` from the old operator, and accepted any error about a revoked certificate | The lapse of a lease has such words too. So the test of a host that hears the command would pass if the command told it nothing | That test has the key again, and demands `Denied`: it fails if the command tells nothing. The test of a host that hears nobody keeps the thief without the key: whoever has that is the authority |
 | The traders abandon a send that says "will execute" | The third release says "is saved", so in the rolling upgrade they resent those, and its gateways had none to finish alone | Both count |
+| `platform/health` took a `wait.Mutex` for its `sync.Mutex` | `scripts/race.sh` chose packages by their import of `sync`, so it dropped that one | It also takes those that import `wait`, which adds three more |
 | `resume` accepted any rules from 2 on | A log that took new rules without `weft upgrade` would pass | It demands each release's own |
 
 The manual also still said that a snapshot within the first release's blocks passes, and the list of bugs had two rows each for 414, 415 and 451.
@@ -57,7 +58,7 @@ Computing takes no time there, and no kernel carries the bytes. So we undid the 
 | Answering clients apart (67) | `TestOneClientsManyAnswersHoldUpNoOthers` | The other gets no answer |
 | Turns for large requests | `TestOneClientsLargeMessagesDoNotAllStartAtOnce` | Too many at once |
 
-Of the test functions at `48af630c`, 27 names are gone. All are above, or were renamed, or tested the old schedule of the slow tests. The slow script finds `Fuzz` functions too, and the race detector lost no package.
+Of the test functions at `48af630c`, 27 names are gone. All are above, or were renamed, or tested the old schedule of the slow tests. The slow script finds `Fuzz` functions too.
 
 **What these tests no longer reach by accident.** A page that ends because its search has computed for too long, as in history's `searchTime` and `replayTime`, and the time that a search reports as its cost, which is now zero.
 We found no test that asserted either. And whole networks no longer use the raw sockets of `rpc` under the race detector: only that package's own tests do.

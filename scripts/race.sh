@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 slow='/internal/(evm|host/store|relay/logstore|history/catalog|ops/backup) '
 
 packages=$(go list -f '{{.ImportPath}} {{join .Imports " "}} ' ./internal/... |
-	grep -E ' sync(/atomic)? ' | grep -vE "^[^ ]*$slow" | cut -d' ' -f1)
+	grep -E '( sync(/atomic)?|/platform/wait) ' | grep -vE "^[^ ]*$slow" | cut -d' ' -f1)
 
 # These have most of the work, so they begin first.
 first=(./internal/host ./internal/ops/roles ./internal/sequencer ./internal/history)
