@@ -91,11 +91,20 @@ func TestNothingThatIsSentAfterAnAcknowledgementRunsBeforeIt(t *testing.T) {
 func TestNoAnswerNamesABlockThatStillTakesTransactions(t *testing.T) {
 	u := newUser(t)
 	teller := u.deploy(program.New().Op(vm.NUMBER).Push(0).Op(vm.MSTORE).Return(0, 32))
+	packer := u.deploy(program.New().Op(vm.NUMBER).Push(0).Op(vm.MSTORE).Return(28, 4))
+	quoter := u.deploy(program.New().Op(vm.NUMBER).Push(0).Op(vm.MSTORE).Push(32).Push(0).Op(vm.REVERT))
 	for name, newest := range map[string]func() uint64{
 		"eth_blockNumber":      func() uint64 { return number(u.call("eth_blockNumber")) },
 		"eth_getBlockByNumber": func() uint64 { return number(u.call("eth_getBlockByNumber", "latest", false).Get("number")) },
 		"eth_feeHistory":       func() uint64 { return number(u.call("eth_feeHistory", 1, "latest", nil).Get("oldestBlock")) },
 		"eth_call":             func() uint64 { return number(u.call("eth_call", object{"to": teller}, "latest")) },
+		"a packed result":      func() uint64 { return number(u.call("eth_call", object{"to": packer}, "latest")) },
+		"a call at another time": func() uint64 {
+			return number(u.call("eth_call", object{"to": teller}, "latest", nil, object{"time": "0xffffffff"}))
+		},
+		"a revert": func() uint64 {
+			return common.HexToHash(u.fails(3, "reverted", "eth_call", object{"to": quoter}, "latest").(string)).Big().Uint64()
+		},
 	} {
 		for range 10 {
 			before := number(u.send(&u.address, nil).Get("blockNumber"))

@@ -220,8 +220,8 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 	if err != nil {
 		return nil, err
 	}
-	if isLatest := orLatest(r) == (blockRef{}); isLatest && block == nil && s.namesOpenBlock(result) {
-		return e.call(ctx, args, &blockRef{wholeBlock: true}, overrides, nil)
+	if isLatest := orLatest(r) == (blockRef{}); isLatest && orZero(block).Number == nil && s.namesOpenBlock(result) {
+		return e.call(ctx, args, &blockRef{wholeBlock: true}, overrides, block)
 	}
 	if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
@@ -234,9 +234,9 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 
 // namesOpenBlock reports whether a run returns the number of a block that may take more transactions, as a multicall's does.
 // A client would take the rest for the state at that block's end, and follow events from the next block.
+// The number may be packed into any width, or be in a revert's data, which is how quoters return results. A chance match costs only a wait.
 func (s *simulation) namesOpenBlock(result *evm.Result) bool {
-	word := uint256.NewInt(s.env.Block).Bytes32()
-	return s.isMidBlock && result.Err == nil && result.ReadNumber && bytes.Contains(result.Output, word[:])
+	return s.isMidBlock && result.ReadNumber && bytes.Contains(result.Output, uint256.NewInt(s.env.Block).Bytes())
 }
 
 // EstimateGas gives enough for this second and the next. Many contracts do more
