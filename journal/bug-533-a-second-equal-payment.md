@@ -27,7 +27,7 @@ A lane goes on with its job when a gateway offers the same bytes again, so its r
 | A copy of what waits for a group or a nonce, at any gateway | The hash |
 | A copy of what has its final position, and waits for hosts | "Already known", once the outcome is there: this gateway can't know that no other has it |
 | A failed receipt | The same as a successful one |
-| A first send whose lane dies, while the leader is slow to give the log's end | It may be "already known", since both proofs are missing. That is true, but for "already" |
+| A first send whose lane dies, while the leader is slow to give the log's end | It may be "already known", since both proofs are missing. That is true, but for "already". It is [bug 549](bug-549-already-known-too-soon.md) |
 
 | Client, on "already known" | What it did |
 |---|---|

@@ -91,6 +91,26 @@ Each of the three worked for up to an hour, on crowded cores. None lost a saved 
 A tester of the fixes that followed broke the first mend of 524. Those of 29, 306, 415, 423, 452, 512, 525, 527 and 530 held, though 415 was tried only with honest stores, and 525 with 50 codes. Not reached: 528, and the second mend of 524.
 One of its six runs under faults reported a nonce that ran twice, and its record was not kept. That script could sign two identical rivals, which is the likely cause, but was **not shown**. Five runs with a corrected checker, of about 35,000 transactions, were clean.
 
+## On `c824e274`: sends, the newest block and leaks
+
+One tester, on four crowded cores. The network had three sequencers, two gateways, a lane and round trips of 2 ms. Up to 90 senders used go-ethereum's client, over HTTP and WebSockets, on a hot counter, a mint, a call that reverts and a transfer.
+Gateways, the lane, the leader, all sequencers and hosts were killed or paused, 23 times in all.
+
+| Part | Found | Held |
+|---|---|---|
+| A second, equal send (533) | | None of over 215,000 sends after a receipt got the hash, at either gateway. Nor did a batch |
+| A first send, and copies | [549](bug-549-already-known-too-soon.md) | Every hash and every "already known" of a first send had its receipt at once |
+| The order of acknowledgements (147) | | Of about 100,000 transactions, none ran before one that had been acknowledged when it was sent |
+| The newest block (534) | [550](bug-550-calls-that-named-the-open-block.md) | `eth_blockNumber`, `eth_feeHistory`, and blocks and calls at `latest`, `safe` and `finalized` never named a block that took a later send. With no leader they gave an error |
+| Libraries | viem's `fallback` turns a lost answer into a `NonceTooLowError` (549) | ethers 5 and 6 and viem, also with nonce managers or fallbacks, never signed again after errors 4, 7 or 8, a lost answer or a 503. A proxy made up the 4 and the 8 |
+| The ops port (537) | | From an address that is not loopback, no page of a sequencer, gateway, host or history node named a team or a contract, with no token, an empty one or a wrong one |
+| Keys in the clear (538) | | 403 for the URL, a bearer token, WebSockets and the console, also with forged `X-Forwarded-…` headers |
+| `weft confirm` with no leader | A damaged or foreign `ca.key` gets the same message as none | It was refused without the right `ca.key`, and taken with it. A wrong or used ID confirmed nothing |
+| Zones (539) | | 19 odd lists and flags each gave a spread layout, a warning of its weak zones, or a clear error |
+| The hot pool | | 4,907 receipts at 500 a second, and `weft verify`, with no mismatch |
+
+The scripts that had shown 147, 533, 534, 535 and 539 now pass. Not reached: a real error 8, gaps under faults, filters and subscriptions, and a replaced certificate at a node that is cut off.
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.

@@ -1,0 +1,32 @@
+# Bug 549: "already known" for what nobody had a receipt of
+
+**Open.** It is the other side of [bug 533](bug-533-a-second-equal-payment.md)'s rule: a gateway that has no proof that a send is new must not give the hash.
+
+## How it showed
+With 90 senders and 12 kills of the lane, the leader or both, 3 of 37,867 first sends got error 7. Nobody else had their bytes. All three went through the lane, and one needed only the lane's death.
+An earlier run with 24 senders and fewer kills had none in 21,281.
+
+Copies meet it with no fault. Each transaction was sent three times within 20 ms, to any gateway. Of the plain sends that began before any client had an answer, 858 of 2,492 got error 7.
+
+Each time the transaction had run, once, and its receipt was there. The harm is in what a client does next.
+- The manual said to sign with the next nonce "if you meant a second, equal transaction". A client that did, and had the right nonce already, would have paid three times. It now says to do so only if an earlier transaction had that hash.
+- viem calls the error a `NonceTooLowError`, and advises a higher nonce. No library signed again by itself.
+
+## Cause
+A hash needs one of two proofs. The first is the gateway's own attempt, and it is lost if the lane dies before it reports, or if another node settles the attempt before the gateway has heard its position.
+The second is the log's end. A send does not wait for that, so the answer can come from after its own attempt, or never.
+
+A copy that comes after the final position has neither. It can't have one: an exact attempt needs no host, so any gateway may give its receipt from that moment.
+
+My first test lost the leader's replies for 300 ms, and passed: the log knows a repeated submission by its tag, for as long as the attempt is unsettled.
+
+## Options
+| Option | Result |
+|---|---|
+| Wait for the log's end before the send begins | It would end the case of a first send. A trial took a plain send's median from 10.3, 10.0 and 10.4 ms to 14.5, 14.6 and 15.0 ms, in alternating runs of 300 with round trips of 2 ms, on a busy machine. The wait must be inside the pool, which bounds what waits and handles copies from before a pause; the trial's was not |
+| Record in each entry which request it came from | It costs no time, but a field in every entry, and the lane must pass it on. Not tried |
+| Answer "unknown" where there is no proof | A second payment would then be told to fetch the receipt, and be lost as before |
+| Other words, which viem does not match | Other tools match go-ethereum's words to take a resend for a success |
+
+## Tests
+`TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLost` and `TestACopyGetsTheHashWhileItsTransactionHasOnlyAPosition`, in `ops/roles`, are expected to fail. `TestWhatIsAlreadyKnownTooSoonHasItsReceiptAndRanOnce` shows what is kept.
