@@ -206,7 +206,10 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 }
 
 // inDoubt reports whether a majority may have forgotten the end of the log.
-func (s *sequencer) inDoubt() bool {
+// A process that has not seen the log grow can't rule that out: it knows nothing of the restarts before its own.
+func (s *sequencer) inDoubt() bool { return !s.standstill.grown.Load() || s.mostHaveRestarted() }
+
+func (s *sequencer) mostHaveRestarted() bool {
 	voters, restarted := s.status.Members.Voters, 0
 	for _, id := range voters {
 		if s.standstill.restarted[id] {
@@ -223,7 +226,7 @@ func (s *sequencer) noteSurvey(peer uint64, survey *protocol.Survey) {
 		return
 	}
 	st.lives[peer], st.restarted[peer] = survey.Life, true
-	if s.lead != nil && s.inDoubt() {
+	if s.lead != nil && s.mostHaveRestarted() {
 		s.stepDown() // and up again, if Raft still has it lead
 	}
 }

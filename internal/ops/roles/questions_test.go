@@ -134,6 +134,39 @@ func withMemosOf(t *testing.T, shape cluster.Shape) *lineage {
 	return l
 }
 
+// The sequencer that restarts last hears of no other's restart. Each round leaves it a chance to lead.
+func TestRestartsOneAtATimeEndNoQuestionAboutTheLogsEnd(t *testing.T) {
+	if clocktest.Run(t, TestRestartsOneAtATimeEndNoQuestionAboutTheLogsEnd) {
+		return
+	}
+	l := newLineage(t, cluster.Shape{Sequencers: 3})
+	l.start(l.sequencers...)
+	l.meet("host-0-0")
+	old := l.stop(l.sequencers...)
+	l.start(l.sequencers...)
+	l.show("host-0-0")
+	l.stop("host-0-0")
+	l.putBack(old)
+	for round := range 8 {
+		leader := l.question(protocol.TopicLogEnd).Node
+		followers := slices.DeleteFunc(slices.Clone(l.sequencers), func(name string) bool { return name == leader })
+		if round/2%2 == 1 { // two sequencers take turns to lead, and each meets both orders
+			slices.Reverse(followers)
+		}
+		for _, name := range followers {
+			l.stop(name)
+			l.start(name)
+			time.Sleep(3 * time.Second)
+		}
+		l.stop(leader)
+		if head, err := l.try(10 * time.Second); err == nil {
+			t.Fatalf("in round %d, position %d was given out a second time", round, head.Position)
+		}
+		l.start(leader)
+		time.Sleep(3 * time.Second)
+	}
+}
+
 func TestAfterAPowerLossTheLogAsksIfHistoryAndAnotherNodeAreMissing(t *testing.T) {
 	if clocktest.Run(t, TestAfterAPowerLossTheLogAsksIfHistoryAndAnotherNodeAreMissing) {
 		return
