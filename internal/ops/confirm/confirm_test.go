@@ -124,3 +124,26 @@ func TestAnUnknownIDConfirmsNothing(t *testing.T) {
 		t.Errorf("got %+v, %v", found, err)
 	}
 }
+
+func TestConfirmingTheTimeSaysWhatHasKeptItWaiting(t *testing.T) {
+	if clocktest.Run(t, TestConfirmingTheTimeSaysWhatHasKeptItWaiting) {
+		return
+	}
+	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	env, operator := c.Start("sequencer-0", idle), c.Dial(certs.Operator)
+	refuse := func(context.Context, *protocol.Answer) error {
+		return rpc.Errorf(rpc.NotReady, "it needs certs/ca.key")
+	}
+	for want, q := range map[string]node.Question{
+		"it needs certs/ca.key": {Topic: protocol.TopicTime, Accept: refuse},
+		`see "weft confirm"`:    {Topic: protocol.TopicLogEnd},
+	} {
+		env.Ask(q)
+		ctx, cancel := context.WithTimeout(t.Context(), confirm.Patience)
+		_, err := confirm.Time(ctx, operator)
+		if cancel(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with a question on %s: got %v, want %q", q.Topic, err, want)
+		}
+		env.Withdraw(q.Topic)
+	}
+}

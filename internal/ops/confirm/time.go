@@ -1,8 +1,10 @@
 package confirm
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -20,22 +22,27 @@ var errStillBehind = errors.New("the log's time is still behind most sequencers'
 // Time vouches for the time on this machine's clock, and returns the log's time once that has caught up with the sequencers' clocks.
 // It needs no ID, since each answer carries this machine's time, and fails if the sequencers' clocks show another.
 func Time(ctx context.Context, n *peers.Network) (time.Time, error) {
+	var why error // a try that the context has cut short does not say
 	for {
 		logs, err := tryTime(ctx, n)
-		switch code := rpc.CodeOf(err); {
-		case err == nil:
-			return logs, nil
-		case ctx.Err() != nil, code == rpc.Invalid, code == rpc.Denied:
-			return time.Time{}, err
+		if code := rpc.CodeOf(err); err == nil || code == rpc.Invalid || code == rpc.Denied {
+			return logs, err
 		}
-		wait.For(ctx, retryAfter)
+		if why == nil || ctx.Err() == nil {
+			why = err
+		}
+		if !wait.For(ctx, retryAfter) {
+			return time.Time{}, why
+		}
 	}
 }
 
 func tryTime(ctx context.Context, n *peers.Network) (time.Time, error) {
 	asked, _ := health.Questions(n.WithRole(cluster.Sequencer))
+	var other error
 	for _, q := range asked {
 		if q.Topic != protocol.TopicTime {
+			other = fmt.Errorf(`%s has a question that is not about the time: see "weft confirm"`, q.Node)
 			continue
 		}
 		if err := try(ctx, n, q); err != nil {
@@ -45,7 +52,7 @@ func tryTime(ctx context.Context, n *peers.Network) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, tryFor)
 	defer cancel()
 	if err := n.UpdateNodes(ctx); err != nil { // the leader may have been added after the cluster file was made
-		return time.Time{}, err
+		return time.Time{}, cmp.Or(other, err)
 	}
 	wait.For(ctx, 3*entry.BlockInterval) // for a block that was begun after the answer
 	head, _, err := peers.AskLeader(ctx, n, protocol.Latest, new(protocol.None))
