@@ -501,6 +501,12 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [542](bug-542-a-recovery-lost-old-state.md) | After a drop of history, a recovery lost old state that an archive host had | fixed |
 | [549](bug-549-already-known-too-soon.md) | A first send, or a copy that comes before any receipt, can be "already known" | open: [known issue](../docs/known-issues.md) |
 | [550](bug-550-calls-that-named-the-open-block.md) | A call named the open block in a packed result, in a revert, or with a block override | fixed |
+| [543](bug-543-a-recovery-took-any-genesis.md) | A recovery from a store of history alone took any genesis, chain ID or number of groups | fixed |
+| [544](bug-544-a-lost-recovery-kept-the-bucket.md) | Once the folder of a recovery was lost, nothing could be recovered from its bucket | fixed |
+| [545](bug-545-restarts-ended-a-question.md) | Restarting the sequencers one at a time opened a log that waited for the nodes that keep data | fixed |
+| [546](bug-546-a-recovery-emptied-anothers-folder.md) | A recovery took any folder with a file `ledger` or `teams` for a backup, and deleted its `work` | fixed |
+| [547](bug-547-keys-in-the-backup.md) | `weft recover` could put every private key into the backup | fixed |
+| [548](bug-548-time-confirm-gave-no-reason.md) | `weft time confirm` failed after a minute with only "context deadline exceeded" | fixed |
 
 ## Earlier bugs
 

@@ -14,7 +14,7 @@ Every transaction was on four disks, and the network was lost for good. Bugs [45
 | Let the recovery fill an empty folder | **Chosen.** It already read nonces and teams from history, and replayed a group without a snapshot. The cost is a copy of history |
 
 - **Which log was lost** comes from the nodes' labels: the one that knows all the others (`lineage.go`). With only a store of history, the segments' hashes lead back through earlier recoveries. Two unrelated logs are refused.
-- **The cluster file** comes from `--cluster`. A label confirms its genesis. History has nothing that could, so with a bare store the file is taken on the operator's word.
+- **The cluster file** comes from `--cluster`. A label confirms its genesis, or else [a mark in history's store](bug-543-a-recovery-took-any-genesis.md).
   A backup that is begun after the loss now saves the file too, though no leader answers.
 - **A group's state** may come from a host (`starts.go`). A host is nearly always a few batches beyond history, so a copy is [rewound](bug-542-a-recovery-lost-old-state.md), and its unconfirmed results are run again.
   Without a relay's folder, no hash [links](bug-266-a-snapshot-needs-a-link.md) such a host. The group is then replayed if history is whole, and otherwise the recovery asks.

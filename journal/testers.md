@@ -111,6 +111,26 @@ Gateways, the lane, the leader, all sequencers and hosts were killed or paused, 
 
 The scripts that had shown 147, 533, 534, 535 and 539 now pass. Not reached: a real error 8, gaps under faults, filters and subscriptions, and a replaced certificate at a node that is cut off.
 
+## On `f4c899be`: questions, and recovery from any survivors
+
+One tester worked for half an hour, on four crowded cores. Two to four senders resent until they had a receipt. Each check compared every receipt, the order of each contract's events, its counter and balance, and every nonce.
+A loss of power was a kill and the loss of the memos, so no unsynced write was dropped.
+
+| Part | Found | Held |
+|---|---|---|
+| Losses of power | | 16 under load, with one to three history nodes, four of them after a rolling upgrade from `48af630c`, which asked nothing. The log went on within 3.1 s with a group or a history node missing, and with both if another history node was left. Without the only history node and a group it asked, as the manual says |
+| `weft dev` with an unsynchronised clock | | Seven folders of the four releases, with one and three sequencers, each restarted twice: receipts came within 2 s |
+| Old disks and questions | **545,** which lost saved transactions, and 548 | Stale, repeated and malformed IDs; no `ca.key`, or another network's. Wiped history and relays never vouched, however they were restarted. No restart ended a lone sequencer's question, or that about the time |
+| Recovery without a backup | **543,** a wrong balance; **546,** a deleted folder; 544 and 547 | Six sets of survivors gave back every receipt up to the named position, or called it pruned. Four sets that can't suffice were refused, as was another network's folder. 15 kills midway, with a bucket and with a shared folder. A second recovery from the store alone. Archive hosts after a drop and a move, from an old cluster file |
+
+545 was found by a stray line in a status, and not by a check: the first two scripts for it passed, since the wrong sequencer won the election.
+Not tried: the questions about stores (108, 266, 415), 353 and 414 on real disks, five sequencers, a network without history, and a real S3 server.
+
+Leads:
+- After a recovery without any history, an archive host has "all old state", but gateways refuse its old blocks as pruned, since nothing maps them to positions.
+- A cluster file of another network with the same genesis is taken, with its nodes and settings.
+- While the log waits for an answer, `weft status` says that held-up transactions wait for "a core of the gateway".
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.

@@ -48,10 +48,14 @@ func recoverCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.JoinGaps, "join-gaps", false, "vouch that the log has never forked or gone back, where no hash links old blocks, a snapshot or a host's state to its end")
 	cmd.Flags().BoolVar(&options.WithoutTeams, "without-teams", false, "if nothing has all the teams, go on with what history shows of them, and no API keys")
 	cmd.Flags().BoolVar(&options.First, "first-recovery", false, "vouch that no network has been started from another recovery of this log")
+	cmd.Flags().BoolVar(&options.SameGenesis, "same-genesis", false, "if nothing names the lost network's genesis, vouch that the cluster file has it")
 	cmd.Flags().BoolVar(&options.Recompute, "recompute", false, "where a receipt that was given differs from this machine's run of the transaction, keep this machine's")
 	portFlags(cmd, &ports)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := checkApart(from, out); err != nil {
+			return err
+		}
 		b, err := openForRecovery(from, clusterFile)
 		if err != nil {
 			return err
@@ -106,6 +110,19 @@ func recoverCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// checkApart keeps the new network's keys out of the backup, which goes to every machine.
+func checkApart(from, out string) error {
+	backupDir, err := filepath.Abs(from)
+	outDir, other := filepath.Abs(out)
+	if err := errors.Join(err, other); err != nil {
+		return err
+	}
+	if within, err := filepath.Rel(backupDir, outDir); err == nil && filepath.IsLocal(within) {
+		return fmt.Errorf("--out would put every private key into the backup, %s, which each machine reads: choose a folder outside it", from)
+	}
+	return nil
 }
 
 func openForRecovery(from, clusterFile string) (*backup.Backup, error) {

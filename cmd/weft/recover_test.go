@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -30,5 +31,17 @@ func TestARecoveryOnOtherMachinesKeepsEachGroupsReplicas(t *testing.T) {
 	}
 	if want := (map[entry.Group]int{0: 2, 1: 3, 2: 1, 3: 1}); err != nil || !maps.Equal(got, want) {
 		t.Errorf("got %v and %v, want %v", got, err, want)
+	}
+}
+
+func TestARecoveryPutsNoPrivateKeyIntoTheBackup(t *testing.T) {
+	from := t.TempDir()
+	for out, isInside := range map[string]bool{from: true, from + "/new": true, from + "/../" + filepath.Base(from): true, from + "-new": false} {
+		cmd := recoverCommand()
+		cmd.SilenceUsage, cmd.SilenceErrors = true, true
+		cmd.SetArgs([]string{"--from", from, "--out", out})
+		if err := cmd.Execute(); err == nil || strings.Contains(err.Error(), "private key") != isInside {
+			t.Errorf("with --out %s: %v", out, err)
+		}
 	}
 }

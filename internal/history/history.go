@@ -84,6 +84,8 @@ type historian struct {
 	unread    atomic.Bool // the node has a store of its own, and its firstReading has not ended
 	drops     sync.Map    // from the block of each drop that has not been reported yet to a channel with its outcome
 
+	hasGenesis atomic.Bool // the store has its mark in GenesisDirectory
+
 	// The rest belongs to the loop.
 	relaysBegin    uint64 // the latest block at which a relay's archive was seen to begin; 0 until one has said
 	lacking        string // what keeps this store from standing in for the others', apart from gaps and damage
@@ -295,6 +297,10 @@ func (h *historian) checkStore(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("history's store, %v: %w", h.store, err)
+	}
+	if isNew := len(found) == 0; isNew || !h.hasGenesis.Load() {
+		// A store that takes no writes still serves, and the next check tries again.
+		h.hasGenesis.Store(markGenesis(ctx, h.store, h.env.Cluster.GenesisHash()) == nil)
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ const (
 	LabelsDirectory = objects.Labels
 	// EndedDirectory has an empty object for each log that must not have the store's label again. Nothing else depends on those.
 	EndedDirectory = "ended"
+	// GenesisDirectory has an empty object that is named by the cluster file's GenesisHash. No segment shows that, so only a recovery without any node's folder reads it.
+	GenesisDirectory = "genesis"
 )
 
 func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", LabelsDirectory, log) }
@@ -53,6 +55,24 @@ func MarkEnded(ctx context.Context, store objects.Store, log uint64) error {
 func IsEnded(ctx context.Context, store objects.Store, log uint64) (bool, error) {
 	marks, err := store.List(ctx, EndedDirectory, "")
 	return slices.ContainsFunc(marks, func(mark objects.Object) bool { return mark.Name == endedMark(log) }), err
+}
+
+// Geneses returns the hashes that history nodes have marked a store with. Only earlier releases' stores have none.
+func Geneses(ctx context.Context, store objects.Store) (hashes []string, _ error) {
+	marks, err := store.List(ctx, GenesisDirectory, "")
+	for _, mark := range marks {
+		if hash := strings.TrimPrefix(mark.Name, GenesisDirectory+"/"); !strings.HasPrefix(hash, ".") { // as in Labels
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes, err
+}
+
+func markGenesis(ctx context.Context, store objects.Store, hash string) error {
+	if marked, err := Geneses(ctx, store); err != nil || slices.Contains(marked, hash) {
+		return err
+	}
+	return store.Put(ctx, GenesisDirectory+"/"+hash, strings.NewReader(""), 0)
 }
 
 // holdsLog reports whether a store's objects say what its label would: some are of the log, and no recovery has ended that.

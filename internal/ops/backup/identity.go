@@ -145,11 +145,19 @@ func decodeIdentity(r io.Reader) (identity, error) {
 }
 
 // checkNotAnothers refuses a folder that is no backup, and holds anything. A backup replaces and deletes what has the names of its own parts.
-// What is empty does not count, such as a mount point or the lock of an interrupted start. Nor do hidden names, which a backup never touches.
 func (b *Backup) checkNotAnothers() error {
+	if names, err := b.root().list(); err != nil || slices.Contains(names, identityFile) || slices.Contains(names, identityFile+spareSuffix) {
+		return err
+	}
+	return b.checkVacant()
+}
+
+// checkVacant refuses a folder that holds anything.
+// What is empty does not count, such as a mount point or the lock of an interrupted start. Nor do hidden names, which a backup never touches.
+func (b *Backup) checkVacant() error {
 	root := b.root()
 	names, err := root.list()
-	if err != nil || slices.Contains(names, identityFile) || slices.Contains(names, identityFile+spareSuffix) {
+	if err != nil {
 		return err
 	}
 	slices.Sort(names)

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,7 +14,9 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/sector"
 )
@@ -32,100 +34,181 @@ func (b *Backup) identify(ctx context.Context, options RecoverOptions) (id ident
 		return id, true, err
 	}
 	if b.root().exists() && !b.hasOwnParts() {
-		if err := b.checkNotAnothers(); err != nil {
+		if err := b.checkVacant(); err != nil {
 			return id, false, err
 		}
 	}
-	found, failure := b.lineages(ctx, options)
-	if failure != nil || found == nil {
-		return id, false, errors.Join(failure, fmt.Errorf("%w, and no survivor says which log was lost: give the nodes' folders with --log, or history's store with --history", err))
+	found, unrun, failure := b.lineages(ctx, options)
+	if failure != nil {
+		return id, false, failure
+	} else if found == nil {
+		return id, false, fmt.Errorf("%w, and no survivor says which log was lost: give the nodes' folders with --log, or history's store with --history", err)
 	}
 	for _, l := range found {
 		id = identity{Settings: b.settings(), Log: l.Log, Past: l.Past}
 		if !slices.ContainsFunc(found, func(other catalog.Lineage) bool { return !id.knows(other.Log) }) {
-			return id, false, b.checkMarks(id)
+			return id.passingOver(unrun), false, b.checkMarks(id)
 		}
 	}
 	other := found[slices.IndexFunc(found, func(other catalog.Lineage) bool { return !id.knows(other.Log) })]
 	return id, false, fmt.Errorf("the survivors are of two logs, %016x and %016x, and neither was recovered from the other: leave out those of one", id.Log, other.Log)
 }
 
-// hasOwnParts reports whether the folder has a name that only a backup or a recovery gives.
+// passingOver adds logs that recoveries have made, and that never ran. Their stores can then be taken over.
+func (id identity) passingOver(unrun []uint64) identity {
+	for _, log := range unrun {
+		past := catalog.Ends{log: 0}
+		maps.Copy(past, id.Past)
+		id.Past = past
+	}
+	return id
+}
+
+// hasOwnParts reports whether the folder has what only a backup or a recovery makes. A name such as "ledger" is not enough: see checkNotAnothers.
 func (b *Backup) hasOwnParts() bool {
-	names, _ := b.root().list() // checkNotAnothers reports that
-	marks, _ := b.root().numbers(markPrefix)
-	groups, _ := b.root().groups()
-	return len(marks)+len(groups) > 0 || slices.ContainsFunc(names, func(name string) bool {
-		return slices.Contains([]string{recoveringFolder, uncheckedFile, ledgerFile, teamsFile}, strings.TrimSuffix(name, spareSuffix))
-	})
+	root := b.root()
+	names, _ := root.list() // checkVacant reports that
+	groups, _ := root.groups()
+	isMarked := slices.ContainsFunc(names, func(name string) bool { return format.Parse(name) != 0 })
+	wasUsed := root.in(lockFile).exists() && (len(groups) > 0 || root.in(recoveringFolder).exists())
+	if isMarked || wasUsed {
+		return true
+	}
+	_, err := b.loadTeams()
+	return err == nil || root.in(ledgerFile).readChecked(new(ledger.Ledger)) == nil
 }
 
 // lineages returns those of the nodes' labels, and of the stores whose log no label knows.
-func (b *Backup) lineages(ctx context.Context, options RecoverOptions) (found []catalog.Lineage, _ error) {
-	stores := slices.Clone(options.Stores)
-	for _, given := range options.Logs {
-		folders, err := nodeFolders(folder{given.FS, given.Dir})
-		if err != nil {
-			return nil, err
-		}
-		for _, f := range folders {
-			if roster := node.RosterOfFolder(b.configOf(f)); roster != nil && roster.Log != 0 {
-				found = append(found, catalog.LineageOf(roster))
-			} else if log, err := node.LogOfFolder(b.configOf(f)); err != nil {
-				return nil, err
-			} else if log != 0 {
-				return nil, fmt.Errorf("%s belongs to a network with another chain id, genesis or number of groups than the cluster file's", f.path)
-			} else if own := f.in(history.OwnStore); own.exists() {
-				stores = append(stores, objects.Folder(own.fs, own.path))
-			}
-		}
+// unrun are the logs of recoveries whose folders are lost, and which have left nothing in a store but their labels.
+func (b *Backup) lineages(ctx context.Context, options RecoverOptions) (found []catalog.Lineage, unrun []uint64, _ error) {
+	found, stores, err := b.readLabels(options.Logs)
+	if err != nil {
+		return nil, nil, err
 	}
-	if found == nil {
-		b.Log.Warn("no node's label is left to confirm that the cluster file has the lost network's genesis")
+	hasLabel := found != nil
+	isKnown := func(log uint64) bool {
+		return slices.ContainsFunc(found, func(l catalog.Lineage) bool { return identity{Log: l.Log, Past: l.Past}.knows(log) })
 	}
 	own, err := b.openStore()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	optional := []objects.Store{own} // they may be lost
 	if b.Cluster.History.Store != "" && b.copiesHistory() {
 		optional = append(optional, objects.Folder(vfs.Default, b.Cluster.HistoryStore()))
 	}
-	for _, store := range slices.Concat(stores, optional) {
+	var labelled []objects.Store
+	for _, store := range slices.Concat(options.Stores, stores, optional) {
 		logs, err := history.Labels(ctx, store)
 		if err != nil && !slices.Contains(optional, store) {
-			return nil, fmt.Errorf("history's store, %v: %w", store, err)
+			return nil, nil, fmt.Errorf("history's store, %v: %w", store, err)
+		} else if len(logs) > 0 {
+			labelled = append(labelled, store)
 		}
-		for _, log := range logs {
-			isKnown := slices.ContainsFunc(found, func(l catalog.Lineage) bool { return identity{Log: l.Log, Past: l.Past}.knows(log) })
-			if isKnown {
+		if logs = slices.DeleteFunc(logs, isKnown); len(logs) == 0 {
+			continue
+		}
+		refs, err := listRefs(ctx, store, segment.Segments)
+		if err != nil {
+			return nil, nil, err
+		}
+		ran, others, err := logsThatRan(ctx, store, refs, logs, options.First)
+		if err != nil {
+			return nil, nil, err
+		}
+		unrun = append(unrun, others...)
+		for _, log := range ran {
+			if isKnown(log) {
 				continue
 			}
-			l, err := lineageIn(ctx, store, log)
+			l, err := lineageIn(ctx, store, refs, log)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			found = append(found, l)
 		}
 	}
-	return found, nil
+	if hasLabel || found == nil {
+		return found, unrun, nil
+	}
+	return found, unrun, b.checkGenesis(ctx, labelled, options.SameGenesis)
+}
+
+// readLabels returns the lineages in the nodes' labels, and the stores of history in the folders that have no label. It refuses another genesis.
+func (b *Backup) readLabels(survivors []NodeFolder) (found []catalog.Lineage, stores []objects.Store, _ error) {
+	for _, given := range survivors {
+		folders, err := nodeFolders(folder{given.FS, given.Dir})
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, f := range folders {
+			if roster := node.RosterOfFolder(b.configOf(f)); roster != nil && roster.Log != 0 {
+				found = append(found, catalog.LineageOf(roster))
+			} else if log, err := node.LogOfFolder(b.configOf(f)); err != nil {
+				return nil, nil, err
+			} else if log != 0 {
+				return nil, nil, errOtherGenesis(f.path)
+			} else if own := f.in(history.OwnStore); own.exists() {
+				stores = append(stores, objects.Folder(own.fs, own.path))
+			}
+		}
+	}
+	return found, stores, nil
+}
+
+func errOtherGenesis(survivor any) error {
+	return fmt.Errorf("%v belongs to a network with another chain id, genesis or number of groups than the cluster file's", survivor)
+}
+
+// checkGenesis has the stores confirm the cluster file, or else the operator. No segment shows an account that no transaction has touched.
+func (b *Backup) checkGenesis(ctx context.Context, stores []objects.Store, isConfirmed bool) error {
+	hash := b.Cluster.GenesisHash()
+	for _, store := range stores {
+		marked, err := history.Geneses(ctx, store)
+		if err != nil {
+			return fmt.Errorf("history's store, %v: %w", store, err)
+		} else if len(marked) > 0 && !slices.Contains(marked, hash) {
+			return errOtherGenesis(store)
+		}
+		isConfirmed = isConfirmed || len(marked) == 1
+	}
+	if !isConfirmed {
+		return askSameGenesis()
+	}
+	return nil
+}
+
+// logsThatRan sorts a store's labels. In place of one that a recovery has added, and that has no segment, come the logs that have any.
+// isFirst is the operator's word that such a log never ran.
+func logsThatRan(ctx context.Context, store objects.Store, refs []segment.Ref, labels []uint64, isFirst bool) (ran, unrun []uint64, _ error) {
+	sealed := map[uint64]bool{}
+	for _, ref := range refs {
+		sealed[ref.Log] = true
+	}
+	for _, log := range labels {
+		if sealed[log] || len(refs) == 0 {
+			ran = append(ran, log)
+			continue
+		}
+		why := fmt.Errorf("a recovery has given %v to log %016x, which has sealed nothing there", store, log)
+		if unsealed, err := history.ReadUnsealed(ctx, store, log); err != nil || len(unsealed) > 0 {
+			return nil, nil, errors.Join(fmt.Errorf("%w: %s", why, findOtherRecovery), err)
+		} else if !isFirst {
+			return nil, nil, askNeverStarted(why)
+		}
+		ran, unrun = append(ran, slices.Sorted(maps.Keys(sealed))...), append(unrun, log)
+	}
+	return ran, unrun, nil
 }
 
 // lineageIn follows the hashes of a store's segments back from a log's first, into each log that it was recovered from.
 // It stops at a gap, so the blocks before one are no part of what it returns.
-func lineageIn(ctx context.Context, store objects.Store, log uint64) (catalog.Lineage, error) {
+func lineageIn(ctx context.Context, store objects.Store, refs []segment.Ref, log uint64) (catalog.Lineage, error) {
 	l := catalog.Lineage{Log: log}
-	refs, err := listRefs(ctx, store, segment.Segments)
-	if err != nil {
-		return l, err
-	}
 	slices.SortFunc(refs, func(a, b segment.Ref) int { return cmp.Compare(a.FirstBlock, b.FirstBlock) })
 	for later := log; ; {
 		i := slices.IndexFunc(refs, func(ref segment.Ref) bool { return ref.Log == later })
-		if i < 0 && len(refs) > 0 {
-			return l, fmt.Errorf("a recovery has given %v to log %016x, which has sealed nothing there: "+
-				"give that recovery's folder with --from, or one of its nodes' with --log", store, log)
-		} else if i < 0 {
+		if i < 0 {
 			return l, nil
 		}
 		first, before := &opened{replica: &replica{store: store, ref: refs[i]}}, later

@@ -87,7 +87,7 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	case end < reached && !r.UntilGap:
 		return nil, askUntilGap(fmt.Errorf("history's blocks %d to %d are damaged", end+1, reached))
 	case end == 0:
-		return nil, errors.New("history has no block yet, so there is nothing to recover")
+		return nil, errors.New("nothing here has a block of the log, which hosts don't keep: give a sequencer's, a relay's or a history node's folder with --log")
 	}
 	if p.ledger = p.rescued; p.ledger == nil {
 		p.ledger = p.copyOfSaved()

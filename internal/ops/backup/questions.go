@@ -56,6 +56,24 @@ func askFirst() *Question {
 	}
 }
 
+const findOtherRecovery = "give that recovery's folder with --from, or one of its nodes' with --log"
+
+// askNeverStarted is answered by RecoverOptions.First too.
+func askNeverStarted(why error) *Question {
+	return &Question{why, "whether that log was never started", "add --first-recovery", "its receipts are lost, and their positions are given out again", findOtherRecovery}
+}
+
+// askSameGenesis is answered by RecoverOptions.SameGenesis.
+func askSameGenesis() *Question {
+	return &Question{
+		Why:     errors.New("no backup, node's folder or store of history here names the lost network's genesis"),
+		Unknown: "whether the cluster file has the chain id, the number of groups and the genesis that the network ran with",
+		Yes:     "add --same-genesis",
+		Risk:    "accounts have other balances and code than they had, and nothing need ever show it",
+		Instead: "give any node's folder with --log",
+	}
+}
+
 // errUnlinked is about a snapshot, a ledger or a host's store that history neither contradicts nor confirms.
 var errUnlinked = errors.New("no hash links it to history")
 

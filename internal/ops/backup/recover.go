@@ -102,6 +102,9 @@ type RecoverOptions struct {
 	// First is the operator's word that no network has been started from another recovery of this log. Without it, or a shared
 	// store that would show one, no position is called saved. See journal/bug-313-a-recovery-vouched-for-replaced-records.md.
 	First bool
+	// SameGenesis is the operator's word for the cluster file, where nothing names the genesis: an earlier release's store of history does not.
+	// It is off because another genesis silently changes accounts. See journal/bug-543-a-recovery-took-any-genesis.md.
+	SameGenesis bool
 	// Nodes are the recovered network's, if they differ from the old.
 	Nodes []cluster.Node
 }
