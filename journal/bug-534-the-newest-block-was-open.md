@@ -13,7 +13,8 @@ An answer that names the newest block waits until that has ended (`Chain.AwaitEn
 | Answer | Now |
 |---|---|
 | `eth_blockNumber`, `eth_feeHistory` | They wait |
-| The latest block, its receipts and its logs; `newHeads` and block filters | They waited already |
+| The latest block, its receipts and its logs; `newHeads` | They waited already |
+| Block filters | I took them to wait too, and [they did not](bug-551-a-block-filter-gave-the-open-block.md) |
 | An `eth_call` at `latest` that returns `block.number`, as Multicall's `aggregate` does | It runs again at the block's end, so that its other results are of that block too. Only a call that has read its block, and whose output has that number ([in any width](bug-550-calls-that-named-the-open-block.md)), pays for this |
 | A receipt's or an event's block | Unchanged, and it may be open. A receipt that waited for its block would take 50 ms longer on average |
 

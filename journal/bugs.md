@@ -507,6 +507,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [546](bug-546-a-recovery-emptied-anothers-folder.md) | A recovery took any folder with a file `ledger` or `teams` for a backup, and deleted its `work` | fixed |
 | [547](bug-547-keys-in-the-backup.md) | `weft recover` could put every private key into the backup | fixed |
 | [548](bug-548-time-confirm-gave-no-reason.md) | `weft time confirm` failed after a minute with only "context deadline exceeded" | fixed |
+| [551](bug-551-a-block-filter-gave-the-open-block.md) | A block filter gave the hash of a block that still took transactions | fixed |
 
 ## Earlier bugs
 

@@ -101,7 +101,8 @@ Gateways, the lane, the leader, all sequencers and hosts were killed or paused, 
 | A second, equal send (533) | | None of over 215,000 sends after a receipt got the hash, at either gateway. Nor did a batch |
 | A first send, and copies | [549](bug-549-already-known-too-soon.md) | Every hash and every "already known" of a first send had its receipt at once |
 | The order of acknowledgements (147) | | Of about 100,000 transactions, none ran before one that had been acknowledged when it was sent |
-| The newest block (534) | [550](bug-550-calls-that-named-the-open-block.md) | `eth_blockNumber`, `eth_feeHistory`, and blocks and calls at `latest`, `safe` and `finalized` never named a block that took a later send. With no leader they gave an error |
+| The newest block (534) | [550](bug-550-calls-that-named-the-open-block.md), [551](bug-551-a-block-filter-gave-the-open-block.md) | `eth_blockNumber`, `eth_feeHistory`, and blocks and calls at `latest`, `safe` and `finalized` never named a block that took a later send. With no leader they gave an error. `eth_blockNumber` answered with every host paused |
+| A gap, at alternating gateways (535) | | "nonce too high" within 9 s, by both methods, also with the leader or a gateway killed meanwhile |
 | Libraries | viem's `fallback` turns a lost answer into a `NonceTooLowError` (549) | ethers 5 and 6 and viem, also with nonce managers or fallbacks, never signed again after errors 4, 7 or 8, a lost answer or a 503. A proxy made up the 4 and the 8 |
 | The ops port (537) | | From an address that is not loopback, no page of a sequencer, gateway, host or history node named a team or a contract, with no token, an empty one or a wrong one |
 | Keys in the clear (538) | | 403 for the URL, a bearer token, WebSockets and the console, also with forged `X-Forwarded-…` headers |
@@ -109,7 +110,8 @@ Gateways, the lane, the leader, all sequencers and hosts were killed or paused, 
 | Zones (539) | | 19 odd lists and flags each gave a spread layout, a warning of its weak zones, or a clear error |
 | The hot pool | | 4,907 receipts at 500 a second, and `weft verify`, with no mismatch |
 
-The scripts that had shown 147, 533, 534, 535 and 539 now pass. Not reached: a real error 8, gaps under faults, filters and subscriptions, and a replaced certificate at a node that is cut off.
+The scripts that had shown 147, 533, 534, 535 and 539 now pass. Not reached: a real error 8, log filters and subscriptions.
+A backup with a replaced certificate got nothing from hosts that had missed the replacement, while all other keepers were paused. That is weak evidence for 173, since it may not have come as far as asking for state.
 
 ## On `f4c899be`: questions, and recovery from any survivors
 

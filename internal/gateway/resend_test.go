@@ -3,6 +3,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"sync"
 	"testing"
 
@@ -114,6 +115,19 @@ func TestNoAnswerNamesABlockThatStillTakesTransactions(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestABlockFilterGivesNoBlockThatStillTakesTransactions(t *testing.T) {
+	u := newUser(t)
+	filter := u.call("eth_newBlockFilter").Str
+	for range 20 {
+		before := u.send(&u.address, nil).Get("blockHash").Str
+		given := u.call("eth_getFilterChanges", filter).Raw
+		if after := u.send(&u.address, nil).Get("blockHash").Str; strings.Contains(given, after) {
+			t.Errorf("the filter gave %s, between receipts in blocks %s and %s", given, before, after)
+		}
+	}
+	u.call("eth_uninstallFilter", filter)
 }
 
 func TestTheBlockNumberNeedsNoGroup(t *testing.T) {

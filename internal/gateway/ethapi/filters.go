@@ -148,6 +148,9 @@ func (b *backend) nextBlocks(ctx context.Context, f *filters.Filter, head chain.
 	if wanted == 0 {
 		return hashes, nil
 	}
+	if err := b.chain.AwaitEnd(ctx, head, after+wanted); err != nil { // a block has its hash from its beginning
+		return nil, err
+	}
 	lease, err := b.filters.Lease(ctx, f, protocol.Watermark{Block: after + wanted})
 	if lease == nil {
 		return hashes[:0], err
