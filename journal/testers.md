@@ -113,6 +113,8 @@ Gateways, the lane, the leader, all sequencers and hosts were killed or paused, 
 The scripts that had shown 147, 533, 534, 535 and 539 now pass. Not reached: a real error 8, log filters and subscriptions.
 A backup with a replaced certificate got nothing from hosts that had missed the replacement, while all other keepers were paused. That is weak evidence for 173, since it may not have come as far as asking for state.
 
+`TestBlockhashFollowsAnOverriddenNumber` failed once, by chance. It returned a hash from a deployment, and code may not begin with 0xef, as one hash in 256 does. It and the test of `PREVRANDAO` beside it now call a contract.
+
 ## On `f4c899be`: questions, and recovery from any survivors
 
 One tester worked for half an hour, on four crowded cores. Two to four senders resent until they had a receipt. Each check compared every receipt, the order of each contract's events, its counter and balance, and every nonce.
