@@ -91,6 +91,50 @@ Each of the three worked for up to an hour, on crowded cores. None lost a saved 
 A tester of the fixes that followed broke the first mend of 524. Those of 29, 306, 415, 423, 452, 512, 525, 527 and 530 held, though 415 was tried only with honest stores, and 525 with 50 codes. Not reached: 528, and the second mend of 524.
 One of its six runs under faults reported a nonce that ran twice, and its record was not kept. That script could sign two identical rivals, which is the likely cause, but was **not shown**. Five runs with a corrected checker, of about 35,000 transactions, were clean.
 
+## On `c824e274`: sends, the newest block and leaks
+
+One tester, on four crowded cores. The network had three sequencers, two gateways, a lane and round trips of 2 ms. Up to 90 senders used go-ethereum's client, over HTTP and WebSockets, on a hot counter, a mint, a call that reverts and a transfer.
+Gateways, the lane, the leader, all sequencers and hosts were killed or paused, 23 times in all.
+
+| Part | Found | Held |
+|---|---|---|
+| A second, equal send (533) | | None of over 215,000 sends after a receipt got the hash, at either gateway. Nor did a batch |
+| A first send, and copies | [549](bug-549-already-known-too-soon.md) | Every hash and every "already known" of a first send had its receipt at once |
+| The order of acknowledgements (147) | | Of about 100,000 transactions, none ran before one that had been acknowledged when it was sent |
+| The newest block (534) | [550](bug-550-calls-that-named-the-open-block.md), [551](bug-551-a-block-filter-gave-the-open-block.md) | `eth_blockNumber`, `eth_feeHistory`, and blocks and calls at `latest`, `safe` and `finalized` never named a block that took a later send. With no leader they gave an error. `eth_blockNumber` answered with every host paused |
+| A gap, at alternating gateways (535) | | "nonce too high" within 9 s, by both methods, also with the leader or a gateway killed meanwhile |
+| Libraries | viem's `fallback` turns a lost answer into a `NonceTooLowError` (549) | ethers 5 and 6 and viem, also with nonce managers or fallbacks, never signed again after errors 4, 7 or 8, a lost answer or a 503. A proxy made up the 4 and the 8 |
+| The ops port (537) | | From an address that is not loopback, no page of a sequencer, gateway, host or history node named a team or a contract, with no token, an empty one or a wrong one |
+| Keys in the clear (538) | | 403 for the URL, a bearer token, WebSockets and the console, also with forged `X-Forwarded-…` headers |
+| `weft confirm` with no leader | A damaged or foreign `ca.key` gets the same message as none | It was refused without the right `ca.key`, and taken with it. A wrong or used ID confirmed nothing |
+| Zones (539) | | 19 odd lists and flags each gave a spread layout, a warning of its weak zones, or a clear error |
+| The hot pool | | 4,907 receipts at 500 a second, and `weft verify`, with no mismatch |
+
+The scripts that had shown 147, 533, 534, 535 and 539 now pass. Not reached: a real error 8, log filters and subscriptions.
+A backup with a replaced certificate got nothing from hosts that had missed the replacement, while all other keepers were paused. That is weak evidence for 173, since it may not have come as far as asking for state.
+
+`TestBlockhashFollowsAnOverriddenNumber` failed once, by chance. It returned a hash from a deployment, and code may not begin with 0xef, as one hash in 256 does. It and the test of `PREVRANDAO` beside it now call a contract.
+
+## On `f4c899be`: questions, and recovery from any survivors
+
+One tester worked for half an hour, on four crowded cores. Two to four senders resent until they had a receipt. Each check compared every receipt, the order of each contract's events, its counter and balance, and every nonce.
+A loss of power was a kill and the loss of the memos, so no unsynced write was dropped.
+
+| Part | Found | Held |
+|---|---|---|
+| Losses of power | | 16 under load, with one to three history nodes, four of them after a rolling upgrade from `48af630c`, which asked nothing. The log went on within 3.1 s with a group or a history node missing, and with both if another history node was left. Without the only history node and a group it asked, as the manual says |
+| `weft dev` with an unsynchronised clock | | Seven folders of the four releases, with one and three sequencers, each restarted twice: receipts came within 2 s |
+| Old disks and questions | **545,** which lost saved transactions, and 548 | Stale, repeated and malformed IDs; no `ca.key`, or another network's. Wiped history and relays never vouched, however they were restarted. No restart ended a lone sequencer's question, or that about the time |
+| Recovery without a backup | **543,** a wrong balance; **546,** a deleted folder; 544 and 547 | Six sets of survivors gave back every receipt up to the named position, or called it pruned. Four sets that can't suffice were refused, as was another network's folder. 15 kills midway, with a bucket and with a shared folder. A second recovery from the store alone. Archive hosts after a drop and a move, from an old cluster file |
+
+545 was found by a stray line in a status, and not by a check: the first two scripts for it passed, since the wrong sequencer won the election.
+Not tried: the questions about stores (108, 266, 415), 353 and 414 on real disks, five sequencers, a network without history, and a real S3 server.
+
+Leads:
+- After a recovery without any history, an archive host has "all old state", but gateways refuse its old blocks as pruned, since nothing maps them to positions.
+- A cluster file of another network with the same genesis is taken, with its nodes and settings.
+- While the log waits for an answer, `weft status` says that held-up transactions wait for "a core of the gateway".
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.
