@@ -33,7 +33,7 @@ do_build() {
 	# The next release is that of lab/upgrade: under its rules the participant with the lowest number leads an entry.
 	newest=$(sed -n 's/.*rules", Span{[0-9]*, \([0-9]*\)}.*/\1/p' $compat)
 	sed "s/rules\", Span{[0-9]*, $newest}/rules\", Span{$newest, $((newest + 1))}/" $compat >"$scratch/compat.go"
-	sed "s/e.Groups\[0\], e.Groups\[i\] = /if m.head.Rules > $newest { i = slices.Index(e.Groups, slices.Min(e.Groups)) }; &/" $order >"$scratch/order.go"
+	sed "s/e.Groups\[0\], e.Groups\[lead\] = /if m.head.Rules > $newest { lead = slices.Index(e.Groups, slices.Min(e.Groups)) }; &/" $order >"$scratch/order.go"
 	if cmp -s $compat "$scratch/compat.go" || cmp -s $order "$scratch/order.go"; then echo "the next release's edits no longer apply" >&2 && exit 1; fi
 	echo "{\"Replace\": {\"$root/$compat\": \"$scratch/compat.go\", \"$root/$order\": \"$scratch/order.go\"}}" >"$scratch/overlay.json"
 	go build -overlay "$scratch/overlay.json" -ldflags "-X weft.dev/weft/internal/platform/release.version=next" -o "$bin/weft-next" ./cmd/weft
