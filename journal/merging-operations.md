@@ -20,7 +20,7 @@ Neither knew the other. Once the conflicts were settled, all of the backup's tes
 | A node's token for private metrics came from its own key | A machine makes that key for a healed node, so Prometheus had another token, and teams' figures went missing | `TestPrometheusGetsTheTokenOfANodeThatItsMachineHasCertified` |
 | The machine's unit hid history's folder, and did not wait for the clock | A history node could not write a shared folder | `TestEachMachineThatMayRunHistoryMayWriteItsStore` |
 | Nodes keep their names on other machines, and `host-7-3.m5` says who may sign for it | After `weft recover --machines`, some other machine could pass for it | `TestNoOtherMachineMaySignForANodeThatIsPlacedAgain` |
-| `weft backup` and `weft restore` converted what an earlier release had written, while that still ran | No way back | `TestNothingIsConvertedWhileAnOlderNodeAnswers` |
+| `weft backup` and `weft restore` did not ask whether an earlier release still ran before they converted its files | No way back | `TestNothingIsConvertedWhileAnOlderNodeAnswers`, and once by hand with the third release's binary |
 
 ## Choices
 
@@ -38,6 +38,10 @@ None was measured against its alternative.
 
 The first test of the miscounted groups passed without the fix. With no backup the plan begins from the genesis, where every group still hosts something, so the count was right by luck.
 The fault needs a backup from after the removal, a gap after that, and a surviving host that is behind.
+
+## Another first block
+
+All of the backup's tests were also run once with a genesis block of 5,000,000, as after an import. Three failed, each on a block number that is written in the test itself.
 
 ## Not tried
 
