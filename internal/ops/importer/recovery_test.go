@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/genesis"
@@ -68,6 +70,27 @@ func TestAnImportedNetworkComesBackFromOneSequencerWithoutABackup(t *testing.T) 
 	n.verify()
 }
 
+func TestHistorysStoreAloneBringsBackAnImportedNetworkAndKnowsItsFirstBlock(t *testing.T) {
+	if clocktest.Run(t, TestHistorysStoreAloneBringsBackAnImportedNetworkAndKnowsItsFirstBlock) {
+		return
+	}
+	n := newNetwork(t, 2)
+	n.round()
+	n.awaitPruned()
+	left := backup.RecoverOptions{Stores: []objects.Store{objects.Folder(n.leave("history-0").Logs[0].FS, nodetest.Dir+"/"+history.OwnStore)}}
+	b := n.newBackup()
+	b.Cluster = new(*n.File)
+	b.Cluster.GenesisBlock--
+	if _, err := b.RecoverWith(t.Context(), left); err == nil || !strings.Contains(err.Error(), "another chain id, genesis") {
+		t.Fatalf("with another first block, the recovery gave %v", err)
+	}
+	b.Cluster = n.File
+	must(b.RecoverWith(t.Context(), left))
+	n.bringBack(b)
+	n.round()
+	n.verify()
+}
+
 // Only the sequencer knows who has delegated, and that the third group has been given a contract.
 func TestAnImportedNetworkComesBackFromASequencerAndHostsWithoutHistory(t *testing.T) {
 	if clocktest.Run(t, TestAnImportedNetworkComesBackFromASequencerAndHostsWithoutHistory) {
@@ -113,6 +136,11 @@ func recoverRegrouped(t *testing.T, hasBackup bool) {
 	n.round()
 	time.Sleep(time.Minute)
 	n.awaitPruned()
+	if !hasBackup { // a group without hosts must not hold a drop up
+		if kept := must(historyadmin.Drop(t.Context(), n.Dial(certs.Operator), dumpedBlock+200, nil, io.Discard)); kept != dumpedBlock+200 {
+			t.Errorf("a drop keeps the blocks from %d on", kept)
+		}
+	}
 	n.Stop("host-2-1") // so its restore has entries to replay
 	n.round()
 	time.Sleep(time.Second) // and the sequencer's ledger has passed them
