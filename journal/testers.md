@@ -128,7 +128,8 @@ A loss of power was a kill and the loss of the memos, so no unsynced write was d
 | Recovery without a backup | **543,** a wrong balance; **546,** a deleted folder; 544 and 547 | Six sets of survivors gave back every receipt up to the named position, or called it pruned. Four sets that can't suffice were refused, as was another network's folder. 15 kills midway, with a bucket and with a shared folder. A second recovery from the store alone. Archive hosts after a drop and a move, from an old cluster file |
 
 545 was found by a stray line in a status, and not by a check: the first two scripts for it passed, since the wrong sequencer won the election.
-Not tried: the questions about stores (108, 266, 415), 353 and 414 on real disks, five sequencers, a network without history, and a real S3 server.
+On the fixes, a host refused another group's store of `d9dab741`, with history away too. Dev networks of all four releases came back without a backup. The scenario `blackouts` passed once.
+Not tried: a store that has to ask (108, 266, 415), 353 and 414 on real disks, five sequencers, a network without history, and a real S3 server.
 
 Leads:
 - After a recovery without any history, an archive host has "all old state", but gateways refuse its old blocks as pruned, since nothing maps them to positions.
