@@ -93,3 +93,7 @@ The node can't give those blocks up by itself: an empty store after a loss looks
 
 The marked test demanded that a group outlives an old disk *without* history, which nothing can pass. `TestAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysLog` has the same faults and demands, with one history node, with three, and with a shared store. That passed before too.
 `TestInitMakesNoNetworkWithoutHistory` and `TestHistoryThatIsAddedLateBringsAGroupBack` fail without the change.
+
+## Listed for the networks that exist
+A second reader noted that the new test guards nothing new, and that a network without history can lose a group just as before. A warning is no fix.
+So that remainder is a known issue again, and `TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget` is back with its mark, its faults and its demand, now on the fake clock.

@@ -116,4 +116,20 @@ So one wrong bit had stopped a lone sequencer or a recovery at `48af630c`, and n
 `TestALoneSequencerWithoutAWatermarkAsksThoughEveryNodeAnswers` fails without the question, and three of the four tests without the search.
 
 **Cost.** One `weft confirm` when a single sequencer is upgraded from the second release, or was killed just as a segment began.
-A recovery still ends without a question before a last sector that reads as zeros, and names that position, as it does when the disk is [lost](../docs/known-issues.md#why-some-will-stay).
+
+## A recovery calls such an end unconfirmed
+That left `weft recover`. It ended before a last sector that reads as zeros, with the words that it has for a whole disk. An operator who had given it the only sequencer's folder would believe that nothing was lost.
+
+**Fix** (`unconfirmedEnds`). It now says that the end is unconfirmed, and names the folder, unless it also has the Raft logs of at least half of the sequencers, not counting that one. Those share a member with every majority.
+They count by name, so a second copy of a disk confirms nothing, and neither does a log that is empty or known to be damaged.
+
+| Option | |
+|---|---|
+| Ask, and stop until a flag answers | Nothing can bring the record back, and the operator can't know more than the command. Every honest recovery of a lone sequencer of those releases would fail |
+| Call no position confirmed, as without `--first-recovery` | What is kept is certain. Only what follows it is not |
+| Let history, a relay or any one other sequencer confirm it | None of them need have had a saved record |
+| **Keep all, and say that the end is unconfirmed** | Chosen |
+
+`TestARecoveryDoesNotVouchForTheEndOfALogWithoutAWatermark` fails without the fix, and `TestOnlyHalfOfTheSequencersConfirmAnEndThatIsInDoubt` has the rule.
+
+**Left.** Logs without a watermark confirm each other, as they do at a start. So the same record must be lost from two disks to go unmentioned.

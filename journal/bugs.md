@@ -38,7 +38,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [30](bug-30-the-headers-bloom.md) | A header's bloom says that its block has no logs | fixed |
 | [31](bug-31-a-group-returns-after-the-retention.md) | A group that was down for longer than the retention never came back | fixed |
 | [32](bug-32-a-recomputation-that-cannot-finish.md) | A group that came back said that it was ready, and stood still | fixed |
-| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | fixed: no new network is without history, and the status warns one that is |
+| [33](bug-33-a-stranded-host-turns-to-history.md) | A group stayed down although a host had its disk, and history had every entry | fixed, but for a network that still runs without history, which the status warns: [known issue](../docs/known-issues.md) |
 | [34](bug-34-a-group-on-other-machines.md) | A group that returned on other machines was never used again | fixed |
 | [35](bug-35-missing-blob-file.md) | One missing blob file crashed a node at every start | fixed |
 | [36](bug-36-a-group-that-answers-only-pings.md) | A group that answered only pings blocked transactions that did not touch it | fixed |

@@ -33,7 +33,7 @@ The manual also still said that a snapshot within the first release's blocks pas
 | The test of damaged empty blocks gives `--join-gaps` | **Looser, with the behaviour.** It also demands the refusal without the flag. In its first case a race decides whether an index covers the segment, so it no longer shows that one needs no flag |
 | Two tests also delete `ledger.spare` | **As strict.** They need a backup without a ledger |
 | A flipped bit in a port of the only cluster file needs another copy; lost teams come back without keys | **With the behaviour.** The first was a guess. Both demand the refusal first |
-| Bug 33's marked test became one with history | **It guards nothing new,** and passes on the old code. The tests of `weft init` and of the status guard the change. A network that has no history can lose a group as before, which the promises state and a test shows |
+| Bug 33's marked test became one with history | **It guards nothing new,** and passes on the old code. The tests of `weft init` and of the status guard the change. A network that has no history can lose a group as before, so the marked test is back, and that remainder is listed |
 | `TestAnEmptiedGroupsOwnStoreIsConfirmedByHistoryOrAReplica` | **With the behaviour.** It guards against refusing too much, so it rightly passes on the old code. A store that nothing confirms was taken, and now has its own test |
 | `TestFaultsAsTheSecondReleaseIsLeft` names `d9dab741` | **As strict.** That is the commit that it ran, and the third has neither fault. The rolling test moves on to `48af630c`, since only adjacent releases run together |
 | `TestOrphansComeInPages` and `Rig.Pruned` sleep between looks; `Rig.Last` is the highest position | **As strict.** No fault or limit depends on those pauses |

@@ -175,6 +175,10 @@ func printRecovery(r *backup.Recovery, from, out string) {
 		fmt.Printf("Recovered up to position %d. Any transaction after that may be lost, even if it had a receipt. Its sender may send it again.\n", r.SavedPosition)
 		fmt.Printf("Positions %d to %d are kept too, up to the end of block %d, of %s.\n", r.SavedPosition+1, r.Position, r.Block, clock(r.Time))
 	}
+	if len(r.UnconfirmedEnds) > 0 {
+		fmt.Printf("The end is unconfirmed: nothing says how far the Raft log in %s was synced, so damage may have taken saved transactions from its end without a trace. "+
+			"If another sequencer's folder has survived, run this again with --log FOLDER before you go on. Or else have clients check their last transactions.\n", strings.Join(r.UnconfirmedEnds, " or "))
+	}
 	if r.SavedBlock < r.Block && r.Unvouched == nil {
 		fmt.Printf("The blocks after %d are kept but unconfirmed: nothing shows that clients were given these very blocks. They may have had others, with other receipts, in their place.\n", r.SavedBlock)
 	}

@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/mover"
+	"weft.dev/weft/lab/known"
 )
 
 // A counter leaves its group and comes back, and the other arrives. All that the group then replays, with a loss of power on the way.
@@ -278,6 +279,17 @@ func TestHistoryThatIsAddedLateBringsAGroupBack(t *testing.T) {
 	r.StartHost(third)
 	r.Run(100)
 	r.Check()
+}
+
+// Such a network is an earlier release's, or has had its last history node removed by force.
+func TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget(t *testing.T) {
+	known.Bug(t, 33).FailsWith("the group is lost")
+	if clocktest.Run(t, TestWithoutHistoryAGroupOutlivesAllButADiskThatIsOlderThanTheRelaysBudget) {
+		return
+	}
+	r := hosttest.New(t, 2, shortRetention)
+	leaveOnlyAnOldDisk(r)
+	expectGroupBack(t, r)
 }
 
 func expectGroupBack(t *testing.T, r *hosttest.Rig) {

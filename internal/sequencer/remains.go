@@ -32,6 +32,8 @@ type Remains struct {
 	// Lost is the last record that damage has taken, if any. The batches up to LostSeq may have had requests.
 	Lost    protocol.LogEnd
 	LostSeq uint64
+	// EndInDoubt says that damage may have taken records after End without a trace: see raftlog.Log.EndIsInDoubt.
+	EndInDoubt bool
 	// Teams is as of Committed, at TeamsTime, or nil if the log is empty. A later change may have been replaced, so it counts only
 	// if a recovery keeps its batch. But batches of rules 1 have no settings, so Teams has the changes of all of those.
 	Teams     *protocol.TeamsExport
@@ -112,6 +114,7 @@ func readRemains(ctx context.Context, env *node.Env, atCommit func(*deriver)) (r
 }
 
 func (r *Remains) withLoss(log *raftlog.Log) *Remains {
+	r.EndInDoubt = log.EndIsInDoubt()
 	if lost, _ := log.Lost(); r.End.Behind(lost) {
 		// If the log does not say, any lost record may have had a batch with requests.
 		r.Lost, r.LostSeq = lost, cmp.Or(log.Needed(), r.Head.Seq+max(lost.Index, r.End.Index)-r.End.Index)

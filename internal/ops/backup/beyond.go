@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -50,4 +51,26 @@ func (p *plan) checkBeyond(head protocol.Head) error {
 
 func unsealedBeyond(head protocol.Head, last entry.Position, flaw string) error {
 	return fmt.Errorf("%w: the unsealed batches reach position %d, but %s after position %d", errUnreachable, last, flaw, head.Position)
+}
+
+// unconfirmedEnds returns the origins of the Raft logs that may have lost saved records without a trace, and that the others don't make up for.
+// A saved record was on a majority of the sequencers, so the logs of any half of them have it too. No other node need have seen it.
+func (all remnants) unconfirmedEnds(sequencers []cluster.Node) (origins []string) {
+	for _, doubted := range all {
+		if !doubted.raft.EndInDoubt {
+			continue
+		}
+		others := 0
+		for _, s := range sequencers {
+			hasWholeLog := func(r *remnant) bool { return r.name == s.Name && r.raft.End.Index > 0 && r.raft.Lost.Index == 0 }
+			mayBeDoubted := s.Name == doubted.name || doubted.name == ""
+			if !mayBeDoubted && slices.ContainsFunc(all, hasWholeLog) {
+				others++
+			}
+		}
+		if 2*others < len(sequencers) {
+			origins = append(origins, doubted.origin)
+		}
+	}
+	return origins
 }

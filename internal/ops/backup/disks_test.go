@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -147,6 +148,32 @@ func TestARecoveryGivesUpNoSingleRequestToDamage(t *testing.T) {
 			mustSucceed(t, err)
 		})
 	}
+}
+
+// Bug 414. The first two releases leave no watermark, so a Raft log without its last write looks like one from before that write.
+func TestARecoveryDoesNotVouchForTheEndOfALogWithoutAWatermark(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryDoesNotVouchForTheEndOfALogWithoutAWatermark) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	b := newBackup(t, r)
+	r.Run(20)
+	backUp(t, r, b)
+	r.Stop("history-0")
+	r.Run(20)
+	r.Check()
+	disk := r.CopyDisk("sequencer-0")
+	wipeAll(r)
+	expect := func(unconfirmed ...string) {
+		t.Helper()
+		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}, First: true})
+		if mustSucceed(t, err); recovery.Position < r.Last() || !slices.Equal(recovery.UnconfirmedEnds, unconfirmed) {
+			t.Errorf("want position %d and the unconfirmed ends %q, got %+v", r.Last(), unconfirmed, recovery)
+		}
+	}
+	expect()
+	mustSucceed(t, errors.Join(disk.Remove(nodetest.Dir+"/raft/end"), disk.Remove(nodetest.Dir+"/raft/spare-end")))
+	expect(nodetest.Dir)
 }
 
 func TestARecoverySaysWhereHistorysUnsealedBatchesLackAnObject(t *testing.T) {

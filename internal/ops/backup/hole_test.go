@@ -2,10 +2,13 @@ package backup
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer"
 )
 
 func TestARecoveryDoesNotEndAtAHoleInTheUnsealedBatches(t *testing.T) {
@@ -31,6 +34,34 @@ func TestARecoveryDoesNotEndInsideAHoleOfHistorysOwnBatches(t *testing.T) {
 	for seq, refuses := range map[uint64]bool{6: true, 7: true, 8: false, 9: false} {
 		if err := p.checkBeyond(protocol.Head{Seq: seq, Position: 4}); errors.Is(err, errUnreachable) != refuses {
 			t.Errorf("after batch %d: got %v", seq, err)
+		}
+	}
+}
+
+func TestOnlyHalfOfTheSequencersConfirmAnEndThatIsInDoubt(t *testing.T) {
+	end := protocol.LogEnd{Term: 1, Index: 9}
+	doubted, whole := &sequencer.Remains{End: end, EndInDoubt: true}, &sequencer.Remains{End: end}
+	damaged := &sequencer.Remains{End: end, Lost: protocol.LogEnd{Term: 1, Index: 10}}
+	left := func(name string, raft *sequencer.Remains) *remnant {
+		return &remnant{origin: "/" + name, name: name, raft: raft}
+	}
+	three := []cluster.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	for what, c := range map[string]struct {
+		sequencers []cluster.Node
+		left       remnants
+		want       []string
+	}{
+		"a log with a watermark":    {three, remnants{left("a", whole)}, nil},
+		"a lone sequencer's copies": {three[:1], remnants{left("a", doubted), left("a", whole)}, []string{"/a"}},
+		"a copy without a label":    {three[:1], remnants{left("", doubted), left("a", whole)}, []string{"/"}},
+		"both of two":               {three[:2], remnants{left("a", doubted), left("b", doubted)}, nil},
+		"all of three":              {three, remnants{left("a", doubted), left("b", doubted), left("c", doubted)}, nil},
+		"two of three":              {three, remnants{left("a", doubted), left("b", whole), left("b", whole)}, []string{"/a"}},
+		"the third is damaged":      {three, remnants{left("a", doubted), left("b", whole), left("c", damaged)}, []string{"/a"}},
+		"the third is empty":        {three, remnants{left("a", doubted), left("b", whole), left("c", new(sequencer.Remains))}, []string{"/a"}},
+	} {
+		if got := c.left.unconfirmedEnds(c.sequencers); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the unconfirmed ends are %q, not %q", what, got, c.want)
 		}
 	}
 }

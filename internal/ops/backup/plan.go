@@ -129,7 +129,7 @@ func (p *plan) gather(ctx context.Context) error {
 	if err := p.takeTriedIndexes(ctx); err != nil {
 		return err
 	}
-	p.remnants = slices.DeleteFunc(slices.Clone(p.survivors), func(r *remnant) bool { return r.log != p.base.Log && r.log != 0 })
+	p.remnants = p.survivors.of(p.base.Log)
 	var err error
 	p.unsealed, err = p.readUnsealed(ctx, p.base.Log)
 	return err

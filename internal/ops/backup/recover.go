@@ -68,6 +68,8 @@ type Recovery struct {
 	Quarantined []string
 	// Unvouched, if any, is why no position counts as saved.
 	Unvouched *Question
+	// UnconfirmedEnds are the survivors whose Raft logs may have gone on beyond what can be read, though they show no damage.
+	UnconfirmedEnds []string
 	// Keyless says that the teams have no API keys, and may lack other changes: see RecoverOptions.WithoutTeams.
 	Keyless bool
 	// Replayed are the groups that have no snapshot. Each restore of their hosts runs all their entries.
@@ -467,6 +469,7 @@ func (p *plan) commit(ctx context.Context, former identity, tries []identity, te
 	if r.Keyless = teams.Keyless; p.mayHaveRival() {
 		r.Unvouched = askFirst()
 	}
+	r.UnconfirmedEnds = p.survivors.of(former.Log).unconfirmedEnds(p.listed.WithRole(cluster.Sequencer))
 	for _, g := range p.groups() {
 		if p.starts[g].position == 0 && p.ledger.LastEntries[g] > 0 {
 			r.Replayed = append(r.Replayed, g)

@@ -26,6 +26,7 @@ const archiveFolder = "relay"
 // A remnant is a copy of what a stopped relay or sequencer has of the log. The original is never changed.
 type remnant struct {
 	origin  string
+	name    string // of its node, or "" if its label is lost
 	log     uint64 // 0 if its label is lost; the chain of hashes still tells
 	archive *logstore.Archive
 	raft    *sequencer.Remains
@@ -118,7 +119,7 @@ func checkMounted(places ...folder) error {
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
 // Damage may be why the log was lost, so one damaged part does not keep the other from being read.
 func (b *Backup) openRemnant(ctx context.Context, from, work folder) (r *remnant, err error) {
-	r = &remnant{origin: from.path, raft: &sequencer.Remains{}}
+	r = &remnant{origin: from.path, name: node.NameOfFolder(b.configOf(from)), raft: &sequencer.Remains{}}
 	if r.log, err = node.LogOfFolder(b.configOf(from)); err != nil {
 		return nil, err
 	}
@@ -195,6 +196,11 @@ func (r *remnant) committed(after uint64) (batches []*entry.Batch, err error) {
 
 // remnants are those of one log.
 type remnants []*remnant
+
+// of returns those that may be of a log.
+func (all remnants) of(log uint64) remnants {
+	return slices.DeleteFunc(slices.Clone(all), func(r *remnant) bool { return r.log != log && r.log != 0 })
+}
 
 // hold reports whether some Raft log has a batch.
 func (all remnants) hold(seq, hash uint64) bool {

@@ -257,6 +257,15 @@ func LogOfFolder(c Config) (uint64, error) {
 	return found.Roster.Log, nil
 }
 
+// NameOfFolder returns the name of the node that a folder belongs to, or "" if its label does not say.
+func NameOfFolder(c Config) string {
+	found, err := (&Env{FS: c.FS, Dir: c.Dir, Log: c.Log}).readLabel()
+	if found == nil || err != nil {
+		return ""
+	}
+	return found.Name
+}
+
 // RosterOfFolder returns the list of nodes that a stopped node last knew, or nil if its folder has no label of this network that can be read.
 func RosterOfFolder(c Config) *protocol.Roster {
 	found, err := (&Env{FS: c.FS, Dir: c.Dir, Log: c.Log}).readLabel()
