@@ -126,3 +126,22 @@ A command that needs no leader now needs `ca.key` in an outage of over 10 s, and
 
 `TestAHostThatHearsNobodyRefusesAnOldCertificate` has lost its mark. Its thief used to call from the operator's own folder, and now has no `ca.key`.
 `TestWhoIsAnsweredWithoutALease` has each kind of caller at each role, and then brings the network back with no command. `TestARevocationRaisesTheRevision` has the revision.
+
+## Two more tries for removed nodes
+Neither was taken. Each changes only `copiesLog`, and was run once with the 73 fast tests of `ops/roles`, and not on real processes.
+
+| Who needs no lease | Result |
+|---|---|
+| Only a sequencer, as the caller | The marked test passes. But in three tests the log does not open again, among them two cases of `TestAPowerLossOfUnderAnHourNeedsNoPerson`. The likely cause is that of the first try: the leader waits for a node that has no batch, which gets none until the leader answers |
+| A sequencer, and whoever copies the log from one ([the patch](patches/relays-under-the-lease.patch)) | The marked test passes, and every restart does. Only `TestWhoIsAnsweredWithoutALease` fails, which demands that relays answer hosts and history in an outage |
+
+**The second would turn the marked test green, and leave the bug.** The removed node would ask a cut-off sequencer instead, which has an archive too, and a removed sequencer could still ask anybody.
+And it trades data for secrecy. Ten seconds after the sequencers were lost, history and hosts could no longer copy the relays' last batches, which may be the only copies. That is from the code; no test was written for it.
+
+**Why no rule at the node can end it.** Take the sequencers A, B and R, and let A hear only R.
+
+1. B is down, and nobody was removed. A and R must elect a leader and exchange the log, since a minority may fail.
+2. R was removed while A was down, and now B is out of A's reach. A must refuse R.
+
+A has the same disk and gets the same messages in both, so it can't do both. Only the removal could differ: it would have to wait for every node that keeps the log, and then one dead node would block the removal of another.
+So the command names the nodes that have not confirmed, and the operator stops those if the key may be stolen.
