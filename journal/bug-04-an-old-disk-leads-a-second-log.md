@@ -74,3 +74,6 @@ There the memo's proof shows a newer list of nodes than the disk's, so the seque
 **Tests.** `TestAFirstMachineThatGoesBackWholeLeadsNoSecondLog` has lost its mark. `TestALoneSequencerAsksOnceAfterEachRestartOfItsMachine` and `TestAFirstSequencerWhoseMachineRemembersGrowthWaitsForTheAddedOnes` are new.
 
 **Cost.** A network with one sequencer needs a person after each reboot, and after each start of a container that does not share `/dev/shm` with the last. `weft init` takes no new flag for that, which would only break scripts.
+
+**A regression, which CI found.** Any change of the list raises its revision, and not only growth. So a lone sequencer that went back past a `weft operator replace` now stopped in its survey, before it could compare proofs.
+The log stayed closed, but status no longer said that saved transactions were lost, nor that a recovery is the way out. `TestALogThatHasLostARevocationStops/operator` failed in four runs of four. The message now says both, and the test is unchanged.

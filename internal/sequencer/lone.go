@@ -36,7 +36,8 @@ func (s *sequencer) mayLeadAlone() bool {
 	switch st.aloneFor = ""; {
 	case len(s.seeds()) > 1:
 	case s.concerns(recalled) && recalled.Roster > s.env.Network.Revision():
-		st.aloneFor = "this machine has seen a newer list of nodes than its disk has, which is therefore an old one: " + loneQuestion.Instead
+		st.aloneFor = "this machine has seen a newer list of nodes than its disk has, so that disk is an old one, and the sequencers may have lost saved transactions: " +
+			loneQuestion.Instead + ". If no newer disk is left, recover the network"
 	case s.log.EndIsInDoubt():
 		if !s.env.Confirmed(loneEndQuestion(st.rebooted)) {
 			st.aloneFor = `waiting for the operator, in case the end of the only Raft log is damaged; see "weft confirm"`
