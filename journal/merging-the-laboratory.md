@@ -16,7 +16,9 @@ In `lab/cases/log`, three tests of restarts are back at three sequencers. The te
 ## The upgrade
 
 Nodes of the third release and this one don't talk, so the rolling test became two tests of the one stop. Both begin on the real binary of `48af630c`, under load, and the judge sees every answer from before the stop to after it.
-One kills all nodes. The other restarts them one at a time, and compares the hashes of each node's files.
+One kills all nodes. The other restarts them one at a time, and compares the hashes of each node's files. It fails if a new node does not wait for the older ones.
+With 14 nodes on a busy machine, all were ready 3.9 and 4.4 s after the last start, in one run of each. Their logs had only a few thousand transactions, so that says nothing of a large archive's conversion.
+A third test follows the manual's way back with the old binary.
 
 The test of an empty relay ran the second release's relay beside a new sequencer, which can't happen any more. It now runs an empty relay of this release, in a network that the second release began.
 
