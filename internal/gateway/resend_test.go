@@ -95,11 +95,16 @@ func TestNoAnswerNamesABlockThatStillTakesTransactions(t *testing.T) {
 	packer := u.deploy(program.New().Op(vm.NUMBER).Push(0).Op(vm.MSTORE).Return(28, 4))
 	quoter := u.deploy(program.New().Op(vm.NUMBER).Push(0).Op(vm.MSTORE).Push(32).Push(0).Op(vm.REVERT))
 	for name, newest := range map[string]func() uint64{
-		"eth_blockNumber":      func() uint64 { return number(u.call("eth_blockNumber")) },
-		"eth_getBlockByNumber": func() uint64 { return number(u.call("eth_getBlockByNumber", "latest", false).Get("number")) },
-		"eth_feeHistory":       func() uint64 { return number(u.call("eth_feeHistory", 1, "latest", nil).Get("oldestBlock")) },
-		"eth_call":             func() uint64 { return number(u.call("eth_call", object{"to": teller}, "latest")) },
-		"a packed result":      func() uint64 { return number(u.call("eth_call", object{"to": packer}, "latest")) },
+		"eth_blockNumber":          func() uint64 { return number(u.call("eth_blockNumber")) },
+		"eth_getBlockByNumber":     func() uint64 { return number(u.call("eth_getBlockByNumber", "latest", false).Get("number")) },
+		"eth_feeHistory":           func() uint64 { return number(u.call("eth_feeHistory", 1, "latest", nil).Get("oldestBlock")) },
+		"erigon_getHeaderByNumber": func() uint64 { return number(u.call("erigon_getHeaderByNumber", "latest").Get("number")) },
+		"ots_getBlockDetails":      func() uint64 { return number(u.call("ots_getBlockDetails", "latest").Get("block.number")) },
+		"ots_getBlockTransactions": func() uint64 {
+			return number(u.call("ots_getBlockTransactions", "latest", 0, 1).Get("fullblock.number"))
+		},
+		"eth_call":        func() uint64 { return number(u.call("eth_call", object{"to": teller}, "latest")) },
+		"a packed result": func() uint64 { return number(u.call("eth_call", object{"to": packer}, "latest")) },
 		"a call at another time": func() uint64 {
 			return number(u.call("eth_call", object{"to": teller}, "latest", nil, object{"time": "0xffffffff"}))
 		},

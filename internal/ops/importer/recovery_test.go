@@ -1,9 +1,11 @@
 package importer_test
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,12 +13,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/historyadmin"
+	"weft.dev/weft/internal/ops/importer"
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
@@ -65,6 +70,40 @@ func TestAnImportedNetworkComesBackFromOneSequencerWithoutABackup(t *testing.T) 
 	n.round()
 	n.checkBlocks()
 	undo()
+	n.verify()
+}
+
+func TestARecoveryFromAStoreAloneTakesNoOtherImport(t *testing.T) {
+	if clocktest.Run(t, TestARecoveryFromAStoreAloneTakesNoOtherImport) {
+		return
+	}
+	n := newNetwork(t, 2)
+	n.round()
+	n.awaitPruned()
+	store := objects.Folder(n.FS("history-0"), filepath.Join(nodetest.Dir, history.OwnStore))
+	left := n.leave()
+	left.Stores = []objects.Store{store}
+	for name, edit := range map[string]func(*cluster.File){
+		"first block": func(f *cluster.File) { f.GenesisBlock-- },
+		"import": func(f *cluster.File) { // a whole one, so that only the store can tell
+			path := filepath.Join(t.TempDir(), cluster.FileName)
+			dump, folder := gethState(sample()).Dump(nil), genesis.In(vfs.Default, filepath.Dir(path), f)
+			f.Import = must(importer.Import(t.Context(), bytes.NewReader(dump), folder, importer.Options{Defaults: cluster.DevGenesis(), RunBytes: 1 << 20})).Hash
+			check(f.Save(path))
+			*f = *must(cluster.Load(path))
+		},
+	} {
+		b := n.newBackup()
+		b.Cluster = new(*n.File)
+		edit(b.Cluster)
+		if _, err := b.RecoverWith(t.Context(), left); err == nil || !strings.Contains(err.Error(), "another chain id, genesis") {
+			t.Errorf("with another %s, the recovery gave %v", name, err)
+		}
+	}
+	b := n.newBackup()
+	must(b.RecoverWith(t.Context(), left))
+	n.bringBack(b)
+	n.round()
 	n.verify()
 }
 
