@@ -152,6 +152,11 @@ func recoverRegrouped(t *testing.T, hasBackup bool) {
 	n.round()
 	time.Sleep(time.Minute)
 	n.awaitPruned()
+	if !hasBackup { // a group without hosts must not hold a drop up
+		if kept := must(historyadmin.Drop(t.Context(), n.Dial(certs.Operator), dumpedBlock+200, nil, io.Discard)); kept != dumpedBlock+200 {
+			t.Errorf("a drop keeps the blocks from %d on", kept)
+		}
+	}
 	n.Stop("host-2-1") // so its restore has entries to replay
 	n.round()
 	time.Sleep(time.Second) // and the sequencer's ledger has passed them
