@@ -1,4 +1,4 @@
-import { Contract, ContractFactory, Interface, JsonRpcProvider, MaxUint256, NonceManager, Signature, Wallet, WebSocketProvider } from 'ethers'
+import { Contract, ContractFactory, Interface, JsonRpcProvider, keccak256, MaxUint256, NonceManager, Signature, Wallet, WebSocketProvider } from 'ethers'
 import { built, essence, failure } from '../tools/tools.js'
 
 // OpenZeppelin: a proxy's upgrade, a permit, decoded errors, and events over WebSocket.
@@ -47,8 +47,8 @@ export async function ethers({ url, key, note, after }) {
   note((await failure(token.transfer.staticCall(spender, MaxUint256))).revert.name)
 
   // Without a NonceManager, a second equal payment may be the first one's bytes again. It must then fail, and not pass for made.
-  const payee = Wallet.createRandom().address
-  const payer = Wallet.createRandom(provider)
+  const payer = new Wallet(keccak256(key), provider) // both chains must have the same accounts, or a group that is paused may host one
+  const payee = new Wallet(keccak256(payer.privateKey)).address
   await (await signer.sendTransaction({ to: payer, value: 10n ** 18n })).wait()
   const pay = async () => (await payer.sendTransaction({ to: payee, value: 100n })).wait()
   await pay()
