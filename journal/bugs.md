@@ -508,6 +508,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [547](bug-547-keys-in-the-backup.md) | `weft recover` could put every private key into the backup | fixed |
 | [548](bug-548-time-confirm-gave-no-reason.md) | `weft time confirm` failed after a minute with only "context deadline exceeded" | fixed |
 | [551](bug-551-a-block-filter-gave-the-open-block.md) | A block filter gave the hash of a block that still took transactions | fixed |
+| [552](bug-552-late-survivors-after-a-lost-recovery.md) | After a recovery's folder was lost, a second recovery took nothing from late survivors | open: [known issue](../docs/known-issues.md) |
+| [553](bug-553-another-networks-cluster-file.md) | A recovery takes another network's cluster file, if the genesis is the same | open: [known issue](../docs/known-issues.md) |
 
 ## Earlier bugs
 

@@ -131,9 +131,11 @@ A loss of power was a kill and the loss of the memos, so no unsynced write was d
 On the fixes, a host refused another group's store of `d9dab741`, with history away too. Dev networks of all four releases came back without a backup. The scenario `blackouts` passed once.
 Not tried: a store that has to ask (108, 266, 415), 353 and 414 on real disks, five sequencers, a network without history, and a real S3 server.
 
+Two further finds became open bugs: [552](bug-552-late-survivors-after-a-lost-recovery.md), which loses saved transactions, and [553](bug-553-another-networks-cluster-file.md).
+A third is no new fault. After a recovery without any history, an archive host has "all old state", but gateways refuse its old blocks as pruned. Only history's segments and indexes said at which position those blocks ended, and the recovery names them as a gap.
+So the refusal is true, as for any lost index ([109](bug-109-what-no-node-keeps.md)), and the state is still read by position. `TestAfterARecoveryWithoutHistoryOldStateIsReadByPosition` shows both, and the manual now says so.
+
 Leads:
-- After a recovery without any history, an archive host has "all old state", but gateways refuse its old blocks as pruned, since nothing maps them to positions.
-- A cluster file of another network with the same genesis is taken, with its nodes and settings.
 - While the log waits for an answer, `weft status` says that held-up transactions wait for "a core of the gateway".
 
 ## Is no fix possible?
