@@ -79,6 +79,33 @@ Besides what new fixes had just broken, these failed, here or in a full run:
 | `TestAnEmptyMountPointIsNotTakenForALostDisk`, and five more that recover from a Raft log alone | After a set-up of over 20 s, a snapshot had cut the Raft log short. With a snapshot every 0.3 s, `TestASurvivorWithADamagedArchiveStillGivesItsRaftLog` and `TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup` failed too | Their sequencer takes no snapshot by the clock (`NewWithWholeRaftLog`). The first test excuses no refusal any more |
 | `TestFourHundredGroupsFitOnAScreen` | It failed twice under the race detector, on half a core | Left: in CI it has far more |
 
+## Five waits in one crowded run
+
+A full run of `db047d75` shared its cores with other builds, at a load average of 100 to 270. Five slow tests failed on waits. Their records show no fault of the product, and no test has changed.
+
+| Test | What its record shows |
+|---|---|
+| `TestRealClients` | The machine's disk stalled. The leader's write to its Raft log hung, and nobody led again until 13 s after it began. Both failed calls timed out, one with "no sequencer leads" |
+| `TestNoPollGivesMoreThanTenMiB` | The same stall: this other network got a leader again within half a second of the first. A poll's last byte is sent only once the log has confirmed its lease, and after 3 s the gateway hangs up instead. By the lengths of the later tests, its "unexpected EOF" came about 3 s after the write began to hang |
+| `TestAGroupReturnsFromALongOutage` | We first suspected the group's return. But the waits grew from 17 s on, and the group was paused until 34 s. The longest had to ask history: old receipts, unknown hashes, and resends of transactions that had run at least 18 s before. They ended in bunches, at both gateways at once. A history node runs at a tenth of the others' priority, as it did in the last release, so it probably starved first, which the judge's probes of the machine would not see. From 30 s new sends were slow too: their lowest quartile rose from about 50 to 900 ms. The call that "hangs" at 81 s fell amid the backlog, which had drained by 86 s |
+| `TestALaneWithABacklogIsStruck` | Starved before any fault. The first call came after 24 s, and a whole run takes 27. The steady client's median was already over 500 ms. The judge noted three stalls of the machine, and one wait of 3.07 s was left without an excuse |
+| `TestHandshakesDoNotHoldUpOtherClients` | The flood did not take the gateway's time: it used 2.8 s of CPU and answered 667 handshakes, against 13 s and 4,900 in a run that passes. Even the control waited 0.9 s. That fits starvation, but the record has no measure of the machine, so it was **not shown** |
+
+The last three then ran on four cores, in turn at `48af630c` and at `56900d92`, on a machine that was still busy. Each cell is one run.
+
+| Test | Busy loops on those cores | `48af630c` | `56900d92` |
+|---|---|---|---|
+| The long outage | None | Passed in 55 s | Passed in 61 s |
+| | 12 | Passed in 109 s | Passed in 105 s |
+| | 48, for 28 s of the pause | Broke P5 once, with 1.8 s | Broke P5, R6 and L2 in 9 checks, with up to 2.3 s |
+| | The same, in the other order | Broke L2 once, with 1.3 s | Broke P5 once, with 1.7 s |
+| The lane's backlog | None | Passed in 26 s | Passed in 27 s |
+| The handshakes | None | Waited 264 ms | Waited 213 ms |
+| | 12 | Waited 462 ms | Waited 411 ms |
+
+So starving the cores fails the long outage in the last release too, as [bug 302](bug-302-waits-on-too-few-cores.md) would have it. The newer commit did worse in both pairs, but two pairs can't tell whether that is chance.
+The scenario `blackouts` once broke P5, with waits of 5.1 s. That was **not traced**.
+
 ## Older failures
 
 **`TestCallsThatReadTheBlockDoNotStopARealLane` fails at will on two cores:** in three runs of three. The lane's walks are not to blame: they made 147 of its 1,200 runs.
