@@ -23,3 +23,10 @@ The log grows every 100 ms, so a healthy network meets this only if a sequencer 
 
 ## Test
 `TestRestartsOneAtATimeEndNoQuestionAboutTheLogsEnd` failed five times of five without the fix. Its first form failed once in three: two sequencers took turns to lead, in step with the order of the restarts.
+
+## The fix had a cost: a question after restarts that waited for readiness
+`TestTheLogHoldsOnlySoManyUnfinishedTransactions` then failed 6 times in 40. It replaces each sequencer's disk once the last is ready, on machines without memos, and runs no node that keeps data.
+A sequencer was ready up to 100 ms before it saw the log grow. If the leader stopped in that time and this one took over, only one of three could vouch for the log's end. So it waited for the other nodes, or for the operator. Nothing was lost.
+
+**A sequencer is now ready only once it has seen the log grow** (`whyBehind`). The test could have waited for that instead, but an operator has only readiness to go by.
+That test then passed 40 times in 40. `TestRestartsThatWaitForReadinessRaiseNoQuestion` failed 7 times in 10 without the change, and never in 10 with it.

@@ -60,7 +60,7 @@ var causes = []cause{
 		return ""
 	}},
 	{"not ready", func(s *sequencer) string {
-		if why := s.env.NotReady(); why != s.lag.NotReady() { // that is an effect
+		if why := s.env.NotReady(); why != s.whyBehind() { // that is an effect
 			return why
 		}
 		return ""

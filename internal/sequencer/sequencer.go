@@ -143,7 +143,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.applier = newApplier(s, embedded, c)
 	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
-	env.ReadyUnless(s.lag.NotReady)
+	env.ReadyUnless(s.whyBehind)
 	s.reportTable()
 	s.watchProgress()
 	s.serveClients()

@@ -209,6 +209,14 @@ func (s *sequencer) canvassAsLeader(l *leadership) {
 // A process that has not seen the log grow can't rule that out: it knows nothing of the restarts before its own.
 func (s *sequencer) inDoubt() bool { return !s.standstill.grown.Load() || s.mostHaveRestarted() }
 
+// whyBehind is Lag.NotReady. But until it has seen the log grow, a sequencer could not vouch for its end if the next one restarted.
+func (s *sequencer) whyBehind() string {
+	if why := s.lag.NotReady(); why != "" || s.standstill.grown.Load() {
+		return why
+	}
+	return "catching up with the log: it has not grown since this sequencer started"
+}
+
 func (s *sequencer) mostHaveRestarted() bool {
 	voters, restarted := s.status.Members.Voters, 0
 	for _, id := range voters {

@@ -47,6 +47,24 @@ func (g *group) awaitSnapshots(names ...string) {
 	}
 }
 
+// No node that keeps data runs, and no machine has a memo. So only sequencers that have seen the log grow can vouch for its end.
+func TestRestartsThatWaitForReadinessRaiseNoQuestion(t *testing.T) {
+	if clocktest.Run(t, TestRestartsThatWaitForReadinessRaiseNoQuestion) {
+		return
+	}
+	g := newGroup(t, cluster.Shape{Sequencers: 3}, eager)
+	for round := range 20 {
+		g.submit(1)
+		leader, followers := g.roles()
+		g.awaitSnapshots(append(followers, leader)...)
+		for _, name := range []string{followers[round%2], followers[1-round%2], leader} {
+			g.restart(name, vfs.NewCrashableMem())
+			g.ready(name)
+		}
+	}
+	g.submit(1)
+}
+
 func TestEachDiskMayBeReplacedOnceTheLastIsReady(t *testing.T) {
 	if clocktest.Run(t, TestEachDiskMayBeReplacedOnceTheLastIsReady) {
 		return
