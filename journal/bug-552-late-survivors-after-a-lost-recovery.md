@@ -1,6 +1,6 @@
 # Bug 552: after a recovery's folder was lost, a second recovery takes nothing from late survivors
 
-**Open.** It is what the fix of [bug 544](bug-544-a-lost-recovery-kept-the-bucket.md) left. It loses saved transactions, and breaks the promise that a recovery keeps all that a surviving sequencer has.
+**Open, but no longer silent.** It is what the fix of [bug 544](bug-544-a-lost-recovery-kept-the-bucket.md) left. It loses saved transactions, and breaks the promise that a recovery keeps all that a surviving sequencer has.
 
 ## How it shows
 1. A recovery ends the old log in an open block. It seals that block into history's bucket, under the new log's name.
@@ -14,7 +14,8 @@ The survivor's folder is only read, so it still has those transactions.
 Only the lost folder said in which block the new log begins. `logsThatRan` (`ops/backup/lineage.go`) takes any segment with a log's name as a sign that this log ran. The plan then ends that log, and survivors of the one before it count only for the teams.
 
 ## Options
-None has been built.
+Only the last is built, in a narrow form (`checkLateSurvivors`). It asks if no node of the recovered log is among the survivors, and a survivor of an earlier log goes beyond the plan's end.
+`TestASecondRecoveryLeavesOutALateSurvivorOnlyOnTheOperatorsWord` fails without it, ending at 468 of 568. The marked test now expects that question, and not the short log.
 
 | Option | |
 |---|---|

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/node"
@@ -199,6 +200,23 @@ func logsThatRan(ctx context.Context, store objects.Store, refs []segment.Ref, l
 		ran, unrun = append(ran, slices.Sorted(maps.Keys(sealed))...), append(unrun, log)
 	}
 	return ran, unrun, nil
+}
+
+// checkLateSurvivors is for a lineage that was pieced together. A log of which no node has survived may be only a
+// recovery's that never ran, and then a survivor of the log before it has transactions that this plan would lose.
+func (p *plan) checkLateSurvivors() error {
+	hasRun := slices.ContainsFunc(p.survivors, func(s *remnant) bool { return s.log == p.base.Log }) ||
+		slices.ContainsFunc(p.heard, func(host protocol.Proof) bool { return host.Log == p.base.Log })
+	if hasRun {
+		return nil
+	}
+	end := p.ledger.Head.Position
+	for _, s := range p.survivors {
+		if reached := max(s.archive.Head().Position, s.raft.Head.Position); s.log != 0 && reached > end {
+			return askLateSurvivor(fmt.Errorf("%s has position %d of an earlier log, but a recovery has ended that one, and its own ends at %d", s.origin, reached, end))
+		}
+	}
+	return nil
 }
 
 // lineageIn follows the hashes of a store's segments back from a log's first, into each log that it was recovered from.

@@ -1,19 +1,18 @@
 package backup_test
 
 import (
+	"errors"
 	"testing"
 
+	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/known"
 )
 
-func TestLateSurvivorsCountAfterTheFolderOfARecoveryIsLost(t *testing.T) {
-	known.Bug(t, 552).MayFailWith("but the second recovery ends at") // only if the early disk ends in an open block
-	if clocktest.Run(t, TestLateSurvivorsCountAfterTheFolderOfARecoveryIsLost) {
-		return
-	}
+// afterALostRecovery ends the log at an early disk, and loses that recovery's folder. It returns all survivors, of which one has more.
+func afterALostRecovery(t *testing.T) (*hosttest.Rig, []backup.NodeFolder) {
 	r, _ := withBucket(t)
 	awaitSealed(t, r, r.Last())
 	r.Stop("history-0")
@@ -26,9 +25,33 @@ func TestLateSurvivorsCountAfterTheFolderOfARecoveryIsLost(t *testing.T) {
 	if err != nil || first.Position >= r.Last() {
 		t.Fatalf("only the late survivor has position %d, and the first recovery is %+v, %v", r.Last(), first, err)
 	}
+	return r, append(late, early)
+}
 
-	second, err := newBackup(t, r).RecoverWith(t.Context(), backup.RecoverOptions{Logs: append(late, early), First: true})
+func TestLateSurvivorsCountAfterTheFolderOfARecoveryIsLost(t *testing.T) {
+	known.Bug(t, 552).MayFailWith("whether that recovery's log was started") // only if the early disk ends in an open block
+	if clocktest.Run(t, TestLateSurvivorsCountAfterTheFolderOfARecoveryIsLost) {
+		return
+	}
+	r, survivors := afterALostRecovery(t)
+	second, err := newBackup(t, r).RecoverWith(t.Context(), backup.RecoverOptions{Logs: survivors, First: true})
 	if mustSucceed(t, err); second.Position < r.Last() {
 		t.Errorf("a survivor has position %d, but the second recovery ends at %d: %+v", r.Last(), second.Position, second)
+	}
+}
+
+func TestASecondRecoveryLeavesOutALateSurvivorOnlyOnTheOperatorsWord(t *testing.T) {
+	if clocktest.Run(t, TestASecondRecoveryLeavesOutALateSurvivorOnlyOnTheOperatorsWord) {
+		return
+	}
+	r, survivors := afterALostRecovery(t)
+	options := backup.RecoverOptions{Logs: survivors, First: true}
+	second, err := newBackup(t, r).RecoverWith(t.Context(), options)
+	if _, asks := errors.AsType[*backup.Question](err); asks {
+		options.UntilGap = true
+		_, err = newBackup(t, r).RecoverWith(t.Context(), options)
+		mustSucceed(t, err)
+	} else if mustSucceed(t, err); second.Position < r.Last() {
+		t.Errorf("a survivor has position %d, but the second recovery ends at %d without a question", r.Last(), second.Position)
 	}
 }

@@ -63,6 +63,12 @@ func askNeverStarted(why error) *Question {
 	return &Question{why, "whether that log was never started", "add --first-recovery", "its receipts are lost, and their positions are given out again", findOtherRecovery}
 }
 
+// askLateSurvivor is answered by RecoverOptions.UntilGap.
+func askLateSurvivor(why error) *Question {
+	return &Question{why, "whether that recovery's log was started, so that the survivor's later transactions are lost already", "add --until-gap",
+		"transactions that had receipts are lost for nothing", findOtherRecovery}
+}
+
 // askSameGenesis is answered by RecoverOptions.SameGenesis.
 func askSameGenesis() *Question {
 	return &Question{

@@ -197,6 +197,11 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	if err != nil {
 		return nil, err
 	}
+	if !isSaved && !r.UntilGap {
+		if err := p.checkLateSurvivors(); err != nil {
+			return nil, err
+		}
+	}
 	if p.unsealedOfRan, err = p.readUnsealed(ctx, former.Log); err != nil {
 		return nil, err
 	}
