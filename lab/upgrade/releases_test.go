@@ -35,6 +35,8 @@ func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
 		n.expectSavedToRun()
 		n.expectTeams()
 		n.expectAnswers(stored.LastBlock)
+		n.expectProofs(stored.LastBlock)
+		n.expectAnExplorer()
 		n.Operate("verify")
 		for _, node := range n.File.Nodes {
 			if log := n.Log(node.Name); strings.Contains(log, "nothing confirms its store") || strings.Contains(log, "topic="+string(protocol.TopicUnaudited)) {
@@ -101,6 +103,8 @@ func TestEachReleasesBackupRecoversAlone(t *testing.T) {
 		n := resume(t, stored, recoverFrom(t, stored))
 		n.expectBlockHashesAcrossTheSwitch()
 		n.expectAnswers(stored.BackupBlock)
+		n.expectProofs(stored.BackupBlock)
+		n.expectAnExplorer()
 		n.expectKeys()
 		n.Operate("verify")
 	})
