@@ -121,5 +121,6 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Whole networks on a fake clock](fake-clock.md)
 - [Tests that failed by chance](flaky-tests.md), and [the later ones](chance-failures.md)
 - [The faster design](the-faster-design.md), which is kept as patches.
+- [Its merge](the-merge.md), which is under way: how to go on, and what has been decided.
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.
