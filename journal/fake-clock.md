@@ -100,3 +100,18 @@ The last ten runs, of four long tests of `ops/backup`, had not ended when we sto
 
 **Our mistake:** we had also moved the console's two tests in a browser. They passed only because they skipped without Chromium. Once that was installed they failed or hung, since a browser can't reach a network in memory,
 and they held up a run of CI. They are slow tests on the real clock now. The watch for stalls missed the hang, and we did not trace why. Listeners in memory now get ports above the ephemeral range, so that a real client with such an address meets nobody.
+
+## The race detector crashed on the fake clock
+In the first full run on a quiet machine, one test of `host` ended with a segmentation fault inside the race detector, as the bubble ran a timer.
+
+**The cause is in Go 1.26's runtime.** All of a bubble's timers share one context in the detector. A timer that is already due when its channel is read runs on the reader's thread (`maybeRunChan`). So two threads can use that context at once.
+Eight goroutines that read `time.After(0)` in a loop crashed five times of five on four processors, and never in five on one. That is now `TestTimersThatAreDueAtOnceDoNotCrashTheRaceDetector`.
+
+| Option | |
+|---|---|
+| Run a child again if it crashed so | It would hide real crashes, and a corrupt detector need not crash |
+| No fake clock under the detector | It brings back the failures by chance, where nodes are slowest |
+| **One processor for each child, under the detector only** | Taken. A timer runs without preemption, so none overlap. The detector goes by what orders two accesses, and not by their meeting in time |
+
+**The cost.** Pools that are sized by `GOMAXPROCS` have their least size there, so in history's writer and a few others the detector sees one worker and not several. The same tests still run on all cores without the detector.
+The small tests that call `synctest.Test` themselves have no child, and keep the exposure that they always had. None is known to have crashed.

@@ -70,7 +70,7 @@ func runInChild(t *testing.T) {
 	}
 	var output bytes.Buffer
 	child := exec.Command(binary, childFlags(t)...)
-	child.Env = append(os.Environ(), childOf+"="+t.Name())
+	child.Env = slices.Concat(os.Environ(), childSettings, []string{childOf + "=" + t.Name()})
 	child.Stdout = io.MultiWriter(t.Output(), &output)
 	child.Stderr = child.Stdout
 	if _, err := child.StdinPipe(); err != nil { // see endWithParent
