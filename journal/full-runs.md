@@ -7,6 +7,7 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | Commit | Beside it | Set-up | Lint | `go test` | Race detector | Slow tests | In all | Verdict | Failures, and their causes |
 |---|---|---|---|---|---|---|---|---|---|
 | `db047d75` | Other builds and tests on the same cores, at a load average of 100 to 270 | 56 | 229 | 893 | 941 | 1,963 | 2,029 | Failed: 436 passed, 10 failed | See below |
+| `a2be87ec` | Nothing, but for two minutes of tests at idle priority | 36 | 66 | 267 | 483 | 1,198 | 1,244 | Failed: 449 passed, 1 failed | [The race detector crashed](fake-clock.md#the-race-detector-crashed-on-the-fake-clock) in one test. Mended |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
