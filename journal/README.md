@@ -165,6 +165,6 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [CI failed twice, each time in one test of 275](ci-that-passes-every-time.md)
 - [The faster design](the-faster-design.md), and [merging the laboratory and the manual](merging-the-laboratory.md).
 - [The faster design](the-faster-design.md), which is kept as patches.
-- [Its merge](the-merge.md), which is under way: how to go on, and what has been decided.
+- [Its merge](the-merge.md): what was decided and found.
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.

@@ -1,20 +1,9 @@
-# The merge of the faster design, which is under way
+# The merge of the faster design
 
-[The faster design](the-faster-design.md) has been merged with this line, in one three-way merge. The result has not passed CI yet, so it is kept as [a patch](patches/the-merge.patch).
-This page says how to go on, what has been decided, and which tests need a second reader. The patch has the journal's pages on each part. Paths are under `internal/`, unless they begin with `lab/`, `cmd/` or `scripts/`.
+[The faster design](the-faster-design.md) has been merged with this line, in one three-way merge.
+This page says what was decided and found, and which tests need a second reader. Paths are under `internal/`, unless they begin with `lab/`, `cmd/` or `scripts/`.
 
-## How to go on
-
-The patch applies to `476f5936`.
-
-```sh
-git switch -c merge 476f5936 && git checkout main -- journal/patches/the-merge.patch
-git apply --index journal/patches/the-merge.patch
-git rm -f journal/patches/the-merge.patch journal/patches/the-faster-design*.patch
-git commit -m 'Merge the faster design, as version 4' && git merge main
-```
-
-What the faster design did to a file shows in `d9dab741` with its own two patches. The merged `journal/the-faster-design.md` names that tree `24a10cf7`, a commit which the patch does not carry: name the patches of `48af630c` instead.
+What the faster design did to a file shows in `d9dab741` with the two patches that `48af630c` has of it.
 
 ## Where it stands
 
@@ -61,7 +50,7 @@ Known weak spots: in `awaitOlderNodes` every node asks all the others, which is 
 - `ReplayRequest.Reached` is deleted too: main's `CallerProof` does its work.
 - **The one stop:** a node on a folder below format 4 first waits until no node of an older release answers (`awaitOlderNodes`, `platform/node/takeover.go`). Only then does it mark or convert anything.
 - EIP-7702 has no step: every record that this binary proposes has rules 4.
-- `journal/version-4-formats.md`, in the patch, has the reasons.
+- [The page on formats](version-4-formats.md) has the reasons.
 
 ## Found on the way
 
