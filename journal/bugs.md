@@ -534,6 +534,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [551](bug-551-a-block-filter-gave-the-open-block.md) | A block filter gave the hash of a block that still took transactions | fixed |
 | [552](bug-552-late-survivors-after-a-lost-recovery.md) | After a recovery's folder was lost, a second recovery took nothing from late survivors | open: [known issue](../docs/known-issues.md) |
 | [553](bug-553-another-networks-cluster-file.md) | A recovery takes another network's cluster file, if the genesis is the same | open: [known issue](../docs/known-issues.md) |
+| [554](bug-554-an-idle-store-kept-an-old-proof.md) | An idle archive host's disk kept an old proof, so a recovery without history could not link it | fixed |
 
 ## Earlier bugs
 

@@ -17,7 +17,7 @@ const (
 	syncRound       = 5 * time.Second
 	syncResults     = 10_000
 	quietSyncRounds = 6  // with fewer results than that
-	idleSyncRounds  = 12 // if only the position has moved
+	idleSyncRounds  = 12 // if only the position or the proof has moved
 
 	prunesPerRetention = 8
 	holdAfterUse       = 5 * time.Second

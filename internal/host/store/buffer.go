@@ -143,8 +143,9 @@ func (s *Store) version(key *entry.Key, at entry.Position) (version, error) {
 
 // spill brings the database up to the head, in one batch. The caller holds s.writing.
 func (s *Store) spill() error {
-	checks := s.Checks()
-	if !s.unsaved && (checks == s.savedChecks || !s.head.Load().started) {
+	checks, proof := s.Checks(), s.Reached()
+	hasNews := checks != s.savedChecks || proof != s.savedProof
+	if !s.unsaved && !(hasNews && s.head.Load().started) {
 		return nil
 	}
 	h, b := *s.head.Load(), &s.buffer
@@ -159,14 +160,14 @@ func (s *Store) spill() error {
 		put(batch, packKey(nil, p.last), p.compressed)
 	}
 	put(batch, headKey, h.encode())
-	put(batch, proofKey, s.encodeProof())
+	put(batch, proofKey, encodeProof(proof))
 	put(batch, checksKey, checks.encode())
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	h.spilled, h.packs, h.open = h.position, nil, pack{}
 	s.head.Store(&h)
-	s.unsaved, s.savedChecks = false, checks
+	s.unsaved, s.savedChecks, s.savedProof = false, checks, proof
 	if s.isRead.Swap(false) || len(b.writes) <= fewWrites {
 		b.cacheWrites()
 	}

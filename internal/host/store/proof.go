@@ -14,6 +14,7 @@ import (
 
 // Reach notes a batch of the log that covers the results to come. It is saved together with
 // them, and so also travels with a copy: the state can always show which log it stems from.
+// Sync saves it even if no result has come, since a recovery can link an idle group's store only to the batches that are left.
 func (s *Store) Reach(p protocol.Proof) {
 	for old := s.reached.Load(); p.Seq > 0 && (p.Log != old.Log || p.Seq > old.Seq) && !s.reached.CompareAndSwap(old, &p); {
 		old = s.reached.Load()
@@ -49,9 +50,13 @@ func OriginOf(fs vfs.FS, dir string) (Origin, error) {
 	return Origin{s.Reached(), h.position, h.oldest, h.lastResult, h.lastBlock, h.lastBlockHash, s.Checks()}, errors.Join(err, db.Close())
 }
 
-func (s *Store) encodeProof() []byte {
-	b, _ := s.reached.Load().MarshalMsg(stored.Begin(nil)) // numbers always encode
+func encodeProof(p protocol.Proof) []byte {
+	b, _ := p.MarshalMsg(stored.Begin(nil)) // numbers always encode
 	return b
 }
 
-func (s *Store) decodeProof(b []byte) error { return stored.Proof(b, s.reached.Load()) }
+func (s *Store) decodeProof(b []byte) error {
+	err := stored.Proof(b, &s.savedProof)
+	s.reached.Store(new(s.savedProof))
+	return err
+}
