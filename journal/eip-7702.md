@@ -60,7 +60,7 @@ An ordinary attempt's `Delegations` is empty, and takes no byte in a record or a
 | B. Such an entry claims the nonce, and the account sends nothing until the settlement brings its new nonce | Exact, but a settlement would decide something |
 | C. Count nonces in the state | Every transaction touches its sender's group, and a saved one can become invalid |
 
-Three corners remain. Code in the cluster file's genesis is a contract's, even if it looks like a pointer; an imported chain's delegations stay delegations. The system's address, whose key is public, can't delegate. Nor can an account whose genesis nonce is 2⁴⁷ or more.
+Three corners remain. Code in the genesis of an earlier release's cluster file is a contract's, even if it looks like a pointer ([bug 556](bug-556-two-readers-of-a-genesis.md)). The system's address, whose key is public, can't delegate. Nor can an account whose genesis nonce is 2⁴⁷ or more.
 
 ## Cost
 

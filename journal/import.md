@@ -59,7 +59,7 @@ At first a node opened the file again for each chunk that it served. A test that
 A token with votes refuses a checkpoint whose block is lower than its last, so its transfers would revert until the numbers had caught up.
 
 We could have added an offset where numbers meet contracts and clients, but headers, signed checkpoints and every method have numbers. Instead the log's first proposal jumps, and block 0 still means "no block yet" in proofs, catalogs and ledgers.
-The dumped block is served as an empty block with the imported state. The blocks before it are errors, since an empty answer would say that they had no logs. Their `BLOCKHASH` is zero, and the dumped block's hash is not the old chain's.
+The blocks before the first are errors, since an empty answer would say that they had no logs. At first block 0 and the dumped block were not: see [bug 555](bug-555-answers-for-the-old-chain.md). Their `BLOCKHASH` is zero, and the dumped block's hash is not the old chain's.
 
 About twenty places took the first block to be 1. To find any that reading had missed, we ran the tests of the gateway, history, backups and membership with a first block forced into their networks. That found one: a recovery that has to seal history from its very beginning.
 
@@ -75,4 +75,4 @@ With eight at a time on one busy core, three of 13 runs had an ordinary send tim
 
 A store that loses power at any sync of its load ends up whole: see `TestAStoreThatLosesPowerWhileItLoadsEndsUpWhole`.
 A real network that began at block 20,000,001 answered 12 methods about the blocks 0, 1, 20,000,000 and 20,000,001 alike at its start and after twice its retention. Those included traces, checkpoints, and a delegated account's nonce and calls.
-`weft_getCheckpoint` refuses a block of the old chain with the wrong reason: "no longer in history's store". Imported nonces and delegations at the sequencers were only read.
+Imported nonces and delegations at the sequencers were only read.

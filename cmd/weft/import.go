@@ -35,8 +35,16 @@ func writeWithImport(ctx context.Context, out string, file *cluster.File, dump s
 		}
 		return summary.Hash, nil
 	})
-	if err == nil {
-		fmt.Printf("Imported %d accounts and %d slots, whose state root is %s.\n\n", summary.Accounts, summary.Slots, summary.Root)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("Imported %d accounts and %d slots, whose state root is %s.\n", summary.Accounts, summary.Slots, summary.Root)
+	if len(summary.LeftOut) > 0 {
+		fmt.Printf("Left out the code and storage of the system contracts of %s, since nothing here would keep them true.\n", strings.Join(summary.LeftOut, ", "))
+	}
+	if len(summary.Ignored) > 0 {
+		fmt.Printf("Ignored these fields of accounts, as go-ethereum does: %.40q.\n", summary.Ignored)
+	}
+	fmt.Println()
+	return nil
 }

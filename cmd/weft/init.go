@@ -99,7 +99,7 @@ func initCommand() *cobra.Command {
 			}
 			return err
 		}
-		file.Machines = machines
+		file.Machines, file.GenesisDelegates = machines, true
 		if file.Limits.TrustedProxies, err = parseNetworks(proxies); err != nil {
 			return fmt.Errorf("--trusted-proxy: %w", err)
 		}

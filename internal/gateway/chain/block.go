@@ -200,6 +200,9 @@ func (c *Chain) complete(ctx context.Context, seq uint64, reply *protocol.BlockR
 
 func (c *Chain) describe(ctx context.Context, request *protocol.BlockRequest) (*protocol.BlockReply, error) {
 	if request.Number <= c.GenesisBlock && request.At == 0 {
+		if err := c.CheckOwn(request.Number); err != nil {
+			return nil, err
+		}
 		return protocol.BlockBeforeLog(request.Number, c.GenesisBlock)
 	}
 	reply, old, err := peers.AskLog(ctx, c.network, protocol.Block, request, slowPatience)

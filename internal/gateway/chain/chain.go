@@ -67,6 +67,12 @@ func (c *Chain) Head(ctx context.Context) (Head, error) {
 	if head.Block < c.GenesisBlock { // a cursor that began here would wait for block 1
 		return Head{}, rpc.Errorf(rpc.NotReady, "the log has not begun its first block")
 	}
+	if h := (Head{*head}); h.Number() < c.Earliest() { // "latest" would be the old chain's last block
+		if err := c.AwaitEnd(ctx, h, h.Block); err != nil {
+			return Head{}, err
+		}
+		return c.Head(ctx)
+	}
 	return Head{*head}, nil
 }
 

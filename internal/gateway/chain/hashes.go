@@ -36,10 +36,8 @@ func (c *Chain) NumberOf(ctx context.Context, head Head, hash common.Hash) (numb
 	if i := slices.Index(recent, hash); i >= 0 {
 		return oldest + uint64(i), true, nil
 	}
-	for _, empty := range []uint64{0, c.GenesisBlock} {
-		if hash == entry.GenesisAncestry(empty).Hash() {
-			return empty, true, nil
-		}
+	if hash == entry.GenesisAncestry(c.GenesisBlock).Hash() {
+		return c.GenesisBlock, true, nil
 	}
 	if number, found, err = c.locate(ctx, head.Seq, hash); !found {
 		return 0, false, err

@@ -63,7 +63,8 @@ func searchAll(head chain.Head, relation protocol.Relation, address common.Addre
 	}
 }
 
-// pageBefore returns the newest transactions before a position, and the position to give for the next page, or nil at the log's beginning.
+// pageBefore returns the newest transactions before a position, and the position to give for the next page, or nil at the chain's beginning.
+// If an old chain came before the log, the page before position 1 is an error.
 func (b *backend) pageBefore(ctx context.Context, relation protocol.Relation, address common.Address, before *position) (*protocol.FindActivityReply, *hexutil.Uint64, error) {
 	head, err := b.chain.Head(ctx)
 	if err != nil {
@@ -73,6 +74,9 @@ func (b *backend) pageBefore(ctx context.Context, relation protocol.Relation, ad
 	if before != nil {
 		search.Last = min(search.Last, entry.Position(max(*before, 1)-1))
 	}
+	if before != nil && search.IsDone() {
+		return page, nil, b.chain.CheckOwn(0)
+	}
 	for began := time.Now(); !search.IsDone(); {
 		if len(page.Transactions) > 0 || time.Since(began) > activityTime {
 			return page, new(hexutil.Uint64(page.Through)), nil
@@ -80,6 +84,9 @@ func (b *backend) pageBefore(ctx context.Context, relation protocol.Relation, ad
 		if page, err = b.chain.Activity(ctx, search); err != nil {
 			return nil, nil, err
 		}
+	}
+	if b.chain.HasOldChain() {
+		return page, new(hexutil.Uint64(1)), nil
 	}
 	return page, nil, nil
 }
@@ -144,7 +151,10 @@ func (o ots) SearchTransactionsBefore(ctx context.Context, address common.Addres
 		return nil, err
 	}
 	list, isAll, err := o.wholeBlocks(ctx, search, int(size))
-	return &otsPage{list, block == 0, isAll}, err
+	if isAll && len(list.Transactions) == 0 {
+		err = o.chain.CheckOwn(0)
+	}
+	return &otsPage{list, block == 0, isAll && !o.chain.HasOldChain()}, err
 }
 
 // SearchTransactionsAfter returns the oldest that touched an address after a block.
@@ -153,15 +163,19 @@ func (o ots) SearchTransactionsAfter(ctx context.Context, address common.Address
 	if err != nil {
 		return nil, err
 	}
-	span, err := o.span(ctx, head, min(uint64(block), head.Number()))
-	if err != nil {
-		return nil, err
+	first := entry.Position(1)
+	if uint64(block) != o.chain.GenesisBlock {
+		span, err := o.span(ctx, head, min(uint64(block), head.Number()))
+		if err != nil {
+			return nil, err
+		}
+		first = span.Last + 1
 	}
 	search, err := o.searchThrough(ctx, head, head.Number(), address, size)
 	if err != nil {
 		return nil, err
 	}
-	search.First, search.NewestFirst = span.Last+1, false
+	search.First, search.NewestFirst = first, false
 	list, isAll, err := o.wholeBlocks(ctx, search, int(size))
 	slices.Reverse(list.Transactions)
 	slices.Reverse(list.Receipts)

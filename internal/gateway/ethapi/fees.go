@@ -48,7 +48,7 @@ func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest b
 	if err := e.chain.AwaitEnd(ctx, head, last); err != nil {
 		return nil, err
 	}
-	n := min(uint64(count), last+1-min(last, e.chain.GenesisBlock), maxFeeBlocks)
+	n := min(uint64(count), last+1-e.chain.Earliest(), maxFeeBlocks)
 	history := &feeHistory{OldestBlock: hexutil.Uint64(last + 1 - n), BaseFee: make([]hexutil.Uint64, n+1), GasUsedRatio: make([]float64, n)}
 	if percentiles != nil && len(*percentiles) > 0 {
 		if len(*percentiles) > maxPercentiles {

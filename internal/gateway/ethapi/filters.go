@@ -43,7 +43,7 @@ const (
 func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) {
 	head, err := e.chain.Head(ctx)
 	if err == nil {
-		err = e.resolveRange(ctx, head, &c)
+		err = e.resolveFeed(ctx, head, &c)
 	}
 	if err != nil {
 		return "", err

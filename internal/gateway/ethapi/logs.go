@@ -179,6 +179,14 @@ func (b *backend) resolveRange(ctx context.Context, head chain.Head, c *criteria
 	return err
 }
 
+// resolveFeed is resolveRange for a filter or a subscription. Those give only new logs, so they may begin in the old chain, as they do by default.
+func (b *backend) resolveFeed(ctx context.Context, head chain.Head, c *criteria) error {
+	if err := b.resolveRange(ctx, head, c); err != nil || c.to.kind != byNumber {
+		return err
+	}
+	return b.chain.CheckOwn(c.to.value)
+}
+
 // searchedRange returns the two ends of a search, or an error if they are impossible. An empty list would say that the range has no logs.
 //
 // The head covers all that was saved before the call, so no block that any gateway has named lies beyond it.
@@ -223,7 +231,7 @@ func (b *backend) endOfRange(ctx context.Context, head chain.Head, r blockRef, l
 	case byPosition:
 		return &chain.Span{First: max(entry.Position(r.value), 1), Last: entry.Position(r.value)}, nil
 	case byNumber:
-		return b.span(ctx, head, cmp.Or(r.value, b.chain.GenesisBlock)) // the blocks between the two count for no range
+		return b.span(ctx, head, r.value)
 	}
 	return b.span(ctx, head, latest)
 }

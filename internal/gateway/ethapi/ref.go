@@ -52,7 +52,8 @@ const (
 	pending
 	byNumber
 	byPosition
-	byHash // until it is resolved
+	byHash   // until it is resolved
+	earliest // likewise
 )
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -84,7 +85,7 @@ func (r *blockRef) UnmarshalJSON(data []byte) error {
 	case *number == rpc.SafeBlockNumber, *number == rpc.FinalizedBlockNumber:
 		r.wholeBlock = true
 	case *number == rpc.EarliestBlockNumber:
-		r.kind = byNumber
+		r.kind = earliest
 	case *number >= 0:
 		*r = blockRef{kind: byNumber, value: uint64(*number)}
 	}
@@ -93,8 +94,11 @@ func (r *blockRef) UnmarshalJSON(data []byte) error {
 
 func hashRef(hash common.Hash) blockRef { return blockRef{kind: byHash, hash: hash} }
 
-// resolve turns a hash into its block's number or, if it is no block's, into one that no block will have.
+// resolve turns "earliest" into a number, and a hash into its block's number or, if it is no block's, into one that no block will have.
 func (b *backend) resolve(ctx context.Context, head chain.Head, r blockRef) (blockRef, error) {
+	if r.kind == earliest {
+		return blockRef{kind: byNumber, value: b.chain.Earliest()}, nil
+	}
 	if r.kind != byHash {
 		return r, nil
 	}
@@ -132,10 +136,10 @@ func (b *backend) number(ctx context.Context, r blockRef) (chain.Head, uint64, e
 	}
 	switch r.kind {
 	case byNumber:
-		return head, r.value, nil
+		return head, r.value, b.chain.CheckOwn(r.value)
 	case byPosition:
 		at, err := b.chain.PointAt(ctx, head, entry.Position(r.value))
-		return head, at.Block, err
+		return head, at.Block, cmp.Or(err, b.chain.CheckOwn(at.Block))
 	}
 	return head, head.Number(), nil
 }

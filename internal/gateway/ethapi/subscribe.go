@@ -52,7 +52,7 @@ func (b *backend) subscribeToLogs(ctx context.Context, params []gjson.Result) (j
 	}
 	head, err := b.chain.Head(ctx)
 	if err == nil {
-		err = b.resolveRange(ctx, head, &c)
+		err = b.resolveFeed(ctx, head, &c)
 	}
 	if err != nil {
 		return nil, err

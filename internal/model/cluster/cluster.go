@@ -107,6 +107,9 @@ type File struct {
 	// Nodes may also be on other machines, where the operator starts and replaces them.
 	Machines []Machine                  `json:"machines,omitempty"`
 	Genesis  map[common.Address]Account `json:"genesis"`
+	// GenesisDelegates makes code in Genesis that has the form of a delegation (EIP-7702) one, as go-ethereum does. Every new file has it.
+	// Without it that code is a contract's, as it was for the releases before version 4, whose networks must keep their state.
+	GenesisDelegates bool `json:"genesisDelegates,omitempty"`
 	// Import is the hash of a genesis that is too large for this file, whose Genesis is then empty. See package genesis.
 	Import string `json:"import,omitempty"`
 	// GenesisBlock is the number of the block that the genesis is the state after. The log's first block is the next.

@@ -113,6 +113,9 @@ func (f *File) Validate() error {
 	case len(f.Genesis[entry.Emitter].Code) > 0:
 		return fmt.Errorf("the genesis has code at %s, which is reserved for the emitter of blocks' opening logs", entry.Emitter)
 	}
+	if err := f.checkDelegators(); err != nil {
+		return err
+	}
 	if err := CheckStore(f.History.Store); err != nil {
 		return fmt.Errorf("history's store: %w", err)
 	}

@@ -9,10 +9,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/common/math"
 	strict "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"weft.dev/weft/internal/model/alloc"
 	"weft.dev/weft/internal/platform/text"
 )
 
@@ -45,51 +45,35 @@ func describe(line int, place jsontext.Pointer, cause error) error {
 	return fmt.Errorf("line %d, at %s: %w", line, place, cause)
 }
 
-// allocationForms take the genesis in the forms of go-ethereum's allocation: addresses and storage with or without 0x,
-// storage without its leading zeros, and numbers in decimal or hex.
+// allocationForms take the genesis in the forms of go-ethereum's allocation.
 var allocationForms = strict.JoinUnmarshalers(
 	strict.UnmarshalFunc(func(value []byte, address *common.Address) error {
 		return json.Unmarshal(value, (*common.UnprefixedAddress)(address))
 	}),
-	strict.UnmarshalFunc(unmarshalWord),
-	strict.UnmarshalFunc(unmarshalBalance),
 	strict.UnmarshalFromFunc(unmarshalAccount),
 )
 
-func unmarshalWord(value []byte, word *common.Hash) error {
-	var digits string
-	if err := json.Unmarshal(value, &digits); err != nil {
-		return err
-	}
-	b, err := hexutil.Decode("0x" + strings.TrimPrefix(strings.ToLower(digits), "0x"))
-	if err == nil && len(b) > common.HashLength {
-		return fmt.Errorf("%d bytes are more than a word", len(b))
-	}
-	*word = common.BytesToHash(b)
-	return err
-}
+// withoutSeparators makes an account's names match as the file's other names do.
+var withoutSeparators = strings.NewReplacer("_", "", "-", "")
 
-func unmarshalBalance(value []byte, balance *hexutil.Big) error {
-	if err := (*math.HexOrDecimal256)(balance).UnmarshalJSON(value); err != nil {
-		return err
-	}
-	if balance.ToInt().Sign() < 0 {
-		return errors.New("a balance can't be negative")
-	}
-	return nil
-}
-
+// unmarshalAccount keeps a balance or a slot that is given as zero, since those count for the GenesisHash.
 func unmarshalAccount(decoder *jsontext.Decoder, account *Account) error {
-	var given struct {
-		Balance *hexutil.Big                `json:"balance"`
-		Nonce   *math.HexOrDecimal64        `json:"nonce"`
-		Code    hexutil.Bytes               `json:"code"`
-		Storage map[common.Hash]common.Hash `json:"storage"`
+	var given alloc.Account
+	storage := map[common.Hash]common.Hash{}
+	r := alloc.Reader{Decoder: decoder}
+	r.Place = func(err error) error {
+		return &strict.SemanticError{ByteOffset: decoder.InputOffset(), JSONPointer: decoder.StackPointer(), Err: err}
 	}
-	err := strict.UnmarshalDecode(decoder, &given)
-	*account = Account{Balance: given.Balance, Code: given.Code, Storage: given.Storage}
-	if given.Nonce != nil {
-		account.Nonce = uint64(*given.Nonce)
+	r.Slot = func(slot, value common.Hash) error {
+		if _, isGiven := storage[slot]; isGiven {
+			return jsontext.ErrDuplicateName
+		}
+		storage[slot] = value
+		return nil
+	}
+	err := r.Members(func(name string) error { return r.Field(&given, withoutSeparators.Replace(name)) })
+	if *account = (Account{Balance: (*hexutil.Big)(given.Balance), Nonce: given.Nonce, Code: given.Code}); len(storage) > 0 {
+		account.Storage = storage
 	}
 	return err
 }

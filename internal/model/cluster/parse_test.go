@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -83,5 +84,22 @@ func TestAMistypedStoreIsNoFolder(t *testing.T) {
 		if err := f.Validate(); (err == nil) != isRight {
 			t.Errorf("%q gives %v", store, err)
 		}
+	}
+}
+
+// The hash is what release 48af630c gave for this file.
+func TestAnEarlierReleasesGenesisKeepsItsHashAndItsState(t *testing.T) {
+	pointer := "0xef0100" + someone
+	f, err := parse([]byte(withGenesis(`"` + someone + `": {"Bal_ance": "", "nonce": "", "code": "` + pointer + `", "storage": {"": null, "0X01": "0XAB"}},
+		"0x` + strings.Repeat("cd", 20) + `": {"balance": null, "code": "0x", "storage": {}}, "0x` + strings.Repeat("ef", 20) + `": null`)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const hash = "f4796a43754e2b6378c6fdf14df7bc28d73270d6c915dd27fb4f90092d4cda34"
+	if f.GenesisHash() != hash || !f.IsContract(f.Genesis[common.HexToAddress(someone)]) {
+		t.Errorf("its hash is %s, and its delegators are %v", f.GenesisHash(), f.GenesisDelegators())
+	}
+	if f.GenesisDelegates = true; f.GenesisHash() == hash {
+		t.Error("a network that has run could be given another state")
 	}
 }

@@ -38,15 +38,15 @@ const (
 )
 
 type listed struct {
-	accounts map[common.Address]cluster.Account
-	code     map[common.Hash][]byte
+	file *cluster.File
+	code map[common.Hash][]byte
 }
 
 // Listed returns the genesis that a cluster file lists.
 func Listed(file *cluster.File) Shared {
-	l := listed{file.Genesis, map[common.Hash][]byte{}}
+	l := listed{file, map[common.Hash][]byte{}}
 	for _, account := range file.Genesis {
-		if len(account.Code) > 0 {
+		if file.IsContract(account) {
 			l.code[crypto.Keccak256Hash(account.Code)] = account.Code
 		}
 	}
@@ -54,9 +54,12 @@ func Listed(file *cluster.File) Shared {
 }
 
 func (l listed) Sender(address common.Address) (Sender, error) {
-	account := l.accounts[address]
-	if len(account.Code) > 0 {
+	account := l.file.Genesis[address]
+	switch {
+	case l.file.IsContract(account):
 		return Sender{Kind: Contract}, nil
+	case len(account.Code) > 0:
+		return Sender{Nonce: account.Nonce, Kind: Delegated}, nil
 	}
 	return Sender{Nonce: account.Nonce}, nil
 }

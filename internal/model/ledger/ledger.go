@@ -53,7 +53,7 @@ func New(file *cluster.File) *Ledger {
 	return &Ledger{
 		Groups:       file.Groups,
 		Nonces:       file.GenesisNonces(),
-		Delegated:    map[common.Address]bool{},
+		Delegated:    file.GenesisDelegators(),
 		Unfinished:   map[common.Address][]*entry.Entry{},
 		Code:         map[common.Hash][]byte{},
 		LastEntries:  map[entry.Group]entry.Position{},

@@ -83,3 +83,6 @@ const (
 	// TraceBytes bounds a trace, as JSON.
 	TraceBytes = 16 << 20
 )
+
+// GenesisCodeBytes bounds the code of a contract that can be imported or moved. It leaves room in a move's request for the page's keys.
+const GenesisCodeBytes = SubmitBytes - PieceBytes

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -23,18 +24,18 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/holiman/uint256"
 
+	"weft.dev/weft/internal/model/alloc"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/genesis"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/platform/sorter"
 )
 
 const (
 	defaultRunBytes = 64 << 20
-	// mostNonce leaves room for the sequencers' mark of an account that has delegated.
-	mostNonce = 1<<47 - 1
 
-	preimageAdvice = "geth leaves out whatever it has no preimage of, so dump a node that has run every block with --cache.preimages"
+	preimageAdvice = "geth leaves out whatever it has no preimage of, so dump a node that has run every block with --cache.preimages, and whose \"geth init\" had that flag too"
 )
 
 // Options may all be left out.
@@ -52,16 +53,26 @@ type Summary struct {
 	Hash            string // for the cluster file
 	Accounts, Slots int
 	Root            common.Hash // of the state, as Ethereum computes it
+	// LeftOut names the system contracts of which only the balance was kept. They count for the figures above.
+	LeftOut []string
+	// Ignored has the first few names of fields that mean nothing, and that "geth init" passes over too.
+	Ignored []string
 }
 
-// An account is what the file says of one, but for its storage. A nil field was not given.
 type account struct {
-	line                int
-	address             *common.Address
-	key, root, codeHash *common.Hash
-	nonce               uint64
-	balance             uint256.Int
-	code                []byte
+	alloc.Account
+	line int
+}
+
+// systemContracts are those that only the old chain's own blocks kept true. Left as they were, the first
+// would give that chain's hashes for new blocks, and the queues would take fees for requests that nobody serves.
+var systemContracts = map[common.Address]string{
+	params.HistoryStorageAddress:     "EIP-2935",
+	params.BeaconRootsAddress:        "EIP-4788",
+	params.WithdrawalQueueAddress:    "EIP-7002",
+	params.ConsolidationQueueAddress: "EIP-7251",
+	params.BuilderDepositAddress:     "EIP-8282 (deposits)",
+	params.BuilderExitAddress:        "EIP-8282 (exits)",
 }
 
 type importer struct {
@@ -71,6 +82,7 @@ type importer struct {
 	in      *scanner
 	builder *genesis.Builder
 	hasher  crypto.KeccakState
+	record  [3 * common.HashLength]byte // for holdSlot
 	trie    *trie.StackTrie
 
 	// slots has the storage of the account at hand, whose address may come only after it: under each slot's hash, the slot and its value.
@@ -80,6 +92,7 @@ type importer struct {
 
 	stateRoot *common.Hash // as the file gives it
 	rootLine  int
+	hasAlloc  bool // the file is a genesis, which may have no accounts
 	isDump    bool // an account has had a key, so geth has written the file, with a root
 }
 
@@ -92,6 +105,7 @@ func Import(ctx context.Context, from io.Reader, to genesis.Folder, options Opti
 		Options: options, ctx: ctx, in: newScanner(ctx, from), builder: genesis.NewBuilder(to, &records),
 		hasher: crypto.NewKeccakState(), trie: trie.NewStackTrie(nil), slots: empty, leaves: empty,
 	}
+	m.in.Slot = m.holdSlot
 	defer records.Close()
 	defer m.slots.Close()
 	defer m.leaves.Close()
@@ -107,57 +121,72 @@ func Import(ctx context.Context, from io.Reader, to genesis.Folder, options Opti
 
 // check refuses an account that is not whole, or that Weft could not run as Ethereum does.
 func (a *account) check() error {
-	delegate, hasDelegated := types.ParseDelegation(a.code)
+	_, hasDelegated := types.ParseDelegation(a.Code)
 	switch {
-	case a.key != nil && *a.key != crypto.Keccak256Hash(a.address[:]):
+	case a.Key != nil && *a.Key != crypto.Keccak256Hash(a.Address[:]):
 		return errors.New("its key is not the hash of its address")
-	case a.codeHash != nil && *a.codeHash != crypto.Keccak256Hash(a.code):
+	case a.CodeHash != nil && *a.CodeHash != crypto.Keccak256Hash(a.Code):
 		return errors.New("its code does not have its codeHash: was the dump made with --nocode?")
-	case len(a.code) > params.MaxCodeSize:
-		return fmt.Errorf("its code has %d bytes, and the limit is %d", len(a.code), params.MaxCodeSize)
-	case len(a.code) > 0 && (*a.address == entry.Emitter || *a.address == entry.SystemAddress):
+	case len(a.Code) > limits.GenesisCodeBytes:
+		return fmt.Errorf("its code has %d bytes, and the limit is %d", len(a.Code), limits.GenesisCodeBytes)
+	case len(a.Code) > 0 && (*a.Address == entry.Emitter || *a.Address == entry.SystemAddress):
 		return errors.New("it has code, but Weft reserves that address")
-	case a.nonce > mostNonce && (len(a.code) == 0 || hasDelegated):
-		return fmt.Errorf("its nonce is above %d", mostNonce)
-	case hasDelegated && (a.nonce == 0 || delegate == common.Address{}):
-		return errors.New("no authorization could have left its delegation: its nonce or its delegate is zero")
+	case len(a.Code) == 0 || hasDelegated:
+		return cluster.CheckSender(a.Nonce, a.Code)
 	}
 	return nil
 }
 
+// holdSlot puts a slot of the account at hand into m.slots.
+func (m *importer) holdSlot(slot, value common.Hash) error {
+	hash, pair := m.record[:common.HashLength], m.record[common.HashLength:]
+	copy(pair, slot[:])
+	copy(pair[common.HashLength:], value[:])
+	m.hasher.Reset()
+	m.hasher.Write(pair[:common.HashLength])
+	m.hasher.Read(hash)
+	return m.slots.Add(hash, pair)
+}
+
 // add takes an account whose storage is in m.slots.
 func (m *importer) add(a *account) (err error) {
-	if a.address == nil {
-		return fmt.Errorf("line %d: an account has no address: %s", a.line, preimageAdvice)
+	if a.Address == nil {
+		return fmt.Errorf("line %d: an account has no address. \"geth snapshot dump\" never writes any, so use \"geth dump\". Also, %s", a.line, preimageAdvice)
 	}
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("line %d, account %s: %w", a.line, a.address, err)
+			err = fmt.Errorf("line %d, account %s: %w", a.line, a.Address, err)
 		}
 	}()
 	if err := a.check(); err != nil {
 		return err
 	}
-	if m.Funded[*a.address] {
+	if m.Funded[*a.Address] {
 		return errors.New("--fund can't change an imported account")
 	}
-	delete(m.Defaults, *a.address)
-	root, err := m.addStorage(*a.address)
+	delete(m.Defaults, *a.Address)
+	standard, isSystem := systemContracts[*a.Address]
+	root, err := m.addStorage(*a.Address, !isSystem)
 	if err != nil {
 		return err
 	}
-	if a.root != nil && root != *a.root {
-		return fmt.Errorf("slots are missing or changed, since its storage has the root %s and not %s: %s, and don't use --nostorage", root, a.root, preimageAdvice)
+	if a.Root != nil && root != *a.Root {
+		return fmt.Errorf("slots are missing or changed, since its storage has the root %s and not %s: %s, and don't use --nostorage", root, a.Root, preimageAdvice)
 	}
 	m.Accounts++
-	m.isDump = m.isDump || a.key != nil
-	leaf, err := rlp.EncodeToBytes(&types.StateAccount{Nonce: a.nonce, Balance: &a.balance, Root: root, CodeHash: crypto.Keccak256(a.code)})
-	leaf = append(binary.BigEndian.AppendUint64(a.address.Bytes(), uint64(a.line)), leaf...)
-	return cmp.Or(err, m.leaves.Add(crypto.Keccak256(a.address[:]), leaf), m.builder.AddAccount(*a.address, a.nonce, &a.balance, a.code))
+	m.isDump = m.isDump || a.Key != nil
+	balance := cmp.Or(uint256.MustFromBig(a.Balance), new(uint256.Int))
+	leaf, err := rlp.EncodeToBytes(&types.StateAccount{Nonce: a.Nonce, Balance: balance, Root: root, CodeHash: crypto.Keccak256(a.Code)})
+	leaf = append(binary.BigEndian.AppendUint64(a.Address.Bytes(), uint64(a.line)), leaf...)
+	if isSystem && len(a.Code) > 0 {
+		m.LeftOut, a.Nonce, a.Code = append(m.LeftOut, standard), 0, nil
+		slices.Sort(m.LeftOut)
+	}
+	return cmp.Or(err, m.leaves.Add(crypto.Keccak256(a.Address[:]), leaf), m.builder.AddAccount(*a.Address, a.Nonce, balance, a.Code))
 }
 
 // addStorage empties m.slots, and returns their root.
-func (m *importer) addStorage(address common.Address) (common.Hash, error) {
+func (m *importer) addStorage(address common.Address, isKept bool) (common.Hash, error) {
 	m.trie.Reset()
 	var previous []byte
 	err := m.slots.Drain(m.ctx, func(hash, pair []byte) error {
@@ -172,7 +201,10 @@ func (m *importer) addStorage(address common.Address) (common.Hash, error) {
 		}
 		m.Slots++
 		leaf, err := rlp.EncodeToBytes(digits)
-		return cmp.Or(err, m.trie.Update(hash, leaf), m.builder.AddSlot(address, slot, common.Hash(value)))
+		if err = cmp.Or(err, m.trie.Update(hash, leaf)); err != nil || !isKept {
+			return err
+		}
+		return m.builder.AddSlot(address, slot, common.Hash(value))
 	})
 	return m.trie.Hash(), err
 }
@@ -198,7 +230,7 @@ func (m *importer) checkState() error {
 			m.rootLine, m.Accounts, m.Root, m.stateRoot, preimageAdvice)
 	case m.stateRoot == nil && m.isDump:
 		return errors.New(`line 1: the dump lacks its first line, {"root": …}, without which nothing shows that it is whole`)
-	case m.Accounts == 0:
+	case m.Accounts == 0 && !m.hasAlloc:
 		return errors.New("it has no accounts")
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/genesis"
+	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/ops/importer"
 )
 
@@ -113,7 +115,7 @@ func TestEveryFormGivesWhatAListedGenesisWould(t *testing.T) {
 		"from PowerShell":  must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(dump)),
 		"no final newline": strings.TrimSpace(dump),
 	} {
-		if got, _, err := importText(t, text); err != nil || *got != *want {
+		if got, _, err := importText(t, text); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v, %v; want %+v", form, got, err, want)
 		}
 	}
@@ -187,7 +189,7 @@ func TestWhatIsNotWholeIsRefusedWithItsLine(t *testing.T) {
 		"a number for a slot":       {good + one + `"storage":{"01":10}}`, "line 2", "hex digits"},
 		"a long word":               {good + one + `"storage":{"01":"` + strings.Repeat("f", 65) + `"}}`, "line 2", "32 bytes"},
 		"a nonce like the mark":     {good + one + `"nonce":"0xef01000000000001"}`, "line 2", "nonce is above"},
-		"too much code":             {good + one + `"code":"` + strings.Repeat("00", params.MaxCodeSize+1) + `"}`, "line 2", "the limit"},
+		"too much code":             {good + one + `"code":"` + strings.Repeat("00", limits.GenesisCodeBytes+1) + `"}`, "line 2", "the limit"},
 		"code at the emitter":       {fmt.Sprintf(`{"%s":{"code":"00"}}`, entry.Emitter), "line 1", "reserves"},
 		"a short address":           {`{"00000000000000000000000000000000000000a1":{},` + "\n" + `"0xa2":{}}`, "line 2", "no such field"},
 		"storage beside an account": {`{"storage":{"01":"01"},"00000000000000000000000000000000000000a1":{}}`, "line 1", "other accounts"},

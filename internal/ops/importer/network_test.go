@@ -235,29 +235,27 @@ func TestAnImportedNetworkIsRecoveredFromItsBackupAlone(t *testing.T) {
 func (n *network) checkBlocks() {
 	ctx, client := n.t.Context(), must(ethclient.Dial(n.File.URLs()[0]))
 	defer client.Close()
-	dumped, first := must(client.BlockByNumber(ctx, big.NewInt(dumpedBlock))), must(client.BlockByNumber(ctx, big.NewInt(dumpedBlock+1)))
-	if dumped.NumberU64() != dumpedBlock || first.ParentHash() != dumped.Hash() || must(client.BlockByHash(ctx, dumped.Hash())).NumberU64() != dumpedBlock {
-		n.t.Errorf("%+v does not follow %+v", first.Header(), dumped.Header())
+	first := must(client.BlockByNumber(ctx, big.NewInt(dumpedBlock+1)))
+	if first.ParentHash() != entry.GenesisAncestry(dumpedBlock).Hash() {
+		n.t.Errorf("the first block is %+v", first.Header())
 	}
-	if zero := must(client.BlockByNumber(ctx, new(big.Int))); zero.NumberU64() != 0 {
-		n.t.Errorf("block 0 is %+v", zero.Header())
-	}
-	old := big.NewInt(dumpedBlock - 1)
-	_, block := client.BlockByNumber(ctx, old)
-	_, state := client.BalanceAt(ctx, rich, old)
-	_, search := client.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: old})
-	for _, err := range []error{block, state, search} {
-		if err == nil || !strings.Contains(err.Error(), "took over from") {
-			n.t.Errorf("a question about the old chain got %v", err)
+	for _, old := range []*big.Int{new(big.Int), big.NewInt(dumpedBlock - 1), big.NewInt(dumpedBlock)} {
+		_, block := client.BlockByNumber(ctx, old)
+		_, state := client.BalanceAt(ctx, rich, old)
+		_, search := client.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: old})
+		for _, err := range []error{block, state, search} {
+			if !isOfTheOldChain(err) {
+				n.t.Errorf("a question about block %d got %v", old, err)
+			}
 		}
 	}
 	if _, _, err := client.TransactionByHash(ctx, common.Hash{1}); !errors.Is(err, ethereum.NotFound) {
 		n.t.Errorf("an unknown hash got %v", err)
 	}
-	if all := must(client.FilterLogs(ctx, ethereum.FilterQuery{})); all[0].BlockHash != first.Hash() {
+	if all := must(client.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: first.Number()})); all[0].BlockHash != first.Hash() {
 		n.t.Errorf("the first log of all is %+v", all[0])
 	}
-	logs := must(client.FilterLogs(ctx, ethereum.FilterQuery{Addresses: []common.Address{counter}}))
+	logs := must(client.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: first.Number(), Addresses: []common.Address{counter}}))
 	for _, log := range logs {
 		header := must(client.HeaderByHash(ctx, log.BlockHash))
 		if log.BlockNumber <= dumpedBlock || log.Topics[0] != common.BigToHash(header.Number) || log.Topics[1] != header.ParentHash {
@@ -266,7 +264,7 @@ func (n *network) checkBlocks() {
 		check(client.Client().CallContext(ctx, new(json.RawMessage), "debug_traceTransaction", log.TxHash))
 	}
 	var traces []json.RawMessage
-	check(client.Client().CallContext(ctx, &traces, "trace_filter", map[string]any{"toAddress": []common.Address{counter}}))
+	check(client.Client().CallContext(ctx, &traces, "trace_filter", map[string]any{"fromBlock": "earliest", "toAddress": []common.Address{counter}}))
 	if len(logs) != 2*n.rounds || len(traces) != 2*n.rounds {
 		n.t.Errorf("the counter has %d logs and %d traces after %d rounds", len(logs), len(traces), n.rounds)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"weft.dev/weft/internal/model/alloc"
 	"weft.dev/weft/internal/platform/text"
 )
 
@@ -18,17 +19,53 @@ const mostTokenBytes = 16 << 20
 
 // A scanner reads JSON a token at a time, however long its lines are, and knows the line that it is on.
 type scanner struct {
-	*jsontext.Decoder
-	ctx        context.Context
-	from       io.Reader
-	newlines   int // in all that the decoder has been given
-	sinceToken int // bytes that it has been given since the last token
+	alloc.Reader
+	ctx  context.Context
+	raw  *bufio.Reader
+	text io.Reader
+	// These count what the decoder has been given.
+	newlines int
+	bytes    int64
 }
 
 func newScanner(ctx context.Context, from io.Reader) *scanner {
-	s := &scanner{ctx: ctx, from: text.NewReader(bufio.NewReaderSize(from, 1<<20))}
-	s.Decoder = jsontext.NewDecoder(s, jsontext.AllowDuplicateNames(true)) // or it would keep every slot's name
+	s := &scanner{ctx: ctx, raw: bufio.NewReaderSize(from, 1<<20)}
+	s.text, s.Place = text.NewReader(s.raw), s.place
+	// To find repeated names it would keep every slot's. Like go-ethereum, it takes a comment in any encoding.
+	s.Decoder = jsontext.NewDecoder(s, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	return s
+}
+
+// wrongKinds has the first bytes of files that people give by mistake.
+var wrongKinds = []struct{ begins, what string }{
+	{"\x1f\x8b", `compressed with gzip: pipe it through "gzip -d" to --import -`},
+	{"\x28\xb5\x2f\xfd", `compressed with zstd: pipe it through "zstd -d" to --import -`},
+	{"\xfd7zXZ", `compressed with xz: pipe it through "xz -d" to --import -`},
+	{"BZh", `compressed with bzip2: pipe it through "bzip2 -d" to --import -`},
+	{"\x04\x22\x4d\x18", `compressed with lz4: pipe it through "lz4 -d" to --import -`},
+	{"PK\x03\x04", "a zip archive: unpack it first"},
+	{"\xf9", wrongExport}, {"\xfa", wrongExport}, {"e2\x00\x00", wrongExport},
+	{`"0x1f8b`, anvilState}, {"0x1f8b", anvilState},
+	{"<", "a web page, and not the file that it shows"},
+	{"version https://git-lfs", `a pointer of Git LFS: fetch the file with "git lfs pull"`},
+	{"INFO [", `geth's log: "geth dump" writes the state to standard output, so leave out 2>&1`},
+}
+
+const (
+	wrongExport = `an export of blocks, which has no state: use "geth dump"`
+	anvilState  = `the packed reply of anvil_dumpState: use "anvil --dump-state FILE"`
+)
+
+// checkKind names a wrong file, before anything has been read.
+func (s *scanner) checkKind() error {
+	for _, kind := range wrongKinds {
+		if first, err := s.raw.Peek(len(kind.begins)); string(first) == kind.begins {
+			return errors.New("it is " + kind.what)
+		} else if err != nil && err != io.EOF {
+			return err
+		}
+	}
+	return nil
 }
 
 // Read is for the decoder.
@@ -36,11 +73,11 @@ func (s *scanner) Read(into []byte) (int, error) {
 	if err := s.ctx.Err(); err != nil {
 		return 0, err
 	}
-	if s.sinceToken > mostTokenBytes {
+	if s.bytes-s.InputOffset() > mostTokenBytes {
 		return 0, errors.New("a value is too long")
 	}
-	n, err := s.from.Read(into)
-	s.newlines, s.sinceToken = s.newlines+bytes.Count(into[:n], []byte("\n")), s.sinceToken+n
+	n, err := s.text.Read(into)
+	s.newlines, s.bytes = s.newlines+bytes.Count(into[:n], []byte("\n")), s.bytes+int64(n)
 	return n, err
 }
 
@@ -52,11 +89,7 @@ func (s *scanner) lineAt(offset int64) int {
 	return 1 + s.newlines - bytes.Count(unread[min(max(offset-s.InputOffset(), 0), int64(len(unread))):], []byte("\n"))
 }
 
-// explain adds the scanner's place to an error.
-func (s *scanner) explain(err error) error {
-	if err == nil {
-		return nil
-	}
+func (s *scanner) place(err error) error {
 	line := s.line()
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		line, err = s.lineAt(syntax.ByteOffset), syntax.Err
@@ -65,57 +98,4 @@ func (s *scanner) explain(err error) error {
 		return fmt.Errorf("line %d, at %.200s: %w", line, place, err)
 	}
 	return fmt.Errorf("line %d: %w", line, err)
-}
-
-func (s *scanner) token() (jsontext.Token, error) {
-	token, err := s.ReadToken()
-	s.sinceToken = 0
-	return token, s.explain(err)
-}
-
-// members reads an object. It calls read for each member, which must read the value.
-func (s *scanner) members(read func(name string) error) error {
-	if token, err := s.token(); err != nil {
-		return err
-	} else if token.Kind() != '{' {
-		return s.explain(errors.New("want a JSON object"))
-	}
-	for {
-		token, err := s.token()
-		if err != nil || token.Kind() == '}' {
-			return err
-		}
-		if err := read(token.String()); err != nil {
-			return err
-		}
-	}
-}
-
-// scalar passes a string or a number to parse.
-func (s *scanner) scalar(parse func(string) error) error {
-	token, err := s.token()
-	if err != nil {
-		return err
-	}
-	if kind := token.Kind(); kind != '"' && kind != '0' {
-		return s.explain(errors.New("want a string or a number"))
-	}
-	return s.explain(parse(token.String()))
-}
-
-// hex passes a string to parse. A number would seem to be decimal.
-func (s *scanner) hex(parse func(string) error) error {
-	if s.PeekKind() == '0' {
-		return s.explain(errors.New("want a string of hex digits"))
-	}
-	return s.scalar(parse)
-}
-
-// skip passes over a value of any size.
-func (s *scanner) skip() error {
-	for depth := s.StackDepth(); ; {
-		if _, err := s.token(); err != nil || s.StackDepth() == depth {
-			return err
-		}
-	}
 }

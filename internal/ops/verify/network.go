@@ -97,11 +97,14 @@ func Network(ctx context.Context, file *cluster.File, net *peers.Network) (*Audi
 	genesis := types.GenesisAlloc{}
 	for address, account := range file.Genesis {
 		genesis[address] = types.Account{Balance: account.Balance.ToInt(), Nonce: account.Nonce, Code: account.Code, Storage: account.Storage}
-		if len(account.Code) == 0 && account.Nonce > 0 { // without a nonce, it may yet become a contract
+		if !file.IsContract(account) && account.Nonce > 0 { // without a nonce, it may yet become a contract
 			a.senders[address] = struct{}{}
 		}
 	}
 	a.oracle.Load(genesis)
+	for address := range file.GenesisDelegators() {
+		a.oracle.db.authorities.Store(address, nil)
+	}
 	a.oracle.SetBlockHashes(a.chain.Hash)
 	a.findHalted()
 

@@ -36,8 +36,6 @@ const (
 	// switch, the range's transactions would wait about as long.
 	maxLag       = 300 * time.Millisecond
 	maxPageCodes = 32
-	// maxCodeBytes leaves room in a request for the page's keys.
-	maxCodeBytes = limits.SubmitBytes - limits.PieceBytes
 )
 
 // Run drives all moves whenever it is on duty, until the context ends. Every sequencer runs it: see turn.
@@ -235,8 +233,8 @@ func cutAtCodeBytes(page *protocol.MovePage) {
 // CheckGenesis refuses a range with a code that fits in no page.
 func CheckGenesis(genesis map[common.Address]cluster.Account, r entry.Range) error {
 	for address, account := range genesis {
-		if r.Contains(address) && len(account.Code) > maxCodeBytes {
-			return rpc.Errorf(rpc.Invalid, "%s can't be moved: its code has %d bytes, and a move carries at most %d", address, len(account.Code), maxCodeBytes)
+		if r.Contains(address) && len(account.Code) > limits.GenesisCodeBytes {
+			return rpc.Errorf(rpc.Invalid, "%s can't be moved: its code has %d bytes, and a move carries at most %d", address, len(account.Code), limits.GenesisCodeBytes)
 		}
 	}
 	return nil

@@ -10,10 +10,13 @@ import (
 // would make every transaction wait for the sender's group. Instead, a contract's address counts
 // as a sender that has used up all its nonces, which costs nothing to check.
 
-func (s *senders) barGenesisContracts(file *cluster.File) {
+// noteGenesisCode bars the contracts that a file lists, and marks its accounts that have delegated.
+func (s *senders) noteGenesisCode(file *cluster.File) {
 	for address, account := range file.Genesis {
-		if len(account.Code) > 0 {
+		if file.IsContract(account) {
 			s.nonces.set(address, protocol.ContractNonce)
+		} else if len(account.Code) > 0 {
+			s.nonces.setMarked(address, account.Nonce, true)
 		}
 	}
 }

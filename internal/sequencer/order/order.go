@@ -82,7 +82,7 @@ func New(file *cluster.File) *Machine {
 	for address, nonce := range file.GenesisNonces() {
 		m.senders.nonces.set(address, nonce)
 	}
-	m.senders.barGenesisContracts(file)
+	m.senders.noteGenesisCode(file)
 	return m
 }
 
