@@ -31,6 +31,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/lab/mispredict"
 	"weft.dev/weft/proofs"
 )
@@ -160,7 +161,7 @@ func (d *drill) recover(flags, restoreFlags []string) (said string) {
 
 	ctx, cancel := context.WithTimeout(d.t.Context(), drillPatience)
 	defer cancel()
-	network, err := devnet.Launch(devnet.Config{Dir: dir, Binary: d.binary, Env: []string{node.SynchronisedVariable + "=false"}})
+	network, err := devnet.Launch(devnet.Config{Dir: dir, Binary: d.binary, Env: []string{process.SynchronisedVariable + "=false"}})
 	d.must(err)
 	d.t.Cleanup(network.Stop)
 	d.weft("time", "confirm", "--dir", dir) // as without NTP, whatever this machine runs

@@ -8,7 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 // It is not parallel, since it shares forge's folder with TestRealClients.
@@ -16,7 +16,7 @@ func TestWallets(t *testing.T) {
 	needClients(t)
 	dependOn(t, ".", "contracts", "scenarios", "tools")
 	config, network := start(t, devnet.Config{Shape: cluster.Shape{Groups: 4, Replicas: 1}})
-	var ports node.Ports
+	var ports ports.Reservation
 	defer ports.Release()
 	alto, err := ports.Next()
 	if err != nil {

@@ -8,7 +8,7 @@ With a full disk it then exited. With one that hung it finished no more transact
 A node saved each new list in its folder's label before it used it, under the lock that guards the list, and stopped if that failed. The leader takes nothing from a gateway or lane whose list is old. Hosts, relays and history nodes had the same code.
 
 ## Fix
-A node waits a quarter of a second for its label. Then it goes by the new list all the same, and tries to save that every second (`remember`, in `platform/node/label.go`). If it crashes first, it comes back with an old list, as from an old disk.
+A node waits a quarter of a second for its label. Then it goes by the new list all the same, and tries to save that every second (`remember`, in `platform/ownership/label.go`). If it crashes first, it comes back with an old list, as from an old disk.
 
 It still waits for the disk where the label must come first: for the log's name, for a change of its own quarantine, and always in a sequencer.
 A gateway that waits there is no longer ready, since its question to the leader now has a deadline of its own.

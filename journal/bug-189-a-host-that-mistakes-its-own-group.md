@@ -8,7 +8,7 @@ Nobody could call it, so no answer was wrong, and `weft status` reported it. But
 A connection's terms have only the server's group. So all of the host's own calls ran.
 
 ## Fix
-A host that does not know its log yet lists itself when it asks for the list of nodes. A node that has it in another group refuses (`checkGroups`, in `platform/node/roster.go`).
+A host that does not know its log yet lists itself when it asks for the list of nodes. A node that has it in another group refuses (`checkGroups`, in `platform/roster/roster.go`).
 So it never learns the log's name, its role does not start, and `/readyz` blames its cluster file. Once a host has a label, that vouches for its group.
 
 This does not help if the relay that it asks was started on the same damaged file, and has heard of no newer list. The host's certificate does: [bug 204](bug-204-a-relay-shares-a-hosts-damaged-file.md).

@@ -7,7 +7,7 @@ Found by a tester of an operator's slips. A host was given only the `state` of a
 Only the label of the whole folder said whose the data was.
 
 ## Fix
-`state`, `relay` and `raft` each have *owner marks*: empty files whose names give the role, genesis, group and log (`platform/node/owner.go`). A node that finds a mark which differs exits, and changes nothing.
+`state`, `relay` and `raft` each have *owner marks*: empty files whose names give the role, genesis, group and log (`platform/ownership/marks.go`). A node that finds a mark which differs exits, and changes nothing.
 They are names, and not a key in the database, so that a store which was laid over another shows both owners, and so that the check needs no open database. Earlier releases ignore them.
 
 A host's snapshot carries all marks but the log's, since a recovery uses it for the next log. A restore marks what it has checked. A host also refuses a store whose proof names a log that is neither its own nor one that its own stems from.

@@ -7,7 +7,7 @@ Found by a tester of disks. After a recovery, one node came back with its old fo
 Calls are refused only if both ends have a log, and an empty node has none. It took the name, the list of nodes, commits and batches from whoever answered first.
 
 ## Fix
-A node without a log believes a node that has one only after a poll of the sequencers (`platform/node/join.go`). Most must have that log, or it must have a confirmed leader, and more must be for it than against. It also passes if all answer and none has another.
+A node without a log believes a node that has one only after a poll of the sequencers (`platform/roster/join.go`). Most must have that log, or it must have a confirmed leader, and more must be for it than against. It also passes if all answer and none has another.
 The node then follows that log, so the usual check of each call does the rest.
 
 An empty sequencer drops reports until then, and so takes no part in Raft and fetches no batch. A snapshot's roster is now applied before the relay is told what it lacks.

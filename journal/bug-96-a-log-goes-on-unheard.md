@@ -92,7 +92,7 @@ A new folder is now marked as empty at its first start, which takes one more syn
 ## Other roles' machines remember too
 A reviewer noted that only sequencers had a memo, so a host that came back with an old disk vouched for the old log though its machine had kept running.
 
-**Fix** (`platform/node/recollection.go`). Hosts, relays and history nodes keep the proof of their newest transaction in a memo, before they act on it. The leader's canvass judges it like a sequencer's.
+**Fix** (`platform/node/bootmemo.go`). Hosts, relays and history nodes keep the proof of their newest transaction in a memo, before they act on it. The leader's canvass judges it like a sequencer's.
 An old or empty disk does not set it back. The next transaction of a log that has opened does, so that a stray branch's proof can't stop the true log long after the node was wiped.
 
 **Test.** `TestAnotherRolesMachineStopsALogThatHasGoneBack` fails without the fix, for each role.

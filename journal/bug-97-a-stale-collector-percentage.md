@@ -11,7 +11,7 @@ The runtime applies that to whatever is live after the next one, until the node'
 
 ## Fix
 
-Every role now sets a memory limit too (`paceCollector`, in `platform/node/runtime.go`). Sequencers and hosts had one. For the others it is twice what is live and twice their allowance of garbage, which only such a jump reaches.
+Every role now sets a memory limit too (`paceCollector`, in `platform/process/runtime.go`). Sequencers and hosts had one. For the others it is twice what is live and twice their allowance of garbage, which only such a jump reaches.
 
 ## Tests
 

@@ -17,8 +17,8 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/database"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -79,7 +79,7 @@ func TestHistoryTellsAHostWithAPrunedProofThatItIsOfAForksOtherSide(t *testing.T
 
 // forgetHash makes a stopped relay's archive like an earlier release's, which has no hash of a pruned batch.
 func forgetHash(n *network, relay string, seq uint64) {
-	db, err := database.Open(nodetest.Dir+"/"+node.RelayStore, compat.Archive, database.Options(n.FS(relay), slog.New(slog.DiscardHandler), func(error) {}))
+	db, err := database.Open(nodetest.Dir+"/"+ownership.RelayStore, compat.Archive, database.Options(n.FS(relay), slog.New(slog.DiscardHandler), func(error) {}))
 	n.must(err)
 	keys, err := db.NewIter(nil)
 	n.must(err)

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -19,7 +20,7 @@ import (
 // The folders in a host's own.
 const (
 	// StateFolder is the store in use.
-	StateFolder = node.StateStore
+	StateFolder = ownership.StateStore
 	// CopyFolder is a whole store, which has been read through. It replaces that one at the next start.
 	CopyFolder = "state.copy"
 	// mendFolder is a copy that is made while a damaged store is in use.

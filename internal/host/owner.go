@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
@@ -22,7 +23,7 @@ import (
 // A store may lack the marks that say whose it is: a snapshot has none of its log, and the first two releases made none at all.
 // It is marked only on evidence, or on the operator's word. Until then nothing is answered from it.
 //
-// Each check below returns nil if it has evidence that the store is the host's own, and node.ErrNotOwn if it has evidence of the opposite.
+// Each check below returns nil if it has evidence that the store is the host's own, and ownership.ErrNotOwn if it has evidence of the opposite.
 // rpc.Pruned means that the evidence is gone, or that history is away. Any other error is a relay's or the leader's silence.
 
 // askAgainEvery is the pause between two searches for evidence about a store.
@@ -31,7 +32,7 @@ const askAgainEvery = 250 * time.Millisecond
 // errUnconfirmed has a store set aside that nothing confirms, since it can be built again.
 var errUnconfirmed = errors.New("nothing confirms its store")
 
-// claim marks the store as the host's own, or returns node.ErrNotOwn or errUnconfirmed. It waits for as long as it can do none of those.
+// claim marks the store as the host's own, or returns ownership.ErrNotOwn or errUnconfirmed. It waits for as long as it can do none of those.
 func (r *replica) claim(ctx context.Context) error {
 	defer r.env.Withdraw(protocol.TopicStoreOwner)
 	question := node.Question{
@@ -43,7 +44,7 @@ func (r *replica) claim(ctx context.Context) error {
 	for ; ctx.Err() == nil; wait.For(ctx, askAgainEvery) {
 		err := r.checkOwner(ctx)
 		switch {
-		case errors.Is(err, node.ErrNotOwn):
+		case errors.Is(err, ownership.ErrNotOwn):
 			return err
 		case err == nil, r.store.Err() == nil && r.matchesReplica(ctx):
 			return r.env.ClaimStore(StateFolder)
@@ -84,7 +85,7 @@ func (r *replica) matchesReplica(ctx context.Context) bool {
 func (r *replica) checkLog(ctx context.Context) error {
 	roster, _ := r.env.Roster()
 	reached, end := r.store.Reached(), r.position()
-	notOwn := node.NotOwn(r.path(StateFolder), "log", fmt.Sprintf("%016x", reached.Log), fmt.Sprintf("%016x", roster.Log))
+	notOwn := ownership.NotOwn(r.path(StateFolder), "log", fmt.Sprintf("%016x", reached.Log), fmt.Sprintf("%016x", roster.Log))
 	wasReplayedOnto := end > reached.Position // by a restore
 	switch {
 	case reached.Log == 0 || reached.Log == roster.Log:
@@ -147,7 +148,7 @@ func (r *replica) checkGroup(ctx context.Context) error {
 
 func (r *replica) expectGroup(g entry.Group) error {
 	if g != r.env.Self.Group {
-		return node.NotOwn(r.path(StateFolder), "group", g, r.env.Self.Group)
+		return ownership.NotOwn(r.path(StateFolder), "group", g, r.env.Self.Group)
 	}
 	return nil
 }
@@ -155,7 +156,7 @@ func (r *replica) expectGroup(g entry.Group) error {
 // checkLastEntry confirms a store whose last result is of this group's last entry, and of no other group's. One without any result must have no key.
 func (r *replica) checkLastEntry(ctx context.Context) error {
 	own, last := r.env.Self.Group, r.store.LastResult()
-	notOwn := node.NotOwn(r.path(StateFolder), "group", fmt.Sprintf("one whose last entry is at position %d", last), own)
+	notOwn := ownership.NotOwn(r.path(StateFolder), "group", fmt.Sprintf("one whose last entry is at position %d", last), own)
 	setsKey := func(c entry.Change) bool { return c.After != common.Hash{} }
 	if last == 0 && slices.ContainsFunc(r.env.Cluster.GenesisOutcome(own).Changes, setsKey) {
 		return notOwn

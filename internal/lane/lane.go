@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/platform/workers"
@@ -111,7 +112,7 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 		go p.Run(ctx, p.serial.Flush)
 	}
 	go l.finishing.Run(ctx, l.flushFinisher)
-	go node.WatchCrowding(ctx, func(c node.Crowding) { l.finisher.SetCrowded(c.IsCrowded) })
+	go process.WatchCrowding(ctx, func(c process.Crowding) { l.finisher.SetCrowded(c.IsCrowded) })
 	protocol.Offer.HandleInline(env.Server, func(ctx context.Context, request *protocol.OfferRequest, reply func(*protocol.None, error)) {
 		request.Gateway = rpc.CallerName(ctx) // the leader checks that this one is still on the list
 		reply(new(protocol.None), l.Offer(request))

@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
@@ -38,7 +39,7 @@ const (
 )
 
 func (r *Relay) path(suffix string) string {
-	return r.env.FS.PathJoin(r.env.Dir, node.RelayStore+suffix)
+	return r.env.FS.PathJoin(r.env.Dir, ownership.RelayStore+suffix)
 }
 
 // Inspect is a node.Config's.
@@ -85,7 +86,7 @@ func (r *Relay) open() error {
 
 func (r *Relay) openArchive(suffix string, damaged func(error)) (*logstore.Archive, error) {
 	if suffix == "" {
-		if err := r.env.ClaimStore(node.RelayStore); err != nil {
+		if err := r.env.ClaimStore(ownership.RelayStore); err != nil {
 			return nil, err
 		}
 	}

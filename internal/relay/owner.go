@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay/logstore"
 )
@@ -22,7 +23,7 @@ import (
 const askOwnerEvery = 250 * time.Millisecond
 
 // CheckOwner must succeed before Embed. It returns nil once an unmarked archive is known to be of this log, by evidence or by the
-// operator's word, and node.ErrNotOwn if it is known to be of another. A sequencer gives it the tenures of its Raft log's records.
+// operator's word, and ownership.ErrNotOwn if it is known to be of another. A sequencer gives it the tenures of its Raft log's records.
 func CheckOwner(ctx context.Context, env *node.Env, recorded iter.Seq[uint64]) error {
 	r := &Relay{env: env}
 	roster, _ := env.Roster()
@@ -35,7 +36,7 @@ func CheckOwner(ctx context.Context, env *node.Env, recorded iter.Seq[uint64]) e
 			return nil
 		}
 	}
-	notOwn := node.NotOwn(r.path(""), "log", "one with other leaders", fmt.Sprintf("%016x", roster.Log))
+	notOwn := ownership.NotOwn(r.path(""), "log", "one with other leaders", fmt.Sprintf("%016x", roster.Log))
 	// A recovered log shares its first tenures with the lost one, so there only the archive's last batch confirms it.
 	// Any other log's first batch does, since an archive must be heard if the log has gone back.
 	isRecovered := len(roster.Past) > 0
@@ -72,7 +73,7 @@ func CheckOwner(ctx context.Context, env *node.Env, recorded iter.Seq[uint64]) e
 
 // unmarkedTenures returns the archive's tenures and its last batch, unless it is marked or empty.
 func (r *Relay) unmarkedTenures(log uint64) (tenures entry.Tenures, end uint64) {
-	isMarked := r.env.HasLogMark(node.RelayStore) || log == 0 && r.env.HasOwnerMarks(node.RelayStore) // before the log had a name
+	isMarked := r.env.HasLogMark(ownership.RelayStore) || log == 0 && r.env.HasOwnerMarks(ownership.RelayStore) // before the log had a name
 	if _, err := r.env.FS.Stat(r.path("")); err != nil || isMarked {
 		return nil, 0
 	}

@@ -11,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/relay"
 )
@@ -33,7 +34,7 @@ func TestAnotherLogsArchiveIsRefusedBeforeItIsConverted(t *testing.T) {
 	r.log.Tenure = 5
 	r.grow(10, 1)
 	env := r.Start(r.standalone, func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })
-	dir := env.FS.PathJoin(env.Dir, node.RelayStore)
+	dir := env.FS.PathJoin(env.Dir, ownership.RelayStore)
 	must(env.FS.MkdirAll(dir, 0o755))
 	for _, f := range packed.File {
 		name, _ := strings.CutPrefix(f.Name, "network/nodes/relay-0/relay/")
@@ -51,7 +52,7 @@ func TestAnotherLogsArchiveIsRefusedBeforeItIsConverted(t *testing.T) {
 	}
 	before := files()
 
-	if err := relay.CheckOwner(t.Context(), env, slices.Values[[]uint64](nil)); !errors.Is(err, node.ErrNotOwn) {
+	if err := relay.CheckOwner(t.Context(), env, slices.Values[[]uint64](nil)); !errors.Is(err, ownership.ErrNotOwn) {
 		t.Fatalf("the archive is not refused: %v", err)
 	}
 	if after := files(); !slices.Equal(after, before) {

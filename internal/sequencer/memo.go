@@ -11,8 +11,8 @@ import (
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
-// A memo is what a sequencer keeps in its machine's memory. Terms and indexes say nothing of another log's.
-type memo struct {
+// A raftMemo is what a sequencer keeps in its machine's memory. Terms and indexes say nothing of another log's.
+type raftMemo struct {
 	Log       uint64
 	SawGrowth bool          // see witness
 	Reckoning time.Duration `json:",omitempty"` // see clock.Reckoning
@@ -22,7 +22,7 @@ type memo struct {
 
 // recall returns the memo of the last life on this machine, if that was of the same log.
 func (s *sequencer) recall() *consensus.Memo {
-	var last memo
+	var last raftMemo
 	if !s.memo.Load(&last) || last.Log != s.env.Server.Log.Load() {
 		s.standstill.rebooted = true
 		return nil
@@ -37,7 +37,7 @@ func (s *sequencer) recall() *consensus.Memo {
 func (s *sequencer) output() consensus.Output {
 	out := s.raft.Output()
 	if out.Memo != nil && s.memoFailure == nil {
-		s.memoFailure = s.memo.Save(memo{s.env.Server.Log.Load(), s.witness.sawGrowth.Load(), cmp.Or(s.clock.Reckoning(), s.recalledReckoning), s.standstill.rebooted, out.Memo})
+		s.memoFailure = s.memo.Save(raftMemo{s.env.Server.Log.Load(), s.witness.sawGrowth.Load(), cmp.Or(s.clock.Reckoning(), s.recalledReckoning), s.standstill.rebooted, out.Memo})
 	}
 	if s.memoFailure != nil {
 		s.env.Stop(s.memoFailure)

@@ -27,7 +27,9 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/consensus"
@@ -77,7 +79,7 @@ type sequencer struct {
 	transport    transport
 	standstill   standstill
 	notarySearch notarySearch
-	memo         *node.Memo
+	memo         *memo.Memo
 	memoFailure  error
 	relayedSeq   uint64 // the end of the relay's log at the start
 	lost         string // why this leader must not go on
@@ -100,7 +102,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	}
 	defer log.Close()
 	defer table.Close()
-	if err := env.ClaimStore(node.RaftStore); err != nil { // only now: a damaged log is set aside with its marks
+	if err := env.ClaimStore(ownership.RaftStore); err != nil { // only now: a damaged log is set aside with its marks
 		return err
 	}
 	s := &sequencer{
@@ -123,10 +125,10 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	defer s.memo.Close()
 	s.witness.open(env)
 	defer s.witness.memo.Close()
-	memo := s.recall()
+	recalled := s.recall()
 	lost, forgot := log.Lost()
 	s.raft, err = consensus.New(consensus.Config{
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: memo, MayBegin: s.mayBegin,
+		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: recalled, MayBegin: s.mayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log, Forgot: forgot, Lost: lost,
 	}, stored)
 	if err != nil {

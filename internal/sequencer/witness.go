@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
 )
 
@@ -15,7 +16,7 @@ import (
 //
 // It is shown only when a leader canvasses, and is judged like any other node's proof. Consensus knows nothing of it.
 type witness struct {
-	memo  *node.Memo
+	memo  *memo.Memo
 	proof atomic.Pointer[protocol.Proof] // within one log its Seq only grows, whatever disk is replayed
 	// sawGrowth says that the log has grown, with this sequencer's help, since its machine started. Before that, the proof is only its disk's.
 	sawGrowth atomic.Bool

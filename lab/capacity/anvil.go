@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -21,7 +21,7 @@ func ShrinkForAnvil(load *workload.Config) {
 
 // StartAnvil starts Foundry's anvil on loopback, with the settings at which it was fastest in journal/peers.md.
 func StartAnvil(ctx context.Context, binary string) (url string, stop func(), err error) {
-	var reserved node.Ports
+	var reserved ports.Reservation
 	addr, err := reserved.Next()
 	if err != nil {
 		return "", nil, err

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/sockets"
 )
@@ -106,7 +107,7 @@ func (m *Machine) obey(conditions *json.Decoder) error {
 		if err := m.disk.powerOff(c.KeepPercent); err != nil {
 			panic(err)
 		}
-		_ = node.DropMemos(m.memo) // gateways and lanes have none
+		_ = memo.Drop(m.memo) // gateways and lanes have none
 		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	}
 	return nil

@@ -22,7 +22,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/workers"
 	"weft.dev/weft/lab/workload"
 )
@@ -48,7 +48,7 @@ func BenchmarkLane(b *testing.B) {
 	}
 }
 
-var useLanesMemory = sync.OnceFunc(func() { node.PaceCollector(cluster.Lane) })
+var useLanesMemory = sync.OnceFunc(func() { process.PaceCollector(cluster.Lane) })
 
 func measure(b *testing.B, config workload.Config, part string) {
 	if b.N == 1 { // package testing tries that first, and a setup takes seconds

@@ -60,8 +60,8 @@ var planted = []plantedBug{
 	{"a host answers from an old disk", "P7", "stale-host", []edit{
 		{"host/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.current() {"},
 		{"host/serve.go", "if !e.follower.placed {", "if false {"},
-		{"platform/node/lease.go", "e.lease.left() > 0:", "true:"}, // which would stop a host that is cut off, too
-		{"host/replica.go", "err = r.link(ctx)", "_ = r.link"},     // and so would this
+		{"platform/roster/lease.go", "k.lease.left() > 0:", "true:"}, // which would stop a host that is cut off, too
+		{"host/replica.go", "err = r.link(ctx)", "_ = r.link"},       // and so would this
 		{"host/schedule/versions.go", "if p > g.watermark {", "if p > g.watermark && newest {"}}},
 	{"relays prune while history is dead", "H3", "kill-writer", []edit{hastyPruning}},
 	{"relays prune while history's store is away", "H3", "store-away", []edit{hastyPruning}},

@@ -18,12 +18,14 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
+	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/lab/fault"
 )
 
 func init() {
-	node.KeepReleasedPorts()
-	os.Setenv(node.SynchronisedVariable, "true") // so that no test depends on whether this machine runs NTP
+	ports.KeepReleased()
+	os.Setenv(process.SynchronisedVariable, "true") // so that no test depends on whether this machine runs NTP
 }
 
 // Launch starts a dev network without waiting for it. Unless links is nil, the nodes take their faults from that switchboard.
@@ -41,7 +43,7 @@ func Launch(config devnet.Config, links *Links) (*devnet.Network, error) {
 
 // LaunchFile is Launch for a new network with settings that weft dev does not have. It gives the file's nodes their ports.
 func LaunchFile(file *cluster.File, links *Links, config devnet.Config) (*devnet.Network, error) {
-	var ports node.Ports
+	var ports ports.Reservation
 	err := errors.Join(os.MkdirAll(config.Dir, 0o755), ports.Assign(file.Nodes), file.Save(devnet.ClusterFile(config.Dir)))
 	if ports.Release(); err != nil {
 		return nil, err

@@ -6,18 +6,18 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 func TestAStoppedNetworkKeepsItsPortsUntilItResumes(t *testing.T) {
 	must := (&Net{T: t}).Must
-	var running, resumed node.Ports
+	var running, resumed ports.Reservation
 	nodes := []cluster.Node{{Role: cluster.Sequencer}}
 	must(running.Assign(nodes))
 	addr := nodes[0].Addr
 	running.Release()
 
-	block := node.Loopback(int(netip.MustParseAddrPort(addr).Port()) &^ 31)
+	block := ports.Loopback(int(netip.MustParseAddrPort(addr).Port()) &^ 31)
 	if conn, err := net.ListenPacket("udp", block); err == nil { // as another process would reserve it
 		conn.Close()
 		t.Error("another network could take the stopped one's ports")

@@ -33,6 +33,7 @@ import (
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/lab/keep"
 )
 
@@ -44,10 +45,10 @@ type Net struct {
 	*devnet.Network
 	T        *testing.T
 	Dir      string
-	Operator *peers.Network // calls nodes with the operator's certificate
-	Links    *Links         // nil without WithLinks
-	Ports    node.Ports     // keeps ports from other tests' networks, until the next Launch
-	Crashes  atomic.Int64   // how often a node has ended by itself
+	Operator *peers.Network    // calls nodes with the operator's certificate
+	Links    *Links            // nil without WithLinks
+	Ports    ports.Reservation // keeps ports from other tests' networks, until the next Launch
+	Crashes  atomic.Int64      // how often a node has ended by itself
 
 	Binary     func() string // the path of weft, which is built at the first call
 	nodes      string        // the program that the nodes run

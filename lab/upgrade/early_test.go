@@ -22,7 +22,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/health"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/lab/testnet"
 )
@@ -113,7 +113,7 @@ func rebootBesideAnEmptyRelay(t *testing.T, old string) {
 		return err == nil
 	})
 	r.Do(launch.Kill, launch.All)
-	r.Must(node.DropMemos(node.MemoPath(certs.Beside(r.ClusterFile), sequencer)))
+	r.Must(memo.Drop(memo.Path(certs.Beside(r.ClusterFile), sequencer)))
 	r.Do(launch.Wipe, empty)
 	r.Do(launch.Start, empty, "history-0", sequencer) // with history, the relay would make most of the nodes that keep data
 	r.Until("the sequencer is ready, or waits", func() bool {

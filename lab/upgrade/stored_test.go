@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/lab/upgrade/sample"
@@ -63,7 +64,7 @@ func TestHistorysUnsealedBatchesAreThoseOfTheRaftLog(t *testing.T) {
 		file, err := cluster.Load(filepath.Join(n.Dir, cluster.FileName))
 		must(t, err)
 		folder := node.Config{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, "sequencer-0"), Log: slog.New(slog.DiscardHandler)}
-		log, err := node.LogOfFolder(folder)
+		log, err := folder.Folder().LogName()
 		must(t, err)
 		remains, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: folder.FS, Dir: folder.Dir, Log: folder.Log})
 		must(t, err)
@@ -91,7 +92,7 @@ func TestARelaysBatchesAreThoseOfTheRaftLog(t *testing.T) {
 		silent := slog.New(slog.DiscardHandler)
 		remains, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, "sequencer-0"), Log: silent})
 		must(t, err)
-		dir := filepath.Join(launch.NodeFolder(n.Dir, "relay-0"), node.RelayStore)
+		dir := filepath.Join(launch.NodeFolder(n.Dir, "relay-0"), ownership.RelayStore)
 		archive, err := logstore.Open(logstore.Options{FS: vfs.Default, Dir: dir, Log: silent, Damaged: func(err error) { t.Error(err) }})
 		must(t, err)
 		defer archive.Close()

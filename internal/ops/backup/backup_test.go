@@ -31,6 +31,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/roster"
 )
 
 const retentionSeconds = 2
@@ -387,7 +388,7 @@ func TestABackupBelongsToOneLog(t *testing.T) {
 	for _, name := range []string{"history-0", replicas[0], replicas[1]} {
 		envs[name] = r.Start(name, roles.Run)
 	}
-	r.Until("the restored host refuses the new log", func() bool { return envs[replicas[0]].NotReady() == node.ErrOtherLog.Error() })
+	r.Until("the restored host refuses the new log", func() bool { return envs[replicas[0]].NotReady() == roster.ErrOtherLog.Error() })
 
 	r.Until("an empty host follows the new log", func() bool { return envs[replicas[1]].NotReady() == "" })
 	r.Stop(replicas[1])

@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/format"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/sector"
 )
 
@@ -143,9 +142,9 @@ func (b *Backup) readLabels(survivors []NodeFolder) (found []catalog.Lineage, st
 			return nil, nil, err
 		}
 		for _, f := range folders {
-			if roster := node.RosterOfFolder(b.configOf(f)); roster != nil && roster.Log != 0 {
+			if roster := b.configOf(f).Folder().Roster(); roster != nil && roster.Log != 0 {
 				found = append(found, catalog.LineageOf(roster))
-			} else if log, err := node.LogOfFolder(b.configOf(f)); err != nil {
+			} else if log, err := b.configOf(f).Folder().LogName(); err != nil {
 				return nil, nil, err
 			} else if log != 0 {
 				return nil, nil, errOtherGenesis(f.path)

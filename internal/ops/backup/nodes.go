@@ -87,7 +87,7 @@ func (b *Backup) openFolder(ctx context.Context, self cluster.Node, disk vfs.FS,
 		return id, nil, err
 	}
 	config := node.Config{Self: self, Cluster: b.Cluster, FS: disk, Dir: dir, Log: b.Log}
-	if b.Network != nil && (b.isOfEarlierRelease() || node.IsOfEarlierRelease(config)) {
+	if b.Network != nil && (b.isOfEarlierRelease() || config.Folder().IsOfEarlierRelease()) {
 		if err := checkNoOlderNodes(ctx, b.Network, b.Cluster.Nodes); err != nil {
 			return id, nil, err
 		}

@@ -9,7 +9,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/node"
 )
 
 // quarantinesFile exists only once some node has been put in quarantine.
@@ -42,7 +41,7 @@ func (b *Backup) saveQuarantines(known quarantinesByLog) error {
 
 // hearQuarantines takes those of a survivor's label, if they are newer than the backup's.
 func (r *recovery) hearQuarantines(from folder) {
-	roster := node.RosterOfFolder(r.configOf(from))
+	roster := r.configOf(from).Folder().Roster()
 	if roster != nil && roster.Quarantines.Version > r.quarantines[roster.Log].Version {
 		r.quarantines[roster.Log] = roster.Quarantines
 	}

@@ -54,7 +54,7 @@ func (b *Backup) configOf(f folder) node.Config {
 // nodeFolders returns the folders of nodes: the given one, or else those of the machine that it is the folder of.
 func nodeFolders(f folder) (found []folder, _ error) {
 	isNodes := func(f folder) bool {
-		return holdsLog(f) || f.in(host.StateFolder).exists() || node.HasLabel(node.Config{FS: f.fs, Dir: f.path})
+		return holdsLog(f) || f.in(host.StateFolder).exists() || (node.Config{FS: f.fs, Dir: f.path}).Folder().HasLabel()
 	}
 	candidates := []folder{f}
 	if !isNodes(f) {
@@ -89,7 +89,7 @@ func nodesOf(machine folder) (found []folder) {
 // addStoresOf takes in the store of a history node, or those of a machine's. Nobody has named those, so one of another log is no error.
 func (r *recovery) addStoresOf(ctx context.Context, id identity, machine folder) {
 	folders := nodesOf(machine)
-	if node.HasLabel(r.configOf(machine)) {
+	if r.configOf(machine).Folder().HasLabel() {
 		folders = []folder{machine}
 	}
 	for _, f := range folders {
@@ -119,8 +119,8 @@ func checkMounted(places ...folder) error {
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
 // Damage may be why the log was lost, so one damaged part does not keep the other from being read.
 func (b *Backup) openRemnant(ctx context.Context, from, work folder, imports *importFinder) (r *remnant, err error) {
-	r = &remnant{origin: from.path, name: node.NameOfFolder(b.configOf(from)), raft: &sequencer.Remains{}}
-	if r.log, err = node.LogOfFolder(b.configOf(from)); err != nil {
+	r = &remnant{origin: from.path, name: b.configOf(from).Folder().NodeName(), raft: &sequencer.Remains{}}
+	if r.log, err = b.configOf(from).Folder().LogName(); err != nil {
 		return nil, err
 	}
 	for _, name := range append([]string{archiveFolder}, sequencer.RaftFolders...) {

@@ -14,7 +14,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -137,7 +136,7 @@ func (b *Backup) newestList(id identity, survivors []NodeFolder) (file *cluster.
 	for _, given := range survivors {
 		folders, _ := nodeFolders(folder{given.FS, given.Dir}) // the recovery reports that
 		for _, f := range folders {
-			roster := node.RosterOfFolder(b.configOf(f))
+			roster := b.configOf(f).Folder().Roster()
 			if roster == nil || roster.Log != id.Log || roster.Version <= file.Version {
 				continue
 			}

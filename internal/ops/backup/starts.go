@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/platform/node"
 )
 
 // A start is the state from which a group will be restored: a snapshot, a surviving host's store, or the genesis if it is zero.
@@ -42,7 +41,7 @@ func (r *recovery) hearHost(from folder) {
 	proof := origin.Reached
 	r.heard = append(r.heard, proof)
 	r.reached[proof.Log] = max(r.reached[proof.Log], proof.Position)
-	if g, log, isKnown := node.StateOfFolder(r.configOf(from)); isKnown {
+	if g, log, isKnown := r.configOf(from).Folder().State(); isKnown {
 		r.hosts = append(r.hosts, &survivingHost{state: state, group: g, log: cmp.Or(log, proof.Log), origin: origin})
 	}
 }

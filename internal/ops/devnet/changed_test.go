@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 // Nodes refuse a file that has the log's version with another list.
@@ -13,7 +13,7 @@ func TestAResumeKeepsTheNodesOnceTheLogHasChangedThem(t *testing.T) {
 	dir, shape := t.TempDir(), cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, Gateways: 2, History: 1}
 	resume := func(shape cluster.Shape) (names []string, file *cluster.File) {
 		t.Helper()
-		var reserved node.Ports
+		var reserved ports.Reservation
 		defer reserved.Release()
 		file, err := prepare(ClusterFile(dir), Config{Dir: dir, Shape: shape}, &reserved)
 		if err != nil {
@@ -28,7 +28,7 @@ func TestAResumeKeepsTheNodesOnceTheLogHasChangedThem(t *testing.T) {
 	for _, role := range []cluster.Role{cluster.Gateway, cluster.Host, cluster.Sequencer} { // as "weft node add" does
 		added := cluster.Node{Name: "extra-" + string(role), Role: role}
 		file.Nodes, file.Version, names = append(file.Nodes, added), file.Version+1, append(names, added.Name)
-		var reserved node.Ports
+		var reserved ports.Reservation
 		if err := assignPorts(file.Nodes, 0, &reserved); err != nil {
 			t.Fatal(err)
 		}

@@ -30,7 +30,9 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 // DefaultShape is what a new network is like where its Config is silent.
@@ -86,7 +88,7 @@ func Launch(config Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	var reserved node.Ports
+	var reserved ports.Reservation
 	n := &Network{stop: func() { launcher.Stop(); reserved.Release() }}
 	if n.File, err = prepare(path, config, &reserved); err == nil {
 		n.Control, err = launcher.Start()
@@ -118,7 +120,7 @@ func (n *Network) Stop() { n.stop() }
 func (n *Network) URLs() []string { return n.File.URLs() }
 
 // prepare writes the cluster file and the certificates, or brings them up to date.
-func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, error) {
+func prepare(path string, config Config, reserved *ports.Reservation) (*cluster.File, error) {
 	file, err := cluster.Load(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -161,7 +163,7 @@ func prepare(path string, config Config, reserved *node.Ports) (*cluster.File, e
 	}
 	// The folder has all the nodes, so to start it from an older copy is a choice, and no fault.
 	for _, n := range file.Nodes {
-		node.DropProofMemo(node.MemoPath(certs.Beside(path), n.Name))
+		memo.DropProof(memo.Path(certs.Beside(path), n.Name))
 	}
 	return file, certs.Make(certs.Beside(path), file.Nodes)
 }
@@ -172,7 +174,7 @@ func catchUp(dir string, file *cluster.File) {
 	newest := &protocol.Roster{Version: file.Version}
 	var log uint64
 	for _, n := range file.Nodes {
-		known := node.RosterOfFolder(node.Config{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(dir, n.Name), Log: slog.Default()})
+		known := (node.Config{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(dir, n.Name), Log: slog.Default()}).Folder().Roster()
 		if known == nil || known.Log == 0 {
 			continue
 		}
@@ -265,17 +267,17 @@ func reshape(file *cluster.File, want cluster.Shape) error {
 func awaitPorts(nodes []cluster.Node) {
 	deadline := time.Now().Add(3 * time.Second)
 	for _, n := range nodes {
-		for n.Addr != "" && !node.PortIsFree(n.Addr) && time.Now().Before(deadline) {
+		for n.Addr != "" && !ports.IsFree(n.Addr) && time.Now().Before(deadline) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
 }
 
-func assignPorts(nodes []cluster.Node, port int, reserved *node.Ports) error {
+func assignPorts(nodes []cluster.Node, port int, reserved *ports.Reservation) error {
 	asked := map[int]string{}
 	for i := range nodes {
 		if nodes[i].Role == cluster.Gateway && port != 0 {
-			nodes[i].RPC = node.Loopback(port + len(asked))
+			nodes[i].RPC = ports.Loopback(port + len(asked))
 			asked[i] = nodes[i].RPC
 		}
 	}
@@ -283,7 +285,7 @@ func assignPorts(nodes []cluster.Node, port int, reserved *node.Ports) error {
 		return err
 	}
 	for i, addr := range asked {
-		if nodes[i].RPC != addr && !node.PortIsFree(addr) {
+		if nodes[i].RPC != addr && !ports.IsFree(addr) {
 			return fmt.Errorf("cannot listen on %s: choose another --port, or 0 for any", addr)
 		}
 		nodes[i].RPC = addr

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/keep"
 )
@@ -148,7 +149,7 @@ func TestNodesDieWithTheLauncher(t *testing.T) {
 	_ = launcher.Wait()
 	deadline := time.Now().Add(time.Minute)
 	for _, member := range n.File.Nodes {
-		for !node.PortIsFree(member.Addr) {
+		for !ports.IsFree(member.Addr) {
 			if time.Now().After(deadline) {
 				t.Fatalf("%s outlived the launcher", member.Name)
 			}

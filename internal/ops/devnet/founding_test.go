@@ -9,12 +9,12 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/ops/deploy"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 func TestOnlyANetworkThatHasNeverRunMayFoundALog(t *testing.T) {
 	dir := t.TempDir()
-	var ports node.Ports
+	var ports ports.Reservation
 	file := &cluster.File{ChainID: cluster.DevChainID, Groups: 1, RetentionSeconds: 60, Nodes: cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1, History: 1}.Nodes()}
 	defer ports.Release()
 	if err := ports.Assign(file.Nodes); err != nil {
@@ -41,7 +41,7 @@ func TestARealNetworksFileIsLeftAsItIs(t *testing.T) {
 		if err := errors.Join(err, deploy.Write(dir, file)); err != nil {
 			t.Fatal(err)
 		}
-		var ports node.Ports
+		var ports ports.Reservation
 		defer ports.Release()
 		if _, err := prepare(ClusterFile(dir), Config{Dir: dir}, &ports); err == nil || !strings.Contains(err.Error(), "left as it is") {
 			t.Errorf("a network on %s: %v", machine, err)

@@ -8,14 +8,14 @@ import (
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 func TestAResumedNetworkKeepsItsHistorysStores(t *testing.T) {
 	dir := t.TempDir()
 	resume := func(shape cluster.Shape) *cluster.File {
 		t.Helper()
-		var reserved node.Ports
+		var reserved ports.Reservation
 		defer reserved.Release()
 		file, err := prepare(ClusterFile(dir), Config{Dir: dir, Shape: shape}, &reserved)
 		if err != nil {

@@ -20,7 +20,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 // A Config says what to launch.
@@ -46,7 +46,7 @@ type Launcher struct {
 	mu       sync.Mutex // held for the whole of an action
 	children map[string]*child
 	stopped  bool
-	ports    node.Ports // of nodes that were added later, so that nobody takes them while those are down
+	ports    ports.Reservation // of nodes that were added later, so that nobody takes them while those are down
 }
 
 // Lock claims a launcher's folder, so that its files can be prepared in peace.

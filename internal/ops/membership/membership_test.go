@@ -19,8 +19,10 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/bench"
 	"weft.dev/weft/lab/keep"
@@ -290,7 +292,7 @@ func TestDeadSequencerIsMovedByHand(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
 	o.do(launch.Kill, "sequencer-1") // first, so that it makes no pledge
 	o.do(launch.Wipe, "sequencer-0")
-	o.must(os.RemoveAll(node.MemoPath(certs.Beside(o.net.ClusterFile), "sequencer-1")))
+	o.must(os.RemoveAll(memo.Path(certs.Beside(o.net.ClusterFile), "sequencer-1")))
 	o.do(launch.Start, "sequencer-1")
 	o.says("sequencer-1", "waiting to hear from [sequencer-0]")
 	addr, err := o.dev.Reserve(o.ctx)
@@ -332,7 +334,7 @@ func (o *operator) expectReserved(name string) {
 	added, err := o.File.Node(name)
 	o.must(err)
 
-	var another node.Ports
+	var another ports.Reservation
 	defer another.Release()
 	wanted := []cluster.Node{added}
 	o.must(another.Assign(wanted))

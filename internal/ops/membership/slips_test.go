@@ -13,7 +13,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 func TestAListedNodeIsNoHeir(t *testing.T) {
@@ -26,7 +26,7 @@ func TestOneMachinesLauncherIsNoDevNetworks(t *testing.T) {
 	dir := t.TempDir()
 	path := o.copyFiles(dir)
 	file := o.savedFile() // the launcher needs a node of its own to run
-	var ports node.Ports
+	var ports ports.Reservation
 	defer ports.Release()
 	relay := []cluster.Node{{Name: "relay-0", Role: cluster.Relay}}
 	o.must(ports.Assign(relay))

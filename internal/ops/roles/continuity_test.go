@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -288,7 +289,7 @@ func TestALogThatGoesBackWithItsClockIsNotTakenForAFork(t *testing.T) {
 // withMemos starts three sequencers, and no other node.
 func withMemos(t *testing.T) *lineage { return withMemosOf(t, cluster.Shape{Sequencers: 3}) }
 
-func (l *lineage) memoPath(name string) string { return node.MemoPath(certs.Beside(l.Path), name) }
+func (l *lineage) memoPath(name string) string { return memo.Path(certs.Beside(l.Path), name) }
 
 // saveOnAll returns once every sequencer has applied a new transaction.
 func (l *lineage) saveOnAll() {
@@ -319,7 +320,7 @@ func TestAMachineThatKeptRunningStopsALogThatHasGoneBack(t *testing.T) {
 			l.start(l.sequencers...)
 			l.saveOnAll()
 			newer := l.stop(l.sequencers...)
-			if err := errors.Join(node.DropMemos(l.memoPath("sequencer-0")), node.DropMemos(l.memoPath("sequencer-1"))); err != nil {
+			if err := errors.Join(memo.Drop(l.memoPath("sequencer-0")), memo.Drop(l.memoPath("sequencer-1"))); err != nil {
 				t.Fatal(err)
 			}
 			if disk == "empty" {

@@ -10,7 +10,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/memo"
 )
 
 // withKeepersMemo runs a sequencer and one other node, whose machine never restarts.
@@ -62,7 +62,7 @@ func TestAnotherRolesMachineStopsALogThatHasGoneBack(t *testing.T) {
 
 func (l *lineage) rebootSequencerWith(disks map[string]vfs.FS) {
 	l.Stop("sequencer-0")
-	l.must(node.DropMemos(l.memoPath("sequencer-0")))
+	l.must(memo.Drop(l.memoPath("sequencer-0")))
 	l.putBack(disks)
 }
 

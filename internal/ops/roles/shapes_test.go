@@ -26,6 +26,7 @@ import (
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 // The commit 5f19178 was never released. Its folders are marked as version 1, but its records have other shapes.
@@ -41,7 +42,7 @@ func TestAFolderOfAnUnreleasedCommitIsRefusedAndKept(t *testing.T) {
 	must(t, os.CopyFS(dir, packed))
 	file, err := cluster.Load(filepath.Join(dir, cluster.FileName))
 	must(t, err)
-	var reserved node.Ports
+	var reserved ports.Reservation
 	defer reserved.Release()
 	must(t, reserved.Assign(file.Nodes))
 	keys := t.TempDir()

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -25,7 +26,7 @@ func TestAGatewayThatRunsTwiceIsNotReadyTwice(t *testing.T) {
 		return
 	}
 	c := rolestest.Start(t, cluster.Shape{Gateways: 1})
-	var ports node.Ports
+	var ports ports.Reservation
 	defer ports.Release()
 	clone := []cluster.Node{{Name: "gateway-0", Role: cluster.Gateway}} // on one machine it needs other ports
 	if err := ports.Assign(clone); err != nil {

@@ -86,9 +86,9 @@ func (l *Lag) Watch(ctx context.Context, env *Env, has func(*protocol.Head) bool
 func askEnd(env *Env, now time.Time, wasAnswered bool, answers chan<- savedEnd) {
 	leaseEnd := uptime.Now() + protocol.Lease
 	take := func(head *protocol.Head) {
-		env.extendLease(head.Roster, leaseEnd)
+		env.roster.ExtendLease(head.Roster, leaseEnd)
 		if time.Since(now) < askEndEvery { // a late answer would seem behind
-			env.reckoning.hear(head)
+			env.logTime.hear(head)
 		}
 		select {
 		case answers <- savedEnd{head, now}:

@@ -1,5 +1,7 @@
-// Package node is what every role's process has in common: its identity, its
-// sockets, its logs and its metrics.
+// Package node runs a role. It gives the role an Env, and does what all nodes do: it opens the ports, reports health and metrics,
+// asks the operator, and remembers how far it has seen the log.
+//
+// A role begins only once the folder is known to be the node's own (package ownership), and ends when the node leaves the roster (package roster).
 package node
 
 import (
@@ -18,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/roster"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/sockets"
 )
@@ -42,13 +45,12 @@ type Env struct {
 	// Imported is the shared part of the import, if the network has one and the node needs it. Roles read it through Genesis.
 	Imported *genesis.Part
 
-	authority  string // see homeNote
+	authority  string // see ownership.Home
 	memoPath   string
 	logOfData  func(*Env) uint64
 	clockError func() time.Duration
-	roster     rosterKeeper
-	lease      rosterLease
-	reckoning  reckoning
+	roster     roster.Keeper
+	logTime    logTimeEstimate
 	notary     notaryBook
 	passed     passedHeads
 	questions  questions
@@ -83,7 +85,7 @@ func (e *Env) Wall(now time.Time) time.Duration {
 func (e *Env) FollowRules(v compat.Version) { e.Server.RequireRules(v) }
 
 // Stop ends the role's context, as if the role had failed with this error.
-func (e *Env) Stop(why error) { e.roster.stop(why) }
+func (e *Env) Stop(why error) { e.roster.Stop(why) }
 
 // BeforeStop gives the role a last task, for when the node is asked to stop. While that runs, the node says that it
 // is not ready, and all else goes on. The task must return when its context ends: see Config.Hurry.
@@ -154,4 +156,9 @@ func (e *Env) NotReady() string {
 		}
 	}
 	return ""
+}
+
+// ClockIsSynchronised reports whether a source of time outside the machine, such as NTP, vouches for its wall clock.
+func (e *Env) ClockIsSynchronised() bool {
+	return e.clockSynchronised != nil && e.clockSynchronised()
 }

@@ -18,14 +18,15 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 // registerMetrics adds what every node reports, whatever its role.
 func registerMetrics(env *Env, registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registerMachineMetrics(env, registry)
-	registry.MustRegister(scraped(collectBytesWritten), scraped(env.loops.collect))
+	process.RegisterMetrics(registry)
+	registry.MustRegister(process.Scraped(env.loops.collect))
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_ready", Help: "1 if the node does its job."},
 		func() float64 {
 			if env.NotReady() != "" {
@@ -130,14 +131,8 @@ func onlyLocal(handler http.HandlerFunc) http.HandlerFunc {
 
 // OnScrape adds metrics whose labels are known only when they are collected, such as teams and contracts. They are privateMetrics.
 func (e *Env) OnScrape(collect func(chan<- prometheus.Metric)) {
-	e.private.registry.MustRegister(scraped(collect))
+	e.private.registry.MustRegister(process.Scraped(collect))
 }
-
-// A scraped describes nothing in advance, so it is not run when it is registered.
-type scraped func(chan<- prometheus.Metric)
-
-func (scraped) Describe(chan<- *prometheus.Desc)           {}
-func (s scraped) Collect(metrics chan<- prometheus.Metric) { s(metrics) }
 
 // disk measures the file system of the node's folder. Both are 0 if it can't be measured.
 func (e *Env) disk() (size, free uint64) {

@@ -12,6 +12,8 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/process"
+	"weft.dev/weft/internal/platform/roster"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -36,7 +38,7 @@ const (
 // Testify answers protocol.AskProof with a proof.
 func (e *Env) Testify(question *protocol.Testimony, p protocol.Proof) *protocol.Testimony {
 	r, _ := e.Roster()
-	answer := &protocol.Testimony{Proof: p, ReckonedMs: e.reckoning.now().Milliseconds()}
+	answer := &protocol.Testimony{Proof: p, ReckonedMs: e.logTime.now().Milliseconds()}
 	if p.Log == 0 {
 		answer.Proof.Log, answer.Proof.Roster = r.Log, r.Revision()
 	}
@@ -51,15 +53,15 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 	if e.Self.Role == cluster.Sequencer {
 		return
 	}
-	if e.trustsSenders() {
+	if roster.TrustsSenders(e.Self.Role) {
 		e.Network.ReachHeads()
 	}
 	saved := e.loadProof()
 	e.Network.Reach(saved.Proof)
-	memory := e.openRecollection()
+	memory := e.openBootMemo()
 	beganBlank := saved.Blank
 	current := func() proofNote {
-		return proofNote{e.Network.Reached(), beganBlank && !e.reckoning.hasHeardLeader()}
+		return proofNote{e.Network.Reached(), beganBlank && !e.logTime.hasHeardLeader()}
 	}
 	protocol.AskProof.Handle(e.Server, func(_ context.Context, question *protocol.Testimony) (*protocol.Testimony, error) {
 		now := current()
@@ -73,15 +75,15 @@ func (e *Env) keepProof(ctx context.Context, tasks *sync.WaitGroup) {
 		defer memory.memo.Close()
 		turns := 1
 		if e.Self.Role == cluster.Host {
-			turns = min(max(hostsBeside(e.Self, e.Cluster)/savingHosts, 1), mostSavingTurns)
+			turns = min(max(process.HostsBeside(e.Self, e.Cluster)/savingHosts, 1), mostSavingTurns)
 		}
 		for more, turn := true, 1; more; turn++ {
 			pause := wait.UntilBeat(saveProofEvery)
-			if saved.Blank && !e.trustsSenders() { // until that is put right, a crash would make the disk pass for empty
+			if saved.Blank && !roster.TrustsSenders(e.Self.Role) { // until that is put right, a crash would make the disk pass for empty
 				pause = lookEvery / 5
 			}
 			more = wait.For(ctx, pause)
-			memory.noteTime(e.Server.Log.Load(), &e.reckoning)
+			memory.noteTime(e.Server.Log.Load(), &e.logTime)
 			// Empty blocks are not worth a write. One that fails is tried again, and the role reports a bad disk.
 			now, hasTurn := current(), turn%turns == 0 || !more
 			if (hasTurn && now.Position > saved.Position || now.Blank != saved.Blank) && e.SaveNote(proofFile, now) == nil {
@@ -104,7 +106,7 @@ func (e *Env) loadProof() proofNote {
 		return proofNote{}
 	}
 	blank := proofNote{Blank: true}
-	if !e.trustsSenders() {
+	if !roster.TrustsSenders(e.Self.Role) {
 		_ = e.SaveNote(proofFile, blank) // or else with the first transaction that the node copies
 	}
 	return blank
@@ -137,17 +139,11 @@ func (e *Env) showProof(ctx context.Context) {
 		for _, m := range e.Network.WithRole(cluster.Sequencer) {
 			protocol.ShowProof.Go(m.Peer, &protocol.Testimony{Proof: p}, func(ruling *protocol.Ruling, err error) {
 				if err == nil && ruling.Astray != "" {
-					go e.stopAstray(ruling.Astray)
+					go e.roster.StopWhenBegun(fmt.Errorf("%w: %s", entry.ErrFork, ruling.Astray))
 				}
 			})
 		}
 	}
-}
-
-func (e *Env) stopAstray(why string) {
-	e.roster.mu.Lock() // the role may be starting again, after a quarantine
-	defer e.roster.mu.Unlock()
-	e.roster.stop(fmt.Errorf("%w: %s", entry.ErrFork, why))
 }
 
 // ReadyWhileLed keeps the node from being ready while it gets no answer from a leader, which is longer than any election takes.

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/roster"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -32,7 +33,7 @@ func TestNodesOfDifferentLogsExchangeNothing(t *testing.T) {
 	learn(t, c.Start("host-0-0", idle), 1)
 	c.Stop("host-0-0")
 	host, sequencer := c.Start("host-0-0", idle), c.Start("sequencer-0", idle)
-	if err := host.Learn(&protocol.Roster{Log: 2}); !errors.Is(err, node.ErrOtherLog) {
+	if err := host.Learn(&protocol.Roster{Log: 2}); !errors.Is(err, roster.ErrOtherLog) {
 		t.Errorf("after a restart, got %v", err)
 	}
 	// The sequencer begins its log while the host's call is open.

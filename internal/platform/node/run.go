@@ -22,13 +22,13 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/process"
+	"weft.dev/weft/internal/platform/roster"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/sockets"
 )
-
-// lockName is the file in a node's folder that its user locks.
-const lockName = "node.lock"
 
 // A Role is the work of one kind of node. See Env.
 type Role func(context.Context, *Env) error
@@ -50,22 +50,16 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 			return Config{}, fmt.Errorf("WEFT_LOG: %w", err)
 		}
 	}
-	synchronised, err := synchronisedSource()
+	synchronised, err := process.SynchronisedSource()
 	if err != nil {
 		return Config{}, err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
-	growDescriptorTable()
-	shareCores(ctx, self, file)
-	if self.Role == cluster.History { // no transaction waits for it
-		yieldCores()
-	}
-	PaceCollector(self.Role)
-	go shrinkWhenQuiet(ctx)
+	process.Tune(ctx, self, file)
 	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
 	keys := certs.Beside(clusterFile)
-	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Sockets: sockets.TCP, Dir: dir, Log: log, Memo: MemoPath(keys, name), ClockSynchronised: synchronised, Hurry: interrupted}, nil
+	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Sockets: sockets.TCP, Dir: dir, Log: log, Memo: memo.Path(keys, name), ClockSynchronised: synchronised, Hurry: interrupted}, nil
 }
 
 // A Config is what Serve makes an Env from.
@@ -82,7 +76,7 @@ type Config struct {
 	Inspect func(*Env) error
 	// LogOfData, if set, returns the log that the role's data names, or 0. It is asked only if nothing else in the folder says, and must change nothing.
 	LogOfData func(*Env) uint64
-	// Memo, if set, is the MemoPath. Without it, each start is like one after a loss of power.
+	// Memo, if set, is the memo.Path. Without it, each start is like one after a loss of power.
 	Memo string
 	// ClockError, if set, is added to the wall clock.
 	ClockError func() time.Duration
@@ -100,7 +94,7 @@ type Config struct {
 // While the node is in quarantine the role does not run, and afterwards it starts afresh.
 func Serve(ctx context.Context, c Config, role Role) error {
 	for {
-		if err := serveOnce(ctx, c, role); !errors.Is(err, errQuarantineChanged) {
+		if err := serveOnce(ctx, c, role); !errors.Is(err, roster.ErrQuarantineChanged) {
 			return err
 		}
 	}
@@ -119,10 +113,10 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	if err != nil {
 		return err
 	}
-	if err := makeFolder(c.FS, c.Dir); err != nil {
+	if err := c.Folder().Make(); err != nil {
 		return err
 	}
-	lock, err := c.FS.Lock(c.FS.PathJoin(c.Dir, lockName))
+	lock, err := c.Folder().Lock()
 	if err != nil {
 		return fmt.Errorf("is another node using %s? %w", c.Dir, err)
 	}
@@ -147,6 +141,10 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 		Metrics: promauto.With(registry), private: privateMetrics{token, prometheus.NewRegistry()}, authority: certs.HashAuthority(c.Certs),
 	}
 	env.clockSynchronised, env.questions.answered = c.ClockSynchronised, c.Confirms
+	env.roster.Node = roster.Node{
+		Self: c.Self, Cluster: c.Cluster, Server: env.Server, Network: env.Network, Log: c.Log, Folder: env.folder(), Home: env.home(),
+		NotReady: env.NotReady, Trouble: &env.trouble, RelayHearsLeader: env.passed.areRecent,
+	}
 	defer env.Network.Close()
 	if err := certs.CheckGroup(identity, c.Self); err != nil {
 		env.wrongGroup = fmt.Errorf("this node's cluster file may be damaged: %w", err)
@@ -172,9 +170,9 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 	identity = announcing(identity, c.Cluster) // for serving only: the peers have theirs
 	err = env.play(ctx, role, c.Inspect, func(ctx context.Context) { env.Server.Serve(ctx, listener, identity) })
 	// To exit would look like a crash, and have the node started again.
-	if errors.Is(err, errRemoved) {
+	if errors.Is(err, roster.ErrRemoved) {
 		c.Log.Warn(err.Error())
-		env.trouble.Store(&errRemoved)
+		env.trouble.Store(&roster.ErrRemoved)
 		<-ctx.Done()
 	} else if errors.Is(err, entry.ErrFork) {
 		listener.Close()
@@ -205,44 +203,35 @@ func (e *Env) reportFork(ctx context.Context, fork error, identity *tls.Config, 
 
 // play runs the role and its server for as long as the node is on the roster.
 func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, serve func(context.Context)) error {
-	roster, err := e.openLabel()
+	folder := e.folder()
+	known, err := folder.OpenLabel()
 	if err == nil {
-		err = e.awaitOlderNodes(ctx, &roster)
+		err = e.awaitOlderNodes(ctx, &known)
 	}
 	var log uint64
 	if err == nil {
-		log, err = e.checkStores(roster.Log)
+		log, err = folder.CheckStores(known.Log, e.logOfOldData)
 	}
 	if err == nil {
-		err = e.checkVersion()
+		err = folder.CheckVersion()
 	}
 	if err == nil && inspect != nil {
-		err = e.raiseLabel(inspect)
+		err = folder.RaiseLabel(func() error { return inspect(e) })
 	}
 	if err != nil {
 		return err
 	}
-	e.noteAtHome(roster.Log)
-	e.follow(log) // though the label may be lost, so that the roster has yet to name it
 	var servers sync.WaitGroup
 	defer servers.Wait()
 	member, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	e.roster.mu.Lock() // a call from before a quarantine may yet learn a roster
-	e.roster.stop, e.roster.current.Version = stop, e.Cluster.Version
-	e.roster.current.Quarantines = roster.Quarantines
-	if roster.Quarantines.Holds(e.Self.Name) {
+	e.roster.Begin(known, log, stop)
+	if known.Quarantines.Holds(e.Self.Name) {
 		role = waitInQuarantine
 	}
-	e.useRoster(roster)
-	e.roster.mu.Unlock()
 	// A host that never learns the log's name writes no label and copies no state, so its folder is still of use once the file is mended.
-	learns := e.wrongGroup == nil || roster.Log != 0
-	if learns && e.Self.Role != cluster.Sequencer {
-		e.Network.FollowRoster(func(r *protocol.Roster) error { return e.learnOrStop(r, true) })
-		servers.Go(func() { e.SeekRoster(member, func(r *protocol.Roster) { _ = e.learnOrStop(r, false) }) })
-	}
-	serveRoster(e)
+	learns := e.wrongGroup == nil || known.Log != 0
+	e.roster.Serve(member, &servers, learns)
 	serveNotary(e)
 	if e.Self.Role == cluster.Relay {
 		e.passHeads()
@@ -250,12 +239,9 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 	serveAnswers(e)
 	defer e.questions.withdrawAll()
 	e.keepProof(member, &servers)
-	servers.Go(func() { e.keepLabel(member) })
 	servers.Go(func() { serve(member) })
 	if learns {
-		servers.Go(func() { e.watchRoster(member) })
-		servers.Go(func() { e.crossCheckRoster(member) })
-		servers.Go(func() { e.shareLease(member) })
+		e.roster.Watch(member, &servers)
 	}
 	if member.Err() == nil {
 		err = role(member, e)
@@ -264,26 +250,6 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 		return context.Cause(member)
 	}
 	return err
-}
-
-// makeFolder makes a folder that outlasts a loss of power.
-func makeFolder(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
-	if _, err := fs.Stat(dir); err == nil || parent == dir {
-		return nil
-	}
-	if err := errors.Join(makeFolder(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
-		return err
-	}
-	return syncFolder(fs, parent)
-}
-
-func syncFolder(fs vfs.FS, dir string) error {
-	folder, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // Listen listens for those who were told the address: on loopback if that is

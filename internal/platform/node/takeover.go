@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -21,12 +20,12 @@ const olderPatience = time.Second
 // awaitOlderNodes comes before anything is written to a folder of an earlier release, since there is no way back from that.
 // It waits for as long as any node on the folder's list speaks only another wire protocol. So an operator who has
 // restarted just some nodes on this binary can still restart them on the old one.
-func (e *Env) awaitOlderNodes(ctx context.Context, roster *protocol.Roster) error {
-	if found, err := e.readLabel(); err != nil || found == nil || found.Format >= compat.Written {
-		return err
+func (e *Env) awaitOlderNodes(ctx context.Context, r *protocol.Roster) error {
+	if !e.folder().IsOfEarlierRelease() {
+		return nil
 	}
 	for said := ""; ; wait.For(ctx, olderPatience) {
-		older := FindOlder(ctx, e.Network, roster.Nodes)
+		older := FindOlder(ctx, e.Network, r.Nodes)
 		if len(older) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -37,12 +36,6 @@ func (e *Env) awaitOlderNodes(ctx context.Context, roster *protocol.Roster) erro
 			said = why
 		}
 	}
-}
-
-// IsOfEarlierRelease reports whether an earlier release has labelled a stopped node's folder. It changes nothing.
-func IsOfEarlierRelease(c Config) bool {
-	found, _ := (&Env{FS: c.FS, Dir: c.Dir, Log: c.Log}).readLabel() // whoever opens the folder reports that
-	return found != nil && found.Format < compat.Written
 }
 
 // FindOlder returns, in order, the names of those among some nodes that speak only an earlier wire protocol.

@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -26,7 +26,7 @@ func (n *network) announcedRoles() (leader string, followers []string) {
 // leave kills a sequencer, whose next start is then as on another machine, with a copy of its disk.
 // The function that it returns kills it there, and puts back the first machine's memory, and its disk if told to.
 func (n *network) leave(name string) (back func(withDisk bool)) {
-	disk, path := n.CopyDisks(launch.Kill, name), node.MemoPath(certs.Beside(n.ClusterFile), name)
+	disk, path := n.CopyDisks(launch.Kill, name), memo.Path(certs.Beside(n.ClusterFile), name)
 	memo, err := os.ReadFile(path)
 	n.Must(err)
 	n.Must(os.Remove(path))

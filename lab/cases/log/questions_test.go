@@ -15,21 +15,22 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/memo"
+	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/lab/testnet"
 )
 
 // rebootAll ends every node, and leaves their machine off for longer than the log's time may jump on any clock's word.
 func rebootAll(n *testnet.Net) {
 	for _, p := range n.Do(launch.Kill, launch.All) {
-		_ = node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), p.Name)) // a gateway has none
+		_ = memo.Drop(memo.Path(certs.Beside(n.ClusterFile), p.Name)) // a gateway has none
 	}
 	time.Sleep(7 * time.Second)
 }
 
 func TestTheOperatorListsAndAnswersTheQuestionsAfterAReboot(t *testing.T) {
 	t.Parallel()
-	n := testnet.Start(t, devnet.Config{Shape: tinyWith(1), Env: []string{node.SynchronisedVariable + "=false"}}, testnet.Unattended)
+	n := testnet.Start(t, devnet.Config{Shape: tinyWith(1), Env: []string{process.SynchronisedVariable + "=false"}}, testnet.Unattended)
 	if listed := n.Operate("confirm"); !strings.Contains(listed, "No question is open") {
 		t.Fatalf("a new network asks: %s", listed)
 	}
@@ -64,7 +65,7 @@ func TestWeftDevAnswersItsOwnQuestionsAfterAReboot(t *testing.T) {
 	n.Stop()
 	ctx, stop := context.WithCancel(t.Context())
 	dev := exec.CommandContext(ctx, n.Binary(), "dev", "--dir", n.Dir, "--port", "0")
-	dev.Env, dev.Stderr = append(os.Environ(), node.SynchronisedVariable+"=false"), t.Output()
+	dev.Env, dev.Stderr = append(os.Environ(), process.SynchronisedVariable+"=false"), t.Output()
 	dev.Cancel = func() error { return dev.Process.Signal(os.Interrupt) }
 	n.Must(dev.Start())
 	defer func() { stop(); _ = dev.Wait() }() // which only says that it was stopped

@@ -13,7 +13,7 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
@@ -34,7 +34,7 @@ func (n *network) strand(leader string, others []string) (mends map[string]func(
 func (n *network) awaitMemo(name, what string, says func(*consensus.Memo) bool) {
 	n.Until(what, func() bool {
 		var content struct{ Value consensus.Memo }
-		text, _ := os.ReadFile(node.MemoPath(certs.Beside(n.ClusterFile), name))
+		text, _ := os.ReadFile(memo.Path(certs.Beside(n.ClusterFile), name))
 		line, _, _ := bytes.Cut(text, []byte("\n"))
 		return json.Unmarshal(line, &content) == nil && says(&content.Value)
 	})

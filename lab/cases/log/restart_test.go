@@ -14,8 +14,9 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/lab/known"
 )
 
@@ -28,7 +29,7 @@ func tinyWith(sequencers int) cluster.Shape {
 // powerOff kills sequencers, and clears what they keep in their machines' memory.
 func (n *network) powerOff(names ...string) {
 	for _, p := range n.Do(launch.Kill, names...) {
-		n.Must(node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), p.Name)))
+		n.Must(memo.Drop(memo.Path(certs.Beside(n.ClusterFile), p.Name)))
 	}
 }
 
@@ -142,7 +143,7 @@ func TestGivingUpASequencerThatWasAddedAndNeverRan(t *testing.T) {
 
 // addAbsent puts a sequencer on the list, at an address where nothing listens.
 func (n *network) addAbsent(name string) {
-	var ports node.Ports
+	var ports ports.Reservation
 	n.T.Cleanup(ports.Release)
 	added := []cluster.Node{{Name: name, Role: cluster.Sequencer}}
 	n.Must(ports.Assign(added))

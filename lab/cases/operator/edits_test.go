@@ -9,7 +9,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/teamadmin"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -29,7 +29,7 @@ func TestAnEditOfTheAnonymousQuotaReachesTheLog(t *testing.T) {
 
 func TestABackupKeepsAnEditOfAGatewaysPort(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{Shape: oneOfEach})
-	var ports node.Ports
+	var ports ports.Reservation
 	defer ports.Release()
 	port, err := ports.Next()
 	n.Must(err)

@@ -22,7 +22,7 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/lab/testnet"
 )
 
@@ -59,7 +59,7 @@ func goneBackAfter(t *testing.T, runFirst func(n *network, backup string, first 
 	n.Do(launch.Kill, "history-0")
 	n.RollBack(older)
 	for _, name := range []string{"sequencer-0", "host-0-0", "history-1"} {
-		n.Must(node.DropMemos(node.MemoPath(certs.Beside(n.ClusterFile), name))) // its machine has restarted, or that would stop the log
+		n.Must(memo.Drop(memo.Path(certs.Beside(n.ClusterFile), name))) // its machine has restarted, or that would stop the log
 	}
 	n.Do(launch.Start, others)
 	n.AwaitReady(others)

@@ -14,7 +14,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
-	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/ports"
 )
 
 // The names in network.zip.
@@ -79,7 +79,7 @@ func Unpack(t testing.TB, packed []byte) *Network {
 	must(json.Unmarshal(facts, &n.Facts))
 
 	// A recovery dials the nodes in the backup's cluster file, to make sure that they have stopped, and takes over the store that it names.
-	var reserved node.Ports
+	var reserved ports.Reservation
 	t.Cleanup(reserved.Release)
 	for _, dir := range []string{n.Dir, n.Backup} {
 		path := filepath.Join(dir, cluster.FileName)

@@ -23,8 +23,10 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/internal/platform/sockets"
 )
 
@@ -69,7 +71,7 @@ func New(t testing.TB, shape cluster.Shape) *Cluster {
 		Sockets: clocktest.Sockets(),
 		t:       t, disks: map[string]vfs.FS{}, running: map[string]func(){},
 	}
-	var reserved node.Ports
+	var reserved ports.Reservation
 	t.Cleanup(func() {
 		for _, n := range c.File.Nodes {
 			c.Stop(n.Name)
@@ -122,8 +124,8 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
 	}
 	if c.Memos {
-		config.Memo = node.MemoPath(config.Certs, name)
-		c.t.Cleanup(func() { c.Stop(name); _ = node.DropMemos(config.Memo) })
+		config.Memo = memo.Path(config.Certs, name)
+		c.t.Cleanup(func() { c.Stop(name); _ = memo.Drop(config.Memo) })
 	}
 	unsynchronised := c.Unsynchronised
 	config.ClockSynchronised = func() bool { return unsynchronised == nil || !unsynchronised(name) }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package process
+
+func yieldCores()          {}
+func growDescriptorTable() {}
