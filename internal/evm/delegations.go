@@ -84,8 +84,10 @@ func (m *Machine) authorize(msg *Message) {
 		if a.Authority == w.sender {
 			w.senderNonce++
 		}
-		// The state keeps only "has sent". Calls and tracers store nothing, and want the true nonce.
-		if isTraced := w.hooks != nil && row.nonce != 0; a.Nonce == 0 || msg.Call || isTraced {
+		if w.hooks != nil {
+			w.authorized = append(w.authorized, a)
+		}
+		if a.Nonce == 0 || msg.Call { // the state keeps only "has sent", but a call stores nothing, and the next one of a simulation wants the true nonce
 			w.fetch(&row.nonce, a.Authority, entry.Nonce).After = uint256.NewInt(a.Nonce + 1).Bytes32()
 		}
 	}

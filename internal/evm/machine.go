@@ -26,6 +26,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
@@ -231,7 +232,9 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 		if len(msg.Authorizations) > 0 {
 			tx = types.NewTx(&types.SetCodeTx{Nonce: msg.Nonce, Gas: msg.Gas, To: *msg.To, Value: &msg.Value, Data: msg.Data, AuthList: msg.Authorizations})
 		}
-		hooks.OnTxStart(m.evm.GetVMContext(), tx, msg.From)
+		context := m.evm.GetVMContext()
+		context.StateDB = observedWorld{&m.world}
+		hooks.OnTxStart(context, tx, msg.From)
 	}
 	result, invalid := m.apply(msg)
 	if invalid != nil {
@@ -289,7 +292,7 @@ func (m *Machine) failUnfunded(msg *Message) (*Result, error) {
 // emitFrame is for a message that runs no code: tracers expect every transaction to have a top frame.
 func (m *Machine) emitFrame(msg *Message, err error) {
 	if hooks := m.evm.Config.Tracer; hooks != nil && !m.meter.on {
-		op, to := vm.CREATE, common.Address{}
+		op, to := vm.CREATE, crypto.CreateAddress(msg.From, msg.Nonce)
 		if msg.To != nil {
 			op, to = vm.CALL, *msg.To
 		}

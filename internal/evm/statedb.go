@@ -47,6 +47,10 @@ func (w *world) GetNonce(a common.Address) uint64 {
 			return 1
 		}
 	}
+	return w.nonce(a)
+}
+
+func (w *world) nonce(a common.Address) uint64 {
 	if w.hasLocalNonce(a) {
 		return w.senderNonce
 	}

@@ -30,6 +30,8 @@ type world struct {
 	senderNonce uint64
 	firstNonce  uint64 // the message's
 	lacksCode   bool   // the sender is known to have had none before the run
+	// authorized lists the authorizations that have been applied, if there is a tracer.
+	authorized []entry.Authorization
 	// forbidden is set while go-ethereum checks whether a creation's address is free. See keepsNonce.
 	forbidden *common.Address
 	// buyingGas is set while go-ethereum checks that the sender can pay for its gas.
@@ -103,7 +105,7 @@ type snapshot struct {
 type abort struct{}
 
 func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
-	w.state, w.hooks = state, hooks
+	w.state, w.hooks, w.authorized = state, hooks, nil
 	w.sender, w.senderNonce, w.firstNonce, w.buyingGas = msg.From, msg.Nonce, msg.Nonce, false
 	w.lacksCode, w.forbidden, w.reverts = !msg.Call && !msg.Delegations.SenderHasDelegated(), nil, 0
 	w.accountKeys.reset()

@@ -3,6 +3,7 @@ package ethapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,15 +22,44 @@ import (
 // mostAuthorizations is as many as a transaction's gas pays for.
 const mostAuthorizations = int(evm.MaxTxGas / params.CallNewAccountGas)
 
-// An authorization is one of a call's. Wallets write its numbers with leading zeros, and leave out the signature of one that is not signed yet.
-type authorization struct {
-	ChainID paddedWord           `json:"chainId"`
-	Address common.Address       `json:"address"`
-	Nonce   math.HexOrDecimal64  `json:"nonce"`
-	YParity *math.HexOrDecimal64 `json:"yParity"`
-	V       *math.HexOrDecimal64 `json:"v"`
-	R       paddedWord           `json:"r"`
-	S       paddedWord           `json:"s"`
+// An authorization is one of a call's.
+type authorization types.SetCodeAuthorization
+
+// UnmarshalJSON implements json.Unmarshaler. Wallets write the numbers with leading zeros, and leave out the signature of one that is not signed yet.
+// Nothing else may be missing or unknown: it would recover to another account, and the call would run without the delegation.
+func (a *authorization) UnmarshalJSON(data []byte) error {
+	var given struct {
+		ChainID, R, S     *paddedWord
+		Address           *common.Address
+		Nonce, YParity, V *math.HexOrDecimal64
+	}
+	if err := unmarshalAll(data, &given); err != nil {
+		return fmt.Errorf("in an authorization: %w", err)
+	}
+	if v := orZero(given.V); v == 27 || v == 28 { // as signatures of messages have it
+		*given.V -= 27
+	}
+	parity := cmp.Or(given.YParity, given.V)
+	isSigned := parity != nil || given.R != nil || given.S != nil
+	for _, field := range []struct {
+		name      string
+		isMissing bool
+	}{
+		{"chainId", given.ChainID == nil}, {"address", given.Address == nil}, {"nonce", given.Nonce == nil},
+		{"yParity", isSigned && parity == nil}, {"r", isSigned && given.R == nil}, {"s", isSigned && given.S == nil},
+	} {
+		if field.isMissing {
+			return fmt.Errorf("missing required field '%s' of an authorization", field.name)
+		}
+	}
+	if orZero(parity) > 0xff {
+		return errors.New("an authorization's yParity must fit in a byte")
+	}
+	*a = authorization{
+		ChainID: uint256.Int(*given.ChainID), Address: *given.Address, Nonce: uint64(*given.Nonce),
+		V: uint8(orZero(parity)), R: uint256.Int(orZero(given.R)), S: uint256.Int(orZero(given.S)),
+	}
+	return nil
 }
 
 type paddedWord uint256.Int
@@ -54,13 +84,7 @@ func (args *callArgs) authorizations() (list []types.SetCodeAuthorization, _ err
 		return nil, fmt.Errorf("%w (sender %v)", core.ErrSetCodeTxCreate, args.from())
 	}
 	for _, a := range args.Authorizations {
-		parity := orZero(cmp.Or(a.YParity, a.V))
-		if parity > 0xff {
-			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "an authorization's yParity must fit in a byte")
-		}
-		list = append(list, types.SetCodeAuthorization{
-			ChainID: uint256.Int(a.ChainID), Address: a.Address, Nonce: uint64(a.Nonce), V: uint8(parity), R: uint256.Int(a.R), S: uint256.Int(a.S),
-		})
+		list = append(list, types.SetCodeAuthorization(a))
 	}
 	return list, nil
 }
