@@ -24,6 +24,7 @@ const transactions = [
   { to: payee, value: 5n },
   { to: callee },
   { ...call('hash', callee), to: authority.address, authorizationList },
+  { data: '0x5f5ffd' }, // a deployment that reverts
 ]
 
 // Each transaction gets a block of its own on both chains.
@@ -43,7 +44,7 @@ for (const [nonce, fields] of transactions.entries()) {
 for (let tries = 0; tries < 12 && !(await rpc(weftURL, 'weft_getReceiptProof', hashes.at(-1)).catch(() => null)); ) tries++
 
 async function same(what, ask) {
-  const [ours, theirs] = await Promise.all([weftURL, anvilURL].map((url) => ask((...request) => rpc(url, ...request), blocks[url])))
+  const [ours, theirs] = await Promise.all([weftURL, anvilURL].map((url) => ask((...request) => rpc(url, ...request), blocks[url], url === anvilURL)))
   assert.deepEqual({ [what]: ours }, { [what]: theirs })
   return ours
 }
@@ -55,24 +56,29 @@ const listed = (txs, receipts) =>
     ...pick(receipts[i], 'transactionHash', 'status', 'gasUsed', 'contractAddress', 'logsBloom'),
   }))
 
-// go-ethereum's tracer counts the intrinsic gas in a transaction's first frame.
-function flat(traces) {
-  return traces
+// Parity and Erigon leave out an inner call of a precompile that is paid nothing, and anvil does not. Each call of hash makes one, before its only other call.
+const callsPrecompile = ({ transactionHash }) => [hashes[3], hashes[6]].includes(transactionHash)
+function withoutPrecompile(trace) {
+  if (!callsPrecompile(trace)) return trace
+  if (trace.action.to === sha256) return []
+  return trace.traceAddress.length === 0 ? { ...trace, subtraces: 1 } : { ...trace, traceAddress: [0] }
+}
+
+function flat(traces, isAnvil) {
+  return (isAnvil ? traces.flatMap(withoutPrecompile) : traces)
     .filter(({ transactionHash }) => hashes.includes(transactionHash))
-    .map(({ blockHash, blockNumber, transactionPosition, result = null, ...trace }) =>
-      trace.traceAddress.length > 0 ? { ...trace, result } : { ...trace, action: { ...trace.action, gas: 0 }, result: { ...result, gasUsed: 0 } },
-    )
+    .map(({ blockHash, blockNumber, transactionPosition, result = null, ...trace }) => ({ ...trace, result }))
 }
 
 await same('level', (ask) => ask('ots_getApiLevel'))
 for (const [i, hash] of hashes.entries()) {
-  await same(`trace ${i}`, async (ask) => flat(await ask('trace_transaction', hash)))
-  await same(`block's traces ${i}`, async (ask, block) => flat(await ask('trace_block', toHex(block[i]))))
+  await same(`trace ${i}`, async (ask, _, isAnvil) => flat(await ask('trace_transaction', hash), isAnvil))
+  await same(`block's traces ${i}`, async (ask, block, isAnvil) => flat(await ask('trace_block', toHex(block[i])), isAnvil))
   await same(`error ${i}`, (ask) => ask('ots_getTransactionError', hash))
   await same(`nonce ${i}`, (ask) => ask('ots_getTransactionBySenderAndNonce', account.address, i))
-  // anvil lists only calls, and gives a value to those that can move none.
-  await same(`calls ${i}`, async (ask) =>
-    (await ask('ots_traceTransaction', hash)).filter(({ type }) => type.endsWith('CALL')).map((frame) => (frame.type === 'CALL' ? frame : { ...frame, value: null })),
+  // anvil lists only calls, with those of precompiles, and gives a value to those that can move none.
+  await same(`calls ${i}`, async (ask, _, isAnvil) =>
+    (await ask('ots_traceTransaction', hash)).filter(({ type, to }) => type.endsWith('CALL') && !(isAnvil && to === sha256)).map((frame) => (frame.type === 'CALL' ? frame : { ...frame, value: null })),
   )
   await same(`block ${i}`, async (ask, block) => {
     const [header, details] = await Promise.all([ask('erigon_getHeaderByNumber', block[i]), ask('ots_getBlockDetails', block[i])])
@@ -95,10 +101,10 @@ for (const address of [contract, child, payee, authority.address]) await same(`c
 for (const address of [account.address, authority.address, contract, destroyed, child, payee, callee, stranger]) {
   await same(`code of ${address}`, (ask) => ask('ots_hasCode', address, 'latest'))
   for (const side of ['fromAddress', 'toAddress']) {
-    await same(`${side} ${address}`, async (ask) => flat(await ask('trace_filter', { fromBlock: '0x0', [side]: [address] })))
+    await same(`${side} ${address}`, async (ask, _, isAnvil) => flat(await ask('trace_filter', { fromBlock: '0x0', [side]: [address] }), isAnvil))
   }
-  // Weft also lists the last transaction for the contract, whose code it has borrowed.
-  const isCompared = ({ hash }) => address !== contract || hash !== hashes.at(-1)
+  // Weft also lists the transaction with the authorization for the contract, whose code it has borrowed.
+  const isCompared = ({ hash }) => address !== contract || hash !== hashes[6]
   for (const [method, isLast, edge, join] of [['ots_searchTransactionsBefore', 'lastPage', -1, 'push'], ['ots_searchTransactionsAfter', 'firstPage', 0, 'unshift']]) {
     const found = await same(`${method} ${address}`, async (ask) => {
       const all = []
@@ -115,12 +121,12 @@ for (const address of [account.address, authority.address, contract, destroyed, 
 
 for (const filter of [
   {},
-  { toAddress: [sha256] },
+  { toAddress: [sha256, payee] }, // the index of addresses has no precompile
   { fromAddress: [contract], toAddress: [payee] },
   { fromAddress: [contract], toAddress: [payee, callee], mode: 'intersection' },
   { fromAddress: [contract], after: 2, count: 3 },
 ]) {
-  const found = await same(JSON.stringify(filter), async (ask, block) => flat(await ask('trace_filter', { fromBlock: toHex(block[1]), toBlock: toHex(block[4]), ...filter })))
+  const found = await same(JSON.stringify(filter), async (ask, block, isAnvil) => flat(await ask('trace_filter', { fromBlock: toHex(block[1]), toBlock: toHex(block[4]), ...filter }), isAnvil))
   assert.ok(found.length > 0)
 }
 process.exit()

@@ -537,6 +537,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [554](bug-554-an-idle-store-kept-an-old-proof.md) | An idle archive host's disk kept an old proof, so a recovery without history could not link it | fixed |
 | [555](bug-555-answers-for-the-old-chain.md) | An imported network answered for the old chain: its hashes from EIP-2935's contract, and no logs from block 0 | fixed |
 | [556](bug-556-two-readers-of-a-genesis.md) | The cluster file and an import read accounts differently, and neither as go-ethereum does | fixed |
+| [557](bug-557-a-missing-field-was-zero.md) | A missing field of an authorization was read as zero, so an estimate left the delegation out | fixed |
+| [558](bug-558-tracers-saw-stand-ins.md) | A tracer in JavaScript saw an old nonce, and that every account exists | fixed |
+| [559](bug-559-traces-in-other-formats.md) | One cheap transaction made `trace_block` fail for good, and typed clients could not read a reverted creation | fixed |
 
 ## Earlier bugs
 

@@ -63,7 +63,7 @@ A search reads one index after another, so on a distant bucket a quiet address c
 
 - `ots_traceTransaction` also lists creations and self-destructions, and gives no value to calls that can move none. `ots_getInternalOperations` leaves out the transaction's own payment. Both follow Otterscan's own node, Erigon.
 - `ots_getInternalOperations` also leaves out reverted payments, which anvil lists as if they had happened.
-- go-ethereum's flat tracer counts the intrinsic gas in the first frame.
+- anvil lists calls of precompiles, which Parity's and Otterscan's formats [leave out](bug-559-traces-in-other-formats.md).
 - A contract's list has the transactions that borrowed its code by EIP-7702.
 
 `ots_getBlockTransactions` counts its pages from the block's end, as Otterscan expects. Otterscan itself was not run. Its tab for changes of state needs `trace_replayTransaction`, which does not exist.

@@ -223,6 +223,6 @@ Existing tests that were changed:
 | 544, 546, 548, 551 | Main's tests pass |
 | 545 | Main's test passes, and fails without the fix. The fix made another test fail by chance, so a sequencer is now ready only once it has seen the log grow: see the bug's page |
 | 549 | Both marked tests still fail as expected |
-| 534, 550 | `TestNoAnswerNamesABlockThatStillTakesTransactions` passes with three methods of Otterscan's too. `trace_*`, `debug_getRaw*` and checkpoints are not in it |
+| 534, 550 | `TestNoAnswerNamesABlockThatStillTakesTransactions` passes with three methods of Otterscan's too. `trace_block`, `trace_filter`, `debug_traceBlockByNumber`, `debug_getRaw*` and `weft_getCheckpoint` joined it later, and passed unchanged |
 
 **Merged cleanly, and was wrong:** the calls of `expectProofs` and `expectAnExplorer` were lost with `lab/upgrade/release1_test.go`. Only staticcheck noticed.

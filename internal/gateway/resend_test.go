@@ -3,16 +3,20 @@
 package gateway_test
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/mispredict"
@@ -103,8 +107,26 @@ func TestNoAnswerNamesABlockThatStillTakesTransactions(t *testing.T) {
 		"ots_getBlockTransactions": func() uint64 {
 			return number(u.call("ots_getBlockTransactions", "latest", 0, 1).Get("fullblock.number"))
 		},
-		"eth_call":        func() uint64 { return number(u.call("eth_call", object{"to": teller}, "latest")) },
-		"a packed result": func() uint64 { return number(u.call("eth_call", object{"to": packer}, "latest")) },
+		"trace_block": func() uint64 { return u.call("trace_block", "latest").Get("0.blockNumber").Uint() },
+		"trace_filter": func() uint64 {
+			return u.call("trace_filter", object{"fromBlock": "latest"}).Get("0.blockNumber").Uint()
+		},
+		"trace_filter of an address": func() uint64 {
+			return u.call("trace_filter", object{"fromAddress": []any{u.address}}).Get("@reverse.0.blockNumber").Uint()
+		},
+		"debug_traceBlockByNumber": func() uint64 {
+			return u.call("debug_traceBlockByNumber", "latest", object{"tracer": "flatCallTracer"}).Get("0.result.0.blockNumber").Uint()
+		},
+		"debug_getRawHeader": func() uint64 { return decoded[types.Header](u, u.call("debug_getRawHeader", "latest")).Number.Uint64() },
+		"debug_getRawBlock":  func() uint64 { return decoded[types.Block](u, u.call("debug_getRawBlock", "latest")).NumberU64() },
+		"debug_getRawReceipts": func() uint64 {
+			var opening types.Receipt
+			u.equal("the first receipt", opening.UnmarshalBinary(common.FromHex(u.call("debug_getRawReceipts", "latest").Get("0").Str)), nil)
+			return common.BytesToHash(slices.Concat(opening.Logs[0].Topics[len(opening.Logs[0].Topics)-1][:], opening.Logs[0].Data)).Big().Uint64()
+		},
+		"weft_getCheckpoint": func() uint64 { return number(u.call("weft_getCheckpoint", "latest").Get("number")) },
+		"eth_call":           func() uint64 { return number(u.call("eth_call", object{"to": teller}, "latest")) },
+		"a packed result":    func() uint64 { return number(u.call("eth_call", object{"to": packer}, "latest")) },
 		"a call at another time": func() uint64 {
 			return number(u.call("eth_call", object{"to": teller}, "latest", nil, object{"time": "0xffffffff"}))
 		},
@@ -120,6 +142,12 @@ func TestNoAnswerNamesABlockThatStillTakesTransactions(t *testing.T) {
 			}
 		}
 	}
+}
+
+func decoded[T any](u *user, raw gjson.Result) *T {
+	value := new(T)
+	u.equal("decoding", rlp.DecodeBytes(common.FromHex(raw.Str), value), nil)
+	return value
 }
 
 func TestABlockFilterGivesNoBlockThatStillTakesTransactions(t *testing.T) {

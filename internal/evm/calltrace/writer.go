@@ -1,4 +1,5 @@
-// Package calltrace has what go-ethereum's tracers of calls lack for traces of any size.
+// Package calltrace makes traces of calls, of any size, from the EVM's hooks: callTracer's, Parity's and Otterscan's.
+// go-ethereum's tracers hold every call until the run ends. These keep a bounded part of a trace, and the next run gives the next part.
 package calltrace
 
 import (
@@ -145,6 +146,6 @@ func appendText(b []byte, text string) []byte {
 	return append(b, quoted...)
 }
 
-func appendBytes(b, data []byte) []byte { return append(b, `"`+hexutil.Encode(data)+`"`...) }
+func appendBytes(b, data []byte) []byte { return append(hex.AppendEncode(append(b, `"0x`...), data), '"') }
 
 func appendQuantity(b []byte, n uint64) []byte { return append(b, `"`+hexutil.EncodeUint64(n)+`"`...) }

@@ -95,14 +95,20 @@ func (b *backend) inParts(ctx context.Context, head chain.Head, number uint64, w
 	} else if !errors.Is(err, chain.ErrLargeBlock) {
 		return cmp.Or(err, errNoBlock)
 	}
-	if found, err = b.chain.Block(ctx, head, number); found == nil {
+	return b.inPartsFrom(ctx, head, number, 0, do)
+}
+
+// inPartsFrom gives do a few at a time, from an index on.
+func (b *backend) inPartsFrom(ctx context.Context, head chain.Head, number uint64, index int, do func(part []protocol.Summary, isWhole bool) error) error {
+	found, err := b.chain.Block(ctx, head, number)
+	if found == nil {
 		return cmp.Or(err, errNoBlock)
 	}
 	size := min(max(b.limits.ReplyBytes/16/evm.MaxTxBytes, 1), partTransactions)
-	if err := share.Reserve(ctx, size*evm.MaxTxBytes); err != nil {
+	if err := share.Reserve(ctx, min(size*evm.MaxTxBytes, b.limits.ReplyBytes/16)); err != nil {
 		return err
 	}
-	for part := range slices.Chunk(found.Transactions, size) {
+	for part := range slices.Chunk(found.Transactions[index:], size) {
 		if part, err = b.chain.WithRaw(ctx, part); err == nil {
 			err = do(part, false)
 		}

@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethmath "github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 
+	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
@@ -26,7 +28,15 @@ type (
 )
 
 // A count is written as a JSON number, or in hex.
-type count = gethmath.HexOrDecimal64
+type count uint64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *count) UnmarshalJSON(data []byte) error {
+	if string(data) == `""` { // go-ethereum would take it for 0
+		return errors.New("a number can't be empty")
+	}
+	return (*gethmath.HexOrDecimal64)(c).UnmarshalJSON(data)
+}
 
 // A pageSize is a count of transactions, from 1 to mostPageSize.
 type pageSize int
@@ -149,52 +159,9 @@ func (o ots) GetTransactionBySenderAndNonce(ctx context.Context, sender common.A
 	return &found.Hash, nil
 }
 
-// A frame is one of a transaction's calls, creations or self-destructions, as ots_traceTransaction lists it.
-type frame struct {
-	Type   string         `json:"type"`
-	Depth  int            `json:"depth"`
-	From   common.Address `json:"from"`
-	To     common.Address `json:"to"` // zero for a creation that has failed
-	Value  *hexutil.Big   `json:"value"`
-	Input  hexutil.Bytes  `json:"input"`
-	Output hexutil.Bytes  `json:"output"`
-
-	isUndone bool // it has failed, or one of its callers has
-}
-
-// A callTree is what callTracer returns.
-type callTree struct {
-	frame
-	Error string
-	Calls []callTree
-}
-
-func (t *callTree) appendFrames(frames []frame, depth int, isUndone bool) []frame {
-	t.Depth, t.isUndone = depth, isUndone || t.Error != ""
-	if t.Type == "DELEGATECALL" { // it moves nothing
-		t.Value = nil
-	}
-	frames = append(frames, t.frame)
-	for i := range t.Calls {
-		frames = t.Calls[i].appendFrames(frames, depth+1, t.isUndone)
-	}
-	return frames
-}
-
 // TraceTransaction returns a transaction's frames in the order in which they began.
-func (o ots) TraceTransaction(ctx context.Context, hash common.Hash) ([]frame, error) {
-	text, err := debug(o).TraceTransaction(ctx, hash, &traceConfig{Tracer: "callTracer"})
-	if err != nil {
-		return nil, err
-	}
-	if err := share.Reserve(ctx, len(text)); err != nil { // for a second copy
-		return nil, err
-	}
-	var tree callTree
-	if err := json.Unmarshal(text, &tree); err != nil {
-		return nil, err
-	}
-	return tree.appendFrames(nil, 0, false), nil
+func (o ots) TraceTransaction(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	return o.listFrames(ctx, calltrace.Otterscan, hash)
 }
 
 type internalOperation struct {
@@ -204,19 +171,18 @@ type internalOperation struct {
 	Value *hexutil.Big   `json:"value"`
 }
 
-var operationTypes = map[string]int{"CALL": 0, "SELFDESTRUCT": 1, "CREATE": 2, "CREATE2": 3}
+var operationTypes = map[vm.OpCode]int{vm.CALL: 0, vm.SELFDESTRUCT: 1, vm.CREATE: 2, vm.CREATE2: 3}
 
 // GetInternalOperations lists the payments, creations and self-destructions that contracts have made in a transaction.
 // Unlike Erigon and anvil it leaves out what was reverted, which Otterscan would show as a payment.
 func (o ots) GetInternalOperations(ctx context.Context, hash common.Hash) ([]internalOperation, error) {
-	frames, err := o.TraceTransaction(ctx, hash)
+	frames, err := o.findFrames(ctx, hash, func(f *calltrace.Frame) bool {
+		_, isListed := operationTypes[f.Kind]
+		return isListed && f.Depth > 0 && !f.IsUndone && (f.Kind != vm.CALL || f.Pays())
+	})
 	operations := []internalOperation{}
 	for _, f := range frames {
-		kind, isListed := operationTypes[f.Type]
-		paysNothing := f.Type == "CALL" && (f.Value == nil || f.Value.ToInt().Sign() == 0)
-		if isListed && f.Depth > 0 && !paysNothing && !f.isUndone {
-			operations = append(operations, internalOperation{kind, f.From, f.To, f.Value})
-		}
+		operations = append(operations, internalOperation{operationTypes[f.Kind], f.From, f.To, (*hexutil.Big)(f.Value)})
 	}
 	return operations, err
 }
@@ -255,14 +221,12 @@ func (o ots) GetContractCreator(ctx context.Context, address common.Address) (*c
 			return nil, err
 		}
 		for _, candidate := range page.Transactions {
-			frames, err := o.TraceTransaction(ctx, candidate.Hash)
+			frames, err := o.findFrames(ctx, candidate.Hash, func(f *calltrace.Frame) bool { return f.IsCreation() && f.To == address && !f.IsUndone })
 			if err != nil {
 				return nil, err
 			}
-			for _, f := range frames {
-				if strings.HasPrefix(f.Type, "CREATE") && f.To == address && !f.isUndone {
-					return &creation{candidate.Hash, f.From}, nil
-				}
+			if len(frames) > 0 {
+				return &creation{candidate.Hash, frames[0].From}, nil
 			}
 		}
 	}

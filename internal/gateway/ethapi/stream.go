@@ -16,7 +16,8 @@ import (
 // receipts, logs and traces are streamed if they fit in no reply. A block never changes, so neither do its parts.
 var streamed = []string{
 	"eth_getBlockByNumber", "eth_getBlockByHash", "eth_getBlockReceipts", "eth_getLogs",
-	"debug_traceBlockByNumber", "debug_traceBlockByHash", "debug_traceTransaction", "trace_block",
+	"debug_traceBlockByNumber", "debug_traceBlockByHash", "debug_traceTransaction",
+	"trace_block", "trace_transaction", "trace_filter", "ots_traceTransaction",
 }
 
 // mostPartTransactions keeps a part's signed bytes to half of the default reply.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/eth/tracers/logger"
@@ -73,23 +74,15 @@ type replay struct {
 
 // TraceTransaction replays a transaction on the state just before its position.
 func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *traceConfig) (json.RawMessage, error) {
-	found, err := d.receipt(ctx, hash)
-	if found == nil {
-		return nil, cmp.Or(err, errNoTransaction)
-	}
-	of := protocol.Summary{Place: *found.place, Hash: hash, Sender: found.tx.From, Raw: found.tx.Raw, Delegations: found.tx.Delegations}
-	r, err := readState(ctx, d.backend, &blockRef{kind: byNumber, value: of.Place.Block}, func() (*replay, error) { return d.replayOf(ctx, &of, config) })
+	of, r, err := d.replaySaved(ctx, hash, config)
 	if err != nil {
-		return nil, err
-	}
-	if err := d.awaitDebt(ctx); err != nil {
 		return nil, err
 	}
 	trace, err := d.trace(ctx, r)
 	if !r.config.isStreamable(err) || !jsonrpc.MayStream(ctx) {
 		return trace, err
 	}
-	stream, err := d.streamTrace(ctx, of, r.config)
+	stream, err := d.streamTrace(ctx, *of, r.config)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +118,39 @@ func (d debug) traceCall(ctx context.Context, args callArgs, at *blockRef, confi
 		return nil, err
 	}
 	return d.trace(ctx, r)
+}
+
+// saved returns a transaction with its signed bytes, or errNoTransaction if it has no receipt.
+func (b *backend) saved(ctx context.Context, hash common.Hash) (*protocol.Summary, error) {
+	found, err := b.receipt(ctx, hash)
+	if found == nil {
+		return nil, cmp.Or(err, errNoTransaction)
+	}
+	return &protocol.Summary{Place: *found.place, Hash: hash, Sender: found.tx.From, Raw: found.tx.Raw, Delegations: found.tx.Delegations}, nil
+}
+
+// replaySaved returns once the client has paid for its earlier reads.
+func (b *backend) replaySaved(ctx context.Context, hash common.Hash, config *traceConfig) (*protocol.Summary, *replay, error) {
+	of, err := b.saved(ctx, hash)
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := readState(ctx, b, &blockRef{kind: byNumber, value: of.Place.Block}, func() (*replay, error) { return b.replayOf(ctx, of, config) })
+	if err != nil {
+		return nil, nil, err
+	}
+	return of, r, b.awaitDebt(ctx)
+}
+
+// observe runs a saved transaction under hooks that are made anew for each run. Only the last run counts.
+func (r *replay) observe(ctx context.Context, newHooks func() *tracing.Hooks) error {
+	result, err := r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		return machine.Trace(env, &r.message, cmp.Or(r.sealed, state), newHooks())
+	})
+	if err != nil {
+		return err
+	}
+	return result.Untraceable()
 }
 
 // replayOf takes a transaction with its signed bytes.

@@ -5,7 +5,8 @@ import (
 	"context"
 	"encoding/json"
 
-	"weft.dev/weft/internal/evm"
+	"github.com/ethereum/go-ethereum/core/tracing"
+
 	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -32,15 +33,12 @@ func (b *backend) streamTrace(ctx context.Context, of protocol.Summary, config *
 		if err = cmp.Or(err, b.awaitDebt(ctx), share.Reserve(ctx, begin.End-begin.Start)); err != nil {
 			return w, err
 		}
-		result, err := r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		err = r.observe(ctx, func() *tracing.Hooks {
 			w = begin
 			w.FirstLog = r.firstLog
-			return machine.Trace(env, &r.message, cmp.Or(r.sealed, state), w.Hooks(options.WithLog))
+			return w.Hooks(options.WithLog)
 		})
-		if err != nil {
-			return w, err
-		}
-		return w, result.Untraceable()
+		return w, err
 	}
 	whole, err := run(ctx, calltrace.Writer{})
 	if err != nil {

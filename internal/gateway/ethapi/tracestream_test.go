@@ -50,15 +50,20 @@ func randomCalls(r *rand.Rand, own byte) []byte {
 	return p.Bytes()
 }
 
+// randomRun returns a call of some contracts with such code.
+func randomRun(seed uint64) (*rand.Rand, evm.Env, *evm.Message, evm.State) {
+	r, state := rand.New(rand.NewPCG(seed, 0)), overridden{emptyState{}, stateOverrides{}}
+	for i := range byte(5) {
+		code := randomCalls(r, i+1)
+		state.overrides[common.Address{i + 1}] = accountOverride{Code: &hashedCode{code, crypto.Keccak256Hash(code)}, Balance: (*hexutil.U256)(uint256.NewInt(1))}
+	}
+	return r, evm.Env{NoDeploy: seed%7 == 0}, &evm.Message{To: &common.Address{1}, Gas: 9_000_000, Value: uint256.Int{seed % 50 / 49}}, state
+}
+
 func TestTheTraceThatIsWrittenInPartsIsCallTracers(t *testing.T) {
 	machine := evm.NewMachine(1)
 	for seed := range uint64(300) {
-		r, state := rand.New(rand.NewPCG(seed, 0)), overridden{emptyState{}, stateOverrides{}}
-		for i := range byte(5) {
-			code := randomCalls(r, i+1)
-			state.overrides[common.Address{i + 1}] = accountOverride{Code: &hashedCode{code, crypto.Keccak256Hash(code)}, Balance: (*hexutil.U256)(uint256.NewInt(1))}
-		}
-		env, msg := evm.Env{NoDeploy: seed%7 == 0}, &evm.Message{To: &common.Address{1}, Gas: 9_000_000, Value: uint256.Int{seed % 50 / 49}}
+		r, env, msg, state := randomRun(seed)
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { compareTraces(t, r, machine, env, msg, state) })
 	}
 }
