@@ -540,6 +540,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [557](bug-557-a-missing-field-was-zero.md) | A missing field of an authorization was read as zero, so an estimate left the delegation out | fixed |
 | [558](bug-558-tracers-saw-stand-ins.md) | A tracer in JavaScript saw an old nonce, and that every account exists | fixed |
 | [559](bug-559-traces-in-other-formats.md) | One cheap transaction made `trace_block` fail for good, and typed clients could not read a reverted creation | fixed |
+| [560](bug-560-failures-shown-as-facts.md) | The console showed a wrong amount of a token whose group was down, and other failures as facts | fixed |
 
 ## Earlier bugs
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -86,7 +87,7 @@ func (c console) position(w http.ResponseWriter, r *http.Request) {
 		return found, err
 	})
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusNotFound)
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	reply(w, found.Entries[0].Hash)
@@ -118,6 +119,10 @@ func (c console) timeline(w http.ResponseWriter, r *http.Request) {
 			}
 			timelines = append(timelines, t)
 		}
+	}
+	if len(timelines) == 0 && slices.ContainsFunc(gateways, func(g *peers.Member) bool { return replies[g.Name] == nil }) {
+		http.Error(w, "a gateway that may remember it does not answer", http.StatusServiceUnavailable)
+		return
 	}
 	reply(w, timelines)
 }

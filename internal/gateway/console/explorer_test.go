@@ -3,6 +3,7 @@
 package console_test
 
 import (
+	"crypto/ecdsa"
 	"fmt"
 	"math/big"
 	"slices"
@@ -18,6 +19,8 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 )
 
@@ -35,24 +38,49 @@ func markupToken(payee common.Address) []byte {
 	return program.New().ReturnViaCodeCopy(code.Bytes()).Bytes()
 }
 
-func TestTheExplorerInABrowser(t *testing.T) {
-	b := newBrowser(t)
-	url := rolestest.Start(t, cluster.Shape{Gateways: 1, Groups: 2, History: 1}).File.URLs()[0]
+// A wallet sends from a new key.
+type wallet struct {
+	t      *testing.T
+	client *rpc.Client
+	key    *ecdsa.PrivateKey
+	nonce  uint64
+}
+
+func newWallet(t *testing.T, url string) *wallet {
 	client, err := rpc.Dial(url)
 	if err != nil {
 		t.Fatal(err)
 	}
 	key, _ := crypto.GenerateKey()
-	var nonce uint64
-	send := func(to *common.Address, data []byte) (receipt *types.Receipt) {
-		tx := &types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), Nonce: nonce, To: to, Data: data, Gas: 1_000_000}
-		raw, _ := types.MustSignNewTx(key, types.LatestSignerForChainID(tx.ChainID), tx).MarshalBinary()
-		if err := client.Call(&receipt, "eth_sendRawTransactionSync", hexutil.Bytes(raw)); err != nil {
-			t.Fatal(err)
-		}
-		nonce++
-		return receipt
+	return &wallet{t: t, client: client, key: key}
+}
+
+func (w *wallet) sign(to *common.Address, data []byte) hexutil.Bytes {
+	tx := &types.DynamicFeeTx{ChainID: big.NewInt(cluster.DevChainID), Nonce: w.nonce, To: to, Data: data, Gas: 1_000_000}
+	raw, _ := types.MustSignNewTx(w.key, types.LatestSignerForChainID(tx.ChainID), tx).MarshalBinary()
+	w.nonce++
+	return raw
+}
+
+func (w *wallet) send(to *common.Address, data []byte) (receipt *types.Receipt) {
+	if err := w.client.Call(&receipt, "eth_sendRawTransactionSync", w.sign(to, data)); err != nil {
+		w.t.Fatal(err)
 	}
+	return receipt
+}
+
+// sendAndLeave waits for no answer.
+func (w *wallet) sendAndLeave(to *common.Address) common.Hash {
+	raw := w.sign(to, nil)
+	go w.client.CallContext(w.t.Context(), nil, "eth_sendRawTransactionSync", raw)
+	return crypto.Keccak256Hash(raw)
+}
+
+func TestTheExplorerInABrowser(t *testing.T) {
+	b := newBrowser(t)
+	url := rolestest.Start(t, cluster.Shape{Gateways: 1, Groups: 2, History: 1}).File.URLs()[0]
+	w := newWallet(t, url)
+	key, send := w.key, w.send
 	payee := common.Address{0xab}
 	deployed := send(nil, markupToken(payee))
 	var last *types.Receipt
@@ -88,4 +116,58 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.sees("#lookup", "Block ", deployed.BlockHash.Hex())
 	b.search("0")
 	b.sees("#lookup", "Block 0", "There are none")
+
+	b.search(deployed.ContractAddress.Hex()[2:])
+	hasRows("#reported", 30)
+	click(`#reported a[href^="#tx"]`)
+	b.sees("#lookup", last.TxHash.Hex(), "UTC")
+	b.until("document.title.startsWith('tx 0x') && (history.back() ?? true)")
+	b.until("document.querySelectorAll('#reported tbody tr').length === 30")
+	b.do(chromedp.EmulateViewport(390, 800))
+	const fits = "[document.documentElement, ...document.querySelectorAll('#lookup section')].every(e => e.scrollWidth <= e.clientWidth)"
+	b.until(fits)
+
+	refusal := slices.Concat(crypto.Keccak256([]byte("ERC20InsufficientBalance(address,uint256,uint256)"))[:4], common.LeftPadBytes(payee[:], 32), common.MaxHash[:], make([]byte, 32))
+	for reason, data := range map[string][]byte{"ERC20InsufficientBalance(0xab0000…0000, 115,792,": refusal, "execution reverted: 0xc0ffee": {0xc0, 0xff, 0xee}} {
+		failed := send(nil, program.New().Mstore(data, 0).Push(len(data)).Op(vm.PUSH0, vm.REVERT).Bytes())
+		b.search(failed.TxHash.Hex())
+		b.sees("#lookup", reason, "made no contract")
+		b.until(fits + " && !document.body.innerText.includes('Creates')")
+	}
+	b.search(last.TxHash.Hex()[:8])
+	b.sees("#lookup", "whole hash")
+}
+
+func TestWhatFailsToLoadIsNotShownAsAFact(t *testing.T) {
+	b := newBrowser(t)
+	c := rolestest.Start(t, cluster.Shape{Sequencers: 1, Gateways: 2, Groups: 2, History: 1})
+	w, payee := newWallet(t, c.File.URLs()[0]), common.Address{0xab}
+	token := w.send(nil, markupToken(payee)).ContractAddress
+	paid := w.send(&token, nil)
+	group := placement.ByHash(token, 2)
+	host := fmt.Sprintf("host-%d-0", group)
+	b.do(chromedp.Navigate(c.File.URLs()[0] + "#address/" + payee.Hex()))
+	b.sees("#transfers", "1,234.5")
+
+	c.Stop(host)
+	b.do(chromedp.Navigate(c.File.URLs()[1] + "#address/" + payee.Hex())) // this gateway has never read the token
+	b.sees("#transfers", "123,450 base units: its decimals can’t be read")
+	b.until(fmt.Sprintf("location.hash = '#group/%d'", group))
+	b.until(`/Size\s+unknown[^]*Lag\s+unknown/.test(document.getElementById('lookup').innerText)`)
+	b.search(newWallet(t, c.File.URLs()[1]).sendAndLeave(&token).Hex())
+	b.sees("#lookup", "not finished", fmt.Sprintf("group %d, which is down", group))
+	c.Start(host, roles.Run)
+	b.sees("#lookup", "committed", "wait for a group")
+
+	c.Stop("sequencer-0")
+	newWallet(t, c.File.URLs()[1]).sendAndLeave(&token)
+	b.search("")
+	b.sees("#problems", "No sequencer leads")
+	b.sees("#waiting", "the log")
+	b.sees("#map", "no log")
+	b.until("!/is down: 0|a core/.test(document.body.innerText)")
+	b.search(paid.TxHash.Hex())
+	b.sees("#lookup", "Could not load", "Try again")
+	c.Start("sequencer-0", roles.Run)
+	b.sees("#lookup", "committed")
 }

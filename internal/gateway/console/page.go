@@ -40,7 +40,7 @@ var scriptHash = sync.OnceValue(func() string {
 	return "sha256-" + base64.StdEncoding.EncodeToString(sum[:])
 })
 
-// methods names common selectors, because a network knows no contract's source.
+// methods names the selectors of common functions and errors, because a network knows no contract's source.
 var methods = sync.OnceValue(func() map[string]string {
 	names := map[string]string{}
 	for signature := range bytes.FieldsSeq(read("signatures.txt")) {

@@ -124,6 +124,7 @@ func (s *stats) describeSteps(_ context.Context, request *protocol.FindRequest) 
 			last = end
 		}
 	}
+	step("wait for a group", t.Unparked)
 	if t.Attempts > 1 {
 		step("void attempts, then predict", t.Predicted)
 	} else if t.InLane {
@@ -140,6 +141,10 @@ func (s *stats) describeSteps(_ context.Context, request *protocol.FindRequest) 
 func (s *stats) describe(health *protocol.HealthReply) {
 	status, _ := s.pipeline.Status()
 	health.InFlight, health.States, health.Waiting = status.Jobs, status.InState, status.Waiting
+	if status.HeldByLog > 0 {
+		health.States["core"] -= status.HeldByLog
+		health.States["log"] += status.HeldByLog
+	}
 	health.Backlog, health.HeldUp = status.Backlog, s.pipeline.heldUp()
 	for i := range s.waits {
 		health.Waits = append(health.Waits, protocol.Bucket{UpToMs: shortestWaitMs * math.Exp2(float64(i)/bucketsToTwice), Count: s.waits[i].Load()})

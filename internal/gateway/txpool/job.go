@@ -132,7 +132,8 @@ type nature struct {
 
 // A Timeline says where a transaction's time went.
 type Timeline struct {
-	Arrived time.Duration // on the pool's clock
+	Arrived  time.Duration // on the pool's clock
+	Unparked time.Duration // from then until it last stopped waiting for a group that was suspected to be down
 	// These are counted from its arrival, and are of its last attempt.
 	Prepared, Predicted, Submitted, Placed, Ended time.Duration
 	Attempts                                      int
@@ -170,6 +171,9 @@ func (p *Pool) setState(j *job, next state) {
 	wasWaiting := j.state.isWaiting()
 	if j.waitsForSender() {
 		j.freedAt = p.clock.Now()
+	}
+	if j.state == awaitingGroup {
+		j.timeline.Unparked = p.age(j)
 	}
 	p.count(j, -1)
 	j.state = next

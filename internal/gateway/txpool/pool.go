@@ -281,18 +281,19 @@ func (p *Pool) Counts() Counts {
 
 // A Status says what the pool holds now.
 type Status struct {
-	InState map[string]int // transactions, by what they wait for
-	Waiting []protocol.GroupCount
-	Jobs    int
-	Backlog int           // of those, how many have waited for over a second, or are in an inbox
-	Bytes   int           // of the transactions, without their runs and offers
-	Lane    protocol.Lane // as the sequencers name it
+	InState   map[string]int // transactions, by what they wait for
+	Waiting   []protocol.GroupCount
+	Jobs      int
+	Backlog   int           // of those, how many have waited for over a second, or are in an inbox
+	HeldByLog int           // of those that wait for a core, how many get none because the log is congested
+	Bytes     int           // of the transactions, without their runs and offers
+	Lane      protocol.Lane // as the sequencers name it
 }
 
 // Add adds what another shard holds.
 func (s *Status) Add(other Status) {
 	s.Jobs, s.Backlog, s.Bytes, s.Lane = s.Jobs+other.Jobs, s.Backlog+other.Backlog, s.Bytes+other.Bytes, other.Lane
-	if s.InState == nil {
+	if s.HeldByLog += other.HeldByLog; s.InState == nil {
 		s.InState = map[string]int{}
 	}
 	for state, n := range other.InState {
@@ -325,6 +326,9 @@ func (p *Pool) Status() Status {
 	s := Status{InState: map[string]int{stateNames[queued]: stored}, Jobs: len(p.jobs) + stored, Backlog: p.room.backlog + stored, Bytes: p.room.all.total + p.room.stored.total, Lane: p.log.Lane}
 	for state, n := range p.inState {
 		s.InState[stateNames[state]] += n
+	}
+	if p.finisher.IsCongested() {
+		s.HeldByLog = stored + p.inState[queued]
 	}
 	for _, g := range p.parked.groups {
 		if g.queue.Len() > 0 {

@@ -31,6 +31,7 @@ var onTheRealClock = map[string][]string{
 		"TestFourHundredGroupsFitOnAScreen",
 		"TestTheDemoInABrowser",
 		"TestTheExplorerInABrowser",
+		"TestWhatFailsToLoadIsNotShownAsAFact",
 	},
 	"Writers to a full WebSocket wait for a sync.Mutex. Every reply takes that lock, so it is no wait.Mutex.": {
 		"TestABusySubscriptionLeavesTheSocketsOthersTheirTurn",

@@ -50,7 +50,9 @@ func (s *survey) report() *Report {
 		r.group(entry.Group(g)).Rate = rate
 	}
 	for i := range r.Groups {
-		r.Groups[i].judge()
+		g := &r.Groups[i]
+		g.judge()
+		g.LacksLog = g.State == Down && r.Leader == "" && slices.ContainsFunc(g.Hosts, func(n Node) bool { return n.State == NotReady })
 	}
 	for _, heat := range s.activity.Contracts {
 		r.Contracts = append(r.Contracts, Heat{Address: heat.Key.Address, Group: heat.Group, Rate: heat.Rate})
@@ -176,10 +178,10 @@ func (r *Report) findProblems() {
 	}
 	note(r.Nodes)
 	for _, g := range r.Groups {
-		switch g.State {
-		case Down:
+		switch {
+		case g.State == Down && !g.LacksLog:
 			severe("Group %d is down: %d transactions wait for it", g.Number, g.Waiting)
-		case Lagging:
+		case g.State == Lagging:
 			severe("Group %d is at least %d ms behind: %d transactions wait for it", g.Number, g.LagMs, g.Waiting)
 			continue
 		}

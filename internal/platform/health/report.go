@@ -107,6 +107,8 @@ type Group struct {
 	LagMs   int         `json:"lagMs"`   // of its best host
 	Waiting int         `json:"waiting"` // transactions that it holds up, at all gateways
 	Hosts   []Node      `json:"hosts"`
+	// LacksLog marks a group that is down while no sequencer leads, though a host answers. That says nothing of its own health.
+	LacksLog bool `json:"lacksLog,omitempty"`
 
 	// These are of the host with the fewest bytes, which is the best compacted, among those that are ready and have measured themselves.
 	Bytes      uint64                  `json:"bytes"`

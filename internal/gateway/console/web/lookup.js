@@ -6,6 +6,8 @@ const mostEvents = 300;
 const mostWords = 32; // of an unknown event's data
 
 const section = (width, title, ...children) => el(`section.${width}`, {}, el('h2', {}, title), ...children);
+// live marks a page's sections as ones that change, so that it is loaded again and again.
+const live = sections => Object.assign(sections, {isLive: true});
 const heading = (...children) => el('h1', {}, ...children);
 const facts = pairs => el('dl', {}, Object.entries(pairs).filter(([, value]) => value).map(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));
 
@@ -16,36 +18,44 @@ function units(amount, decimals) {
 
 const ether = wei => `${units(BigInt(wei), 18)} ETH`;
 
-// later shows a promise's content when it comes, so that one slow answer holds up no other.
-function later(promise) {
-  const holder = el('div', {}, note('Loading…'));
-  promise.catch(error => note(explain(error))).then(content => holder.replaceChildren(...[content].flat()));
-  return holder;
-}
-
 async function transactionPage(hash) {
   const [tx, receipt] = await Promise.all([rpc('eth_getTransactionByHash', hash), rpc('eth_getTransactionReceipt', hash)]);
   if (!tx) {
     const block = await rpc('eth_getBlockByHash', hash, false);
-    if (!block) throw new Error('No saved transaction has this hash, and no block.');
+    if (!block) throw new NotFound('No saved transaction has this hash, and no block.');
     return blockPage(block.number);
   }
-  const to = tx.to ?? receipt?.contractAddress;
+  const isCommitted = receipt && Number(receipt.status) === 1;
+  const summary = el('section', {},
+    heading('Transaction', receipt ? pill(isCommitted ? 'committed' : 'reverted') : pill('void', 'not finished')),
+    facts({
+      'Hash': el('span.mono', {}, hash),
+      'Waits for': !receipt && await holdUp(tx),
+      'Position': receipt && [`${number(Number(receipt.position))}, in block `, blockLink(receipt.blockNumber)],
+      'Time': receipt && tx.blockTimestamp && timeOf(tx.blockTimestamp),
+      'From': [link('address', tx.from, tx.from), dim(` nonce ${Number(tx.nonce)}`)],
+      'To': tx.to ? link('address', tx.to, tx.to) : !isCommitted && (receipt ? 'a deployment that has failed, and made no contract' : 'a deployment'),
+      'Creates': !tx.to && isCommitted && link('address', receipt.contractAddress, receipt.contractAddress),
+      'Value': BigInt(tx.value) > 0n && ether(tx.value),
+      'Gas': receipt && `${number(Number(receipt.gasUsed))} of ${number(Number(tx.gas))}`,
+      'Input': receipt && tx.input !== '0x' && el('details', {}, el('summary', {}, counted(tx.input.length / 2 - 1, 'byte')), el('span.mono', {}, tx.input)),
+    }));
+  if (!receipt) return live([summary]);
   return [
-    el('section', {},
-      heading('Transaction', receipt ? pill(Number(receipt.status) ? 'committed' : 'reverted') : pill('void', 'not finished')),
-      facts({
-        'Hash': el('span.mono', {}, hash),
-        'Position': receipt && [`${number(Number(receipt.position))}, in block `, blockLink(receipt.blockNumber)],
-        'From': [link('address', tx.from, tx.from), dim(` nonce ${Number(tx.nonce)}`)],
-        [tx.to ? 'To' : 'Creates']: to && link('address', to, to),
-        'Value': BigInt(tx.value) > 0n && ether(tx.value),
-        'Gas': receipt && `${number(Number(receipt.gasUsed))} of ${number(Number(tx.gas))}`,
-      })),
-    section('wide', ['Calls', el('span', {}, 'coloured by the group that holds the state')], later(callTree(hash))),
-    section('third', 'Where its time went', later(timelines(hash)), el('h2.later', {}, 'Attempts'), later(attempts(hash))),
-    receipt && el('section', {id: 'events'}, el('h2', {}, 'Events'), later(eventList(receipt.logs))),
-  ].filter(Boolean);
+    summary,
+    section('wide', ['Calls', el('span', {}, 'coloured by the group that holds the state')], later(() => callTree(hash))),
+    section('third', 'Where its time went', later(() => timelines(hash)), el('h2.later', {}, 'Attempts'), later(() => attempts(hash))),
+    el('section', {id: 'events'}, el('h2', {}, 'Events'), later(() => eventList(receipt.logs))),
+  ];
+}
+
+// holdUp says what an unfinished transaction waits for, as far as the network's health shows that.
+async function holdUp(tx) {
+  const [{leader, groups}, own] = await Promise.all([request('console/health'), tx.to && rpc('weft_groupOf', tx.to)]);
+  if (!leader) return 'the log: no sequencer leads';
+  const late = groups.filter(g => ['down', 'lagging'].includes(g.state)), needed = late.find(g => g.number === own);
+  if (needed) return [groupTag(own), `, which is ${needed.state}`];
+  return late.length > 0 ? ['perhaps a group that is down or lags: ', groupTags(late.map(g => g.number))] : 'its turn, or its sender’s earlier nonces';
 }
 
 function wordAs(type, word) {
@@ -83,6 +93,17 @@ async function eventList(logs) {
   return logs.length > mostEvents ? [...list, note(`and ${number(logs.length - mostEvents)} more events`)] : list;
 }
 
+// reasonOf says why a call has failed: in its own words, as a known error with its arguments, or else with the bytes that it returned.
+function reasonOf({revertReason, error, output}, signatures) {
+  if (revertReason || !output) return revertReason || error;
+  const [name, ...types] = signatures[output.slice(0, 10)]?.match(/\w+/g) ?? [];
+  if (name && output.length === 10 + 64 * types.length) {
+    return [`${name}(`, types.map((type, i) => [i > 0 && ', ', wordAs(type, `0x${output.slice(10 + 64 * i, 74 + 64 * i)}`)]).flat(), ')'];
+  }
+  const mostDigits = 10 + 64 * mostWords;
+  return [`${error}: `, el('span.mono', {}, output.length > mostDigits ? `${output.slice(0, mostDigits)}…` : output)];
+}
+
 async function callTree(hash) {
   const [root, methods] = await Promise.all([rpc('debug_traceTransaction', hash, {tracer: 'callTracer'}), request('console/methods')]);
   const groups = new Map();
@@ -100,7 +121,7 @@ async function callTree(hash) {
       el('span.name', {title: methods[selector] ?? ''}, methods[selector]?.split('(')[0] ?? selector),
       call.type !== 'CALL' && dim(call.type.toLowerCase()),
       BigInt(call.value ?? 0) > 0n && ether(call.value),
-      call.error && el('span.failure', {}, call.revertReason ?? call.error),
+      call.error && el('span.failure', {}, reasonOf(call, methods)),
       el('span.end.dim', {}, `${number(Number(call.gasUsed))} gas`)));
     for (const inner of call.calls ?? []) {
       element.append(room > 0 ? await show(inner) : note('and more calls'));
@@ -132,7 +153,7 @@ async function attempts(hash) {
     c.writer && link('position', String(Number(c.writer)), `after ${Number(c.writer)}`));
   return (await rpc('weft_attempts', hash)).map(attempt => el('div', {},
     row(pill(attempt.verdict), `at ${number(Number(attempt.position))}`, el('span.end'), groupTags(attempt.groups)),
-    el('details', {}, el('summary.dim', {}, `${attempt.claims.length} claims`), attempt.claims.slice(0, mostClaims).map(claim))));
+    el('details', {}, el('summary.dim', {}, counted(attempt.claims.length, 'claim')), attempt.claims.slice(0, mostClaims).map(claim))));
 }
 
 async function positionPage(position) {
@@ -140,7 +161,7 @@ async function positionPage(position) {
 }
 
 async function addressPage(address) {
-  const read = (method, show) => later(rpc(method, address, 'latest').then(show));
+  const read = (method, show) => later(() => rpc(method, address, 'latest').then(show));
   return [el('section', {},
     heading('Address', groupTag(await rpc('weft_groupOf', address))),
     facts({
@@ -148,15 +169,21 @@ async function addressPage(address) {
       'Balance': read('eth_getBalance', ether),
       'Nonce': read('eth_getTransactionCount', nonce => number(Number(nonce))),
       'Code': read('eth_getCode', code => code === '0x' ? 'none' : `${number(code.length / 2 - 1)} bytes`),
-    })), transactionsOf(address), transfersOf(address)];
+    })), ...listsOf(address)];
 }
 
 async function groupPage(name) {
   const g = (await request('console/health')).groups[Number(name)];
-  if (!g || g.state === 'removed') throw new Error(`There is no group ${name}.`);
-  return [
-    el('section', {}, heading(`Group ${g.number}`, pill(g.state)),
-      facts({'Size': `${number(g.bytes / 2 ** 20)} MiB`, 'Load': `${number(g.rate)} entries a second`, 'Lag': `${g.lagMs} ms`, 'Waiting for it': `${number(g.waiting)} transactions`})),
+  if (!g || g.state === 'removed') throw new NotFound(`There is no group ${name}.`);
+  const unknown = el('span.unknown', {}, 'unknown');
+  return live([
+    el('section', {}, heading(`Group ${g.number}`, g.lacksLog ? pill('degraded', 'no log') : pill(g.state)),
+      facts({
+        'Size': g.bytes > 0 ? bytes(g.bytes) : unknown, // only a host that is ready reports one
+        'Load': `${number(g.rate)} entries a second`,
+        'Lag': g.state === 'down' ? unknown.cloneNode(true) : `${g.lagMs} ms`,
+        'Waiting for it': counted(g.waiting, 'transaction'),
+      })),
     ...g.hosts.map(host => section('third', [host.name, pill(host.state)], facts({
       'Why': host.why,
       'Rebuilt': host.progress && row(bar(host.progress, host.state)),
@@ -165,5 +192,5 @@ async function groupPage(name) {
       'Memory': host.memoryMiB && `${number(host.memoryMiB)} MiB`,
       'Up for': host.uptimeS && `${number(host.uptimeS)} s`,
     }))),
-  ];
+  ]);
 }

@@ -11,7 +11,7 @@ function showReport(report) {
   }
   samples = samples.filter(sample => sample.at >= report.unixMs - chartMs);
   showProblems(report.problems ?? []);
-  $('head').textContent = `position ${number(report.position)} · block ${number(report.block)} · rules ${report.versions.rules}`;
+  fill('head', report.leader ? [`position ${number(report.position)} · block `, blockLink(report.block), ` · rules ${report.versions.rules}`] : 'the end of the log is unknown');
   $('head').title = (report.versions.binaries ?? []).map(b => `${b.release} on ${b.nodes} nodes`).join('\n');
   if ($('overview').hidden) return;
   showFigures(report);
@@ -25,6 +25,7 @@ function showReport(report) {
   showHeats('keys', report.keys ?? []);
   showTeams(report.teams ?? []);
   showLargest(report.largest ?? []);
+  if ($('latest').matches(':hover, :focus-within')) return; // its rows would leave from under the pointer
   fill('latest', report.latest?.map(e => row(dim(number(e.position)), link('tx', e.hash), el('span.end'), groupTags(e.groups))) ?? note('Nothing in the last second.'));
 }
 
@@ -67,15 +68,15 @@ function showMap(groups) {
   const busiest = Math.max(1, ...groups.map(g => g.rate));
   $('map').className = dense ? 'dense' : '';
   $('map').style = `--cell: ${groups.length > 120 ? 30 : dense ? 56 : groups.length > 12 ? 130 : 180}px`;
-  fill('map', groups.map(g => el(`a.cell.${g.state}`, {
+  fill('map', groups.map(g => el(`a.cell.${g.lacksLog ? 'degraded' : g.state}`, {
     href: `#group/${g.number}`,
-    title: `Group ${g.number} is ${g.state}: ${number(g.rate)} entries/s, ${g.lagMs} ms behind, ${number(g.waiting)} waiting`,
+    title: `Group ${g.number} is ${g.lacksLog ? 'without a log' : g.state}: ${number(g.rate)} entries/s, ${g.state === 'down' ? '' : `${g.lagMs} ms behind, `}${number(g.waiting)} waiting`,
     // A root, because one hot group would otherwise leave all the others dark.
     style: `--load: ${Math.sqrt(g.rate / busiest).toFixed(2)}`,
   }, dense ? String(g.number) : [
     el('div', {}, el('span', {}, `group ${g.number}`), g.hosts.map(host => el(`i.dot.${host.state}`, {title: `${host.name}: ${host.state}`}))),
-    el('b', {}, g.state === 'down' ? 'down' : [number(g.rate), el('small', {}, ' entries/s')]),
-    el('small', {}, g.state === 'down' ? `${number(g.waiting)} waiting` : g.lagMs ? `${millis(g.lagMs)} behind` : 'keeping up'),
+    el('b', {}, g.lacksLog ? 'no log' : g.state === 'down' ? 'down' : [number(g.rate), el('small', {}, ' entries/s')]),
+    el('small', {}, g.lacksLog ? 'no sequencer leads' : g.state === 'down' ? `${number(g.waiting)} waiting` : g.lagMs ? `${millis(g.lagMs)} behind` : 'keeping up'),
   ])));
 }
 
