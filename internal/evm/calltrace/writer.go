@@ -146,6 +146,8 @@ func appendText(b []byte, text string) []byte {
 	return append(b, quoted...)
 }
 
-func appendBytes(b, data []byte) []byte { return append(hex.AppendEncode(append(b, `"0x`...), data), '"') }
+func appendBytes(b, data []byte) []byte {
+	return append(hex.AppendEncode(append(b, `"0x`...), data), '"')
+}
 
 func appendQuantity(b []byte, n uint64) []byte { return append(b, `"`+hexutil.EncodeUint64(n)+`"`...) }
