@@ -28,6 +28,17 @@ var Parity = Format{
 // Otterscan is the format of ots_traceTransaction, as Erigon writes it.
 var Otterscan = Format{Hides: callsPrecompile, Append: appendOtterscan}
 
+var operationTypes = map[vm.OpCode]int{vm.CALL: 0, vm.SELFDESTRUCT: 1, vm.CREATE: 2, vm.CREATE2: 3}
+
+// IsOperation reports whether a frame is a payment, a creation or a self-destruction that a contract has made, and that has lasted.
+func IsOperation(f *Frame) bool {
+	_, isListed := operationTypes[f.Kind]
+	return isListed && f.Depth > 0 && !f.IsUndone && (f.Kind != vm.CALL || f.Pays())
+}
+
+// OperationType is Otterscan's number for an operation.
+func OperationType(f *Frame) int { return operationTypes[f.Kind] }
+
 func callsPrecompile(f *Frame) bool { return f.Kind != vm.SELFDESTRUCT && evm.IsPrecompile(f.To) }
 
 func appendOtterscan(b []byte, f *Frame, _ *tracers.Context) []byte {

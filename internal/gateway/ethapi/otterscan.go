@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	gethmath "github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/core/vm"
 
 	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/chain"
@@ -171,18 +170,13 @@ type internalOperation struct {
 	Value *hexutil.Big   `json:"value"`
 }
 
-var operationTypes = map[vm.OpCode]int{vm.CALL: 0, vm.SELFDESTRUCT: 1, vm.CREATE: 2, vm.CREATE2: 3}
-
 // GetInternalOperations lists the payments, creations and self-destructions that contracts have made in a transaction.
 // Unlike Erigon and anvil it leaves out what was reverted, which Otterscan would show as a payment.
 func (o ots) GetInternalOperations(ctx context.Context, hash common.Hash) ([]internalOperation, error) {
-	frames, err := o.findFrames(ctx, hash, func(f *calltrace.Frame) bool {
-		_, isListed := operationTypes[f.Kind]
-		return isListed && f.Depth > 0 && !f.IsUndone && (f.Kind != vm.CALL || f.Pays())
-	})
+	frames, err := o.findFrames(ctx, hash, calltrace.IsOperation)
 	operations := []internalOperation{}
 	for _, f := range frames {
-		operations = append(operations, internalOperation{operationTypes[f.Kind], f.From, f.To, (*hexutil.Big)(f.Value)})
+		operations = append(operations, internalOperation{calltrace.OperationType(f), f.From, f.To, (*hexutil.Big)(f.Value)})
 	}
 	return operations, err
 }
