@@ -23,7 +23,7 @@ func restartCommand() *cobra.Command {
 		Use:   "restart --cluster FILE",
 		Short: "Restart every machine's nodes in turn, from the binary that the machine has now",
 		Long: "Restart every machine's nodes in turn, from the binary that the machine has now. Each waits until every node is ready.\n" +
-			"If this is interrupted, run it again: it goes on where it was.",
+			"If this is interrupted, run it again: it goes on where it was. It fails if a node then runs another release than this program.",
 		Args: cobra.NoArgs,
 	}
 	dryRun := dryRunFlag(cmd)

@@ -49,7 +49,8 @@ func Init(t *testing.T, flags ...string) *Net {
 func (n *Net) Up(machine, home string) {
 	n.T.Helper()
 	dir := filepath.Join(n.Dir, machine)
-	up := exec.Command(n.Binary(), "up", "--cluster", filepath.Join(home, cluster.FileName), "--machine", machine, "--dir", dir)
+	n.Install(machine, n.Binary())
+	up := exec.Command(n.link(machine), "up", "--cluster", filepath.Join(home, cluster.FileName), "--machine", machine, "--dir", dir)
 	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
 	n.Must(launch.Spawn(up))
 	n.machines[machine] = up
@@ -60,6 +61,16 @@ func (n *Net) Up(machine, home string) {
 		_ = up.Process.Signal(os.Interrupt)
 		_ = up.Wait()
 	})
+}
+
+// link is the path by which a machine runs weft.
+func (n *Net) link(machine string) string { return filepath.Join(n.Dir, "weft-on-"+machine) }
+
+// Install points a machine's link to a binary, as an operator does for an upgrade.
+func (n *Net) Install(machine, binary string) {
+	n.T.Helper()
+	n.Must(os.Symlink(binary, n.link(machine)+".new"))
+	n.Must(os.Rename(n.link(machine)+".new", n.link(machine)))
 }
 
 // KillMachine kills a machine's weft up, and with it the nodes.

@@ -5,17 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/release"
 	"weft.dev/weft/internal/platform/wait"
 )
 
 // Restart has each machine in turn restart its nodes, from the binary that it has now. It goes on only while every node of the network is ready.
 // The log knows which machines are done, so after an interruption it takes up the same restart.
+// In the end it fails unless every node runs this program's release.
 func (e *Editor) Restart(ctx context.Context, dryRun bool) error {
 	now, err := e.Fleet(ctx)
 	if err != nil {
@@ -50,10 +53,34 @@ func (e *Editor) Restart(ctx context.Context, dryRun bool) error {
 	if err := e.awaitWhole(ctx); err != nil {
 		return err
 	}
-	if _, err = e.ChangeFleet(ctx, protocol.FleetRequest{Verb: protocol.EndRestart, Restart: round}); err == nil {
-		fmt.Fprintln(e.out, "Every node has restarted, and is ready.")
+	if _, err = e.ChangeFleet(ctx, protocol.FleetRequest{Verb: protocol.EndRestart, Restart: round}); err != nil {
+		return err
 	}
-	return err
+	if err := e.checkReleases(); err != nil {
+		return err
+	}
+	fmt.Fprintln(e.out, "Every node has restarted, and is ready.")
+	return nil
+}
+
+// checkReleases fails if a node runs another release than this program: its machine may have missed the new binary.
+func (e *Editor) checkReleases() error {
+	var others []string
+	members := e.network.Members()
+	replies := health.AskAll(members, protocol.Health, &protocol.None{})
+	for _, m := range members {
+		if reply := replies[m.Name]; reply == nil {
+			return fmt.Errorf("every node has restarted, but %s has stopped answering, so its release is unknown", m.Name)
+		} else if reply.Release != release.Version() {
+			others = append(others, m.Machine()+" runs "+reply.Release)
+		}
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	slices.Sort(others)
+	return fmt.Errorf(`every node has restarted, but this program is %s, and %s. If that is not meant, put the binary at the path by which "weft up" was started there, and run this again`,
+		release.Version(), strings.Join(slices.Compact(others), ", "))
 }
 
 // describeOutage warns of a machine's nodes that clients can't do without.

@@ -3,6 +3,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
 )
@@ -109,4 +111,32 @@ func TestMachinesRunWhatTheLogAssignsAndRestartInTurn(t *testing.T) {
 	n.Until("the removed node has ended", func() bool { return syscall.Kill(removed.PID, 0) != nil })
 	_, err = os.Stat(removed.Dir)
 	n.Must(err)
+}
+
+func TestARestartFollowsALinkAndNamesAMachineThatMissedTheRelease(t *testing.T) {
+	const release = "weft.dev/weft/internal/platform/release"
+	next, err := devnet.BuildPackage(t.Context(), t.TempDir(), "weft.dev/weft/cmd/weft", "-ldflags=-s -w -X "+release+".version=next -X "+release+".releaseCommit=0123abcd")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := testnet.Init(t, "--groups", "1", "--sequencers", "3", "--history", "1")
+	n.Binary = func() string { return next }
+	demandWords(t, n.Weft("version"), "weft next", "commit 0123abcd")
+	missed := n.Node("history-0").Machine()
+	for _, m := range n.File.Machines {
+		if m.Address != missed {
+			n.Install(m.Address, next)
+		}
+	}
+	said, err := n.TryOperate("restart")
+	if demandWords(t, fmt.Sprint(err), "this program is next, and "+missed+" runs dev"); strings.Count(err.Error(), " runs dev") != 1 || strings.Contains(said, "is ready") {
+		t.Fatalf("one machine has missed the release, and the restart gave %v", err)
+	}
+	n.Install(missed, next)
+	demandWords(t, n.Operate("restart"), "Restart 5 of 5", "Every node has restarted")
+	for _, node := range n.File.Nodes {
+		if runs, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", n.Process(node.Name).PID)); runs != next {
+			t.Errorf("%s runs %s, %v", node.Name, runs, err)
+		}
+	}
 }
