@@ -50,6 +50,7 @@ func recoverCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.WithoutTeams, "without-teams", false, "if nothing has all the teams, go on with what history shows of them, and no API keys")
 	cmd.Flags().BoolVar(&options.First, "first-recovery", false, "vouch that no network has been started from another recovery of this log")
 	cmd.Flags().BoolVar(&options.SameGenesis, "same-genesis", false, "if nothing names the lost network's genesis, vouch that the cluster file has it")
+	cmd.Flags().BoolVar(&options.SameNetwork, "same-network", false, "if the cluster file has none of the addresses that the survivors know, vouch that it is the lost network's")
 	cmd.Flags().BoolVar(&options.Recompute, "recompute", false, "where a receipt that was given differs from this machine's run of the transaction, keep this machine's")
 	portFlags(cmd, &ports)
 

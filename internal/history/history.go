@@ -304,7 +304,7 @@ func (h *historian) checkStore(ctx context.Context) error {
 	}
 	if isNew := len(found) == 0; isNew || !h.hasGenesis.Load() {
 		// A store that takes no writes still serves, and the next check tries again.
-		h.hasGenesis.Store(markGenesis(ctx, h.store, h.env.Cluster.GenesisHash()) == nil)
+		h.hasGenesis.Store(markNetwork(ctx, h.store, h.env.Cluster, h.env.Self) == nil)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/model/cluster"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	EndedDirectory = "ended"
 	// GenesisDirectory has an empty object that is named by the cluster file's GenesisHash. No segment shows that, so only a recovery without any node's folder reads it.
 	GenesisDirectory = "genesis"
+	// WritersDirectory has an empty object for each history node that has used the store. It tells a recovery whose cluster file it was given.
+	WritersDirectory = "writers"
 )
 
 func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", LabelsDirectory, log) }
@@ -58,21 +62,40 @@ func IsEnded(ctx context.Context, store objects.Store, log uint64) (bool, error)
 }
 
 // Geneses returns the hashes that history nodes have marked a store with. Only earlier releases' stores have none.
-func Geneses(ctx context.Context, store objects.Store) (hashes []string, _ error) {
-	marks, err := store.List(ctx, GenesisDirectory, "")
-	for _, mark := range marks {
-		if hash := strings.TrimPrefix(mark.Name, GenesisDirectory+"/"); !strings.HasPrefix(hash, ".") { // as in Labels
-			hashes = append(hashes, hash)
-		}
-	}
-	return hashes, err
+func Geneses(ctx context.Context, store objects.Store) ([]string, error) {
+	return marksIn(ctx, store, GenesisDirectory)
 }
 
-func markGenesis(ctx context.Context, store objects.Store, hash string) error {
-	if marked, err := Geneses(ctx, store); err != nil || slices.Contains(marked, hash) {
-		return err
+// Writers returns the WriterMark of each history node that has used a store, unless an earlier release ran it.
+func Writers(ctx context.Context, store objects.Store) ([]string, error) {
+	return marksIn(ctx, store, WritersDirectory)
+}
+
+// WriterMark stands for a node's address in an object's name.
+func WriterMark(n cluster.Node) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(n.Addr))) }
+
+func marksIn(ctx context.Context, store objects.Store, directory string) (names []string, _ error) {
+	marks, err := store.List(ctx, directory, "")
+	for _, mark := range marks {
+		if name := strings.TrimPrefix(mark.Name, directory+"/"); !strings.HasPrefix(name, ".") { // as in Labels
+			names = append(names, name)
+		}
 	}
-	return store.Put(ctx, GenesisDirectory+"/"+hash, strings.NewReader(""), 0)
+	return names, err
+}
+
+// markNetwork notes the genesis and the node in a store.
+func markNetwork(ctx context.Context, store objects.Store, file *cluster.File, self cluster.Node) error {
+	for _, mark := range [][2]string{{WritersDirectory, WriterMark(self)}, {GenesisDirectory, file.GenesisHash()}} {
+		marked, err := marksIn(ctx, store, mark[0])
+		if err == nil && !slices.Contains(marked, mark[1]) {
+			err = store.Put(ctx, mark[0]+"/"+mark[1], strings.NewReader(""), 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holdsLog reports whether a store's objects say what its label would: some are of the log, and no recovery has ended that.

@@ -56,7 +56,8 @@ type Backup struct {
 	// Sockets is where history's bucket and the old network's nodes are. It is sockets.TCP if nil.
 	Sockets sockets.Network
 
-	given *cluster.File // by the operator, in place of the backup's own
+	given      *cluster.File  // by the operator, in place of the backup's own
+	givenNodes []cluster.Node // as that file had them, before any newer list
 }
 
 func (b *Backup) sockets() sockets.Network { return cmp.Or(b.Sockets, sockets.TCP) }

@@ -5,14 +5,15 @@ import (
 	"slices"
 	"testing"
 
+	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
-	"weft.dev/weft/lab/known"
 )
 
 func TestARecoveryTakesNoClusterFileOfAnotherNetworkWithTheSameGenesis(t *testing.T) {
-	known.Bug(t, 553).FailsWith("has another network's nodes")
 	if clocktest.Run(t, TestARecoveryTakesNoClusterFileOfAnotherNetworkWithTheSameGenesis) {
 		return
 	}
@@ -20,16 +21,38 @@ func TestARecoveryTakesNoClusterFileOfAnotherNetworkWithTheSameGenesis(t *testin
 	r.Run(100)
 	r.Check()
 	awaitSealed(t, r, r.Last())
+	kept := newBackup(t, r)
+	mustSucceed(t, kept.Keep(t.Context(), r.Dial(certs.Operator), backup.Schedule{}))
 	left := leave(r, "history-0", "sequencer-0")
 	other := *r.File
 	other.Nodes, other.History.DroppedBeforeBlock = slices.Clone(other.Nodes), 2
 	for i := range other.Nodes {
 		other.Nodes[i].Addr = fmt.Sprintf("127.0.0.2:%d", 23000+i)
 	}
+	for name, c := range map[string]struct {
+		b       *backup.Backup
+		options backup.RecoverOptions
+	}{
+		"nodes' folders": {newBackup(t, r), backup.RecoverOptions{Logs: left[1:], First: true}},
+		"a store":        {newBackup(t, r), backup.RecoverOptions{Stores: []objects.Store{storeIn(left[0])}}},
+		"a backup":       {kept, backup.RecoverOptions{}},
+	} {
+		t.Log("from", name)
+		c.b.Cluster = &other
+		_, err := c.b.RecoverWith(t.Context(), c.options)
+		mustAsk(t, err, "--same-network")
+
+		// Nothing was changed, and one node in common is enough: the file may be old.
+		old := other
+		old.Nodes, old.History = slices.Clone(other.Nodes), r.File.History
+		i := slices.IndexFunc(old.Nodes, func(n cluster.Node) bool { return n.Name == "history-0" })
+		old.Nodes[i], c.b.Cluster = r.File.Nodes[i], &old
+		_, err = c.b.RecoverWith(t.Context(), c.options)
+		mustSucceed(t, err)
+	}
 	b := newBackup(t, r)
 	b.Cluster = &other
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left, First: true})
-	if err == nil && !slices.Equal(recovery.Nodes, r.File.Nodes) {
-		t.Errorf("the recovery has another network's nodes, and drops the blocks before %d", b.Cluster.History.DroppedBeforeBlock)
+	if recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left, SameNetwork: true}); err != nil || !slices.Equal(recovery.Nodes, other.Nodes) {
+		t.Errorf("with the operator's word, the recovery is %+v, %v", recovery, err)
 	}
 }

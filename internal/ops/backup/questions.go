@@ -80,6 +80,17 @@ func askSameGenesis() *Question {
 	}
 }
 
+// askSameNetwork is answered by RecoverOptions.SameNetwork.
+func askSameNetwork(source any) *Question {
+	return &Question{
+		Why:     fmt.Errorf("%v knows of no node at any address that the cluster file has", source),
+		Unknown: "whether that file is the lost network's, and not that of another with the same genesis",
+		Yes:     "add --same-network",
+		Risk:    "the recovered network has the other's nodes, limits and drop of history, and the lost one's nodes may still run",
+		Instead: "give the file from one of the lost network's machines, and name new machines with --machines",
+	}
+}
+
 // errUnlinked is about a snapshot, a ledger or a host's store that history neither contradicts nor confirms.
 var errUnlinked = errors.New("no hash links it to history")
 

@@ -110,6 +110,9 @@ type RecoverOptions struct {
 	// SameGenesis is the operator's word for the cluster file, where nothing names the genesis: an earlier release's store of history does not.
 	// It is off because another genesis silently changes accounts. See journal/bug-543-a-recovery-took-any-genesis.md.
 	SameGenesis bool
+	// SameNetwork is the operator's word for a cluster file that has none of the addresses which the backup and the survivors know.
+	// It is off because another network's file brings its nodes and its settings. See journal/bug-553-another-networks-cluster-file.md.
+	SameNetwork bool
 	// Nodes and Machines are the recovered network's, if they differ from the old.
 	Nodes    []cluster.Node
 	Machines []cluster.Machine
@@ -193,6 +196,9 @@ func (b *Backup) RecoverWith(ctx context.Context, options RecoverOptions) (*Reco
 	r.listed, r.listedBy = listed, listedBy
 	defer r.close()
 	if err := r.open(ctx, id); err != nil {
+		return nil, err
+	}
+	if err := r.checkOwnFile(ctx); err != nil {
 		return nil, err
 	}
 	if b.Cluster.History.Store != "" && !wait.For(ctx, min(uploadTime, b.Cluster.Retention()/2)) {

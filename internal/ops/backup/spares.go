@@ -149,12 +149,13 @@ func OpenWith(dir, clusterFile string, log *slog.Logger) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
+	nodes := given.Nodes
 	if saved, err := cluster.Load(filepath.Join(dir, cluster.FileName)); err == nil && saved.Version > given.Version && saved.GenesisHash() == given.GenesisHash() {
 		protocol.RosterOf(saved).CopyTo(given)
 		given.Machines = saved.Machines
 	}
 	file, err := withWholePath(given)
-	return &Backup{FS: vfs.Default, Dir: dir, Cluster: file, Log: log, given: given}, err
+	return &Backup{FS: vfs.Default, Dir: dir, Cluster: file, Log: log, given: given, givenNodes: nodes}, err
 }
 
 // openUnflipped returns nil unless one bit makes the cluster file valid, and this network's, in just one way.
