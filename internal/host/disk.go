@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/sector"
@@ -124,5 +125,5 @@ func (h *host) move(from, to string) error {
 	if err := disk.Rename(h.path(from), h.path(to)); err != nil {
 		return err
 	}
-	return snapshot.SyncFolder(disk, h.env.Dir)
+	return durable.SyncFolder(disk, h.env.Dir)
 }

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/rpc"
@@ -137,7 +138,7 @@ func (r *Relay) move(from, to string) error {
 	if err := disk.Rename(r.path(from), r.path(to)); err != nil {
 		return err
 	}
-	return snapshot.SyncFolder(disk, r.env.Dir)
+	return durable.SyncFolder(disk, r.env.Dir)
 }
 
 // write moves batches from memory to the archive.

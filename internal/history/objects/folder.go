@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
@@ -65,7 +66,7 @@ func (f *folder) makeFolder(path string) error {
 	if _, err := f.fs.Stat(path); err == nil {
 		return nil
 	}
-	return errors.Join(f.fs.MkdirAll(path, 0o755), snapshot.SyncFolder(f.fs, f.fs.PathDir(path)))
+	return errors.Join(f.fs.MkdirAll(path, 0o755), durable.SyncFolder(f.fs, f.fs.PathDir(path)))
 }
 
 func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64) error {
@@ -99,7 +100,7 @@ func (f *folder) Put(_ context.Context, name string, data io.Reader, size int64)
 	if err != nil {
 		return errors.Join(err, f.fs.RemoveAll(draft))
 	}
-	return snapshot.SyncFolder(f.fs, f.fs.PathDir(path))
+	return durable.SyncFolder(f.fs, f.fs.PathDir(path))
 }
 
 // publish gives a finished draft its name. The draft shows whether the store is still there: to make a directory
@@ -171,5 +172,5 @@ func (f *folder) Delete(_ context.Context, name string) error {
 	case err != nil:
 		return err
 	}
-	return snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path(name))) // a label that came back would stop the store's nodes
+	return durable.SyncFolder(f.fs, f.fs.PathDir(f.path(name))) // a label that came back would stop the store's nodes
 }

@@ -14,7 +14,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // The files of an import, besides each GroupPart.
@@ -172,7 +172,7 @@ func (f Folder) write(name string, fill func(io.Writer) error) error {
 	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, f.FS.Remove(draft))
 	}
-	return errors.Join(f.FS.Rename(draft, f.Path(name)), database.SyncFolder(f.FS, f.Dir), database.SyncFolder(f.FS, f.FS.PathDir(f.Dir)))
+	return errors.Join(f.FS.Rename(draft, f.Path(name)), durable.SyncFolder(f.FS, f.Dir), durable.SyncFolder(f.FS, f.FS.PathDir(f.Dir)))
 }
 
 // seal writes the manifest of the parts that the folder has, and returns its hash.

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -30,7 +31,7 @@ func (f folder) write(encode func(io.Writer) error) error {
 	if err := snapshot.WriteFile(f.fs, f.path, encode); err != nil {
 		return err
 	}
-	return snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path))
+	return durable.SyncFolder(f.fs, f.fs.PathDir(f.path))
 }
 
 // writeJSON is for what an operator may want to read or edit.

@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -85,14 +86,14 @@ func (f folder) isEmpty() bool {
 func (f folder) remove() error { return f.fs.RemoveAll(f.path) }
 
 func (f folder) make() error {
-	return errors.Join(f.fs.MkdirAll(f.path, 0o755), snapshot.SyncFolder(f.fs, f.fs.PathDir(f.path)))
+	return errors.Join(f.fs.MkdirAll(f.path, 0o755), durable.SyncFolder(f.fs, f.fs.PathDir(f.path)))
 }
 
 func (f folder) moveTo(to folder) error {
 	if err := f.fs.Rename(f.path, to.path); err != nil {
 		return err
 	}
-	return snapshot.SyncFolder(f.fs, f.fs.PathDir(to.path))
+	return durable.SyncFolder(f.fs, f.fs.PathDir(to.path))
 }
 
 // numbers returns those of the names with a prefix, highest first.
@@ -138,5 +139,5 @@ func (f folder) copyThrough(reader vfs.FS, to folder) error {
 			return err
 		}
 	}
-	return snapshot.SyncFolder(to.fs, to.path)
+	return durable.SyncFolder(to.fs, to.path)
 }

@@ -14,8 +14,8 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/sequencer"
 )
 
@@ -31,7 +31,7 @@ func TestARecoveryLeavesNoSnapshotOfTheLostLogInUse(t *testing.T) {
 	mustSucceed(t, b.FS.MkdirAll("/backup/"+ofANewGroup, 0o755))
 	mustSucceed(t, b.FS.MkdirAll(unfinished, 0o755))
 	for _, dir := range []string{"/backup", "/backup/work"} {
-		mustSucceed(t, snapshot.SyncFolder(b.FS, dir))
+		mustSucceed(t, durable.SyncFolder(b.FS, dir))
 	}
 	_, err := b.Recover(t.Context(), nil)
 	mustSucceed(t, err)

@@ -12,7 +12,6 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/genesis"
-	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/durable"
 )
 
@@ -43,7 +42,7 @@ func WriteWithImport(dir string, file *cluster.File, fill func(genesis.Folder) (
 	if err := Write(draft, file); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(draft, dir), database.SyncFolder(vfs.Default, filepath.Dir(dir)))
+	return errors.Join(os.Rename(draft, dir), durable.SyncFolder(vfs.Default, filepath.Dir(dir)))
 }
 
 // linkImport gives a machine's folder the parts that its nodes need, as hard links.
@@ -67,5 +66,5 @@ func linkImport(from, to string, file *cluster.File, nodes []cluster.Node) error
 			return err
 		}
 	}
-	return database.SyncFolder(vfs.Default, target.Dir)
+	return durable.SyncFolder(vfs.Default, target.Dir)
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // Pebble takes damage in its catalog for the catalog's end. It goes back to the state before that record, and
@@ -170,5 +172,5 @@ func keepFiles(disk vfs.FS, dir, kept string, names []string) error {
 			return err
 		}
 	}
-	return errors.Join(SyncFolder(disk, kept), SyncFolder(disk, disk.PathDir(dir)))
+	return errors.Join(durable.SyncFolder(disk, kept), durable.SyncFolder(disk, disk.PathDir(dir)))
 }

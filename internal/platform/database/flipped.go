@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/platform/durable"
 )
 
 const (
@@ -33,7 +35,7 @@ func Unflip(ctx context.Context, disk vfs.FS, dir string) error {
 			}
 		}
 	}
-	return errors.Join(err, ctx.Err(), SyncFolder(disk, dir))
+	return errors.Join(err, ctx.Err(), durable.SyncFolder(disk, dir))
 }
 
 func rewrite(disk vfs.FS, path string, change func([]byte)) error {

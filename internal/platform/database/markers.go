@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // orderedMarkers syncs a folder before one of Pebble's markers is made or removed there.
@@ -30,5 +32,5 @@ func (o orderedMarkers) syncBefore(name string) error {
 	if !strings.HasPrefix(o.PathBase(name), "marker.") {
 		return nil
 	}
-	return SyncFolder(o.FS, o.PathDir(name))
+	return durable.SyncFolder(o.FS, o.PathDir(name))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -168,18 +169,9 @@ func (s *Scrubber) keepNote() {
 	case damage != nil && !s.noted:
 		if note, err := s.disk.Create(path, vfs.WriteCategoryUnspecified); err == nil {
 			_, _ = io.WriteString(note, damage.Error())
-			s.noted = errors.Join(note.Sync(), note.Close(), SyncFolder(s.disk, s.dir)) == nil
+			s.noted = errors.Join(note.Sync(), note.Close(), durable.SyncFolder(s.disk, s.dir)) == nil
 		}
 	}
-}
-
-// SyncFolder makes a folder's list of names durable.
-func SyncFolder(disk vfs.FS, dir string) error {
-	folder, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // pass reads the files that are live as it begins. It ends at the first damage, but not at another failure.

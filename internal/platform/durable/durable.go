@@ -1,5 +1,5 @@
-// Package durable changes the files that lie outside a node's folder: the cluster file, the certificates and what goes with them.
-// Once one of its functions has returned, a loss of power does not undo it.
+// Package durable makes changes that a loss of power does not undo once the function has returned. SyncFolder is for any disk.
+// The others are for the files that lie outside a node's folder: the cluster file, the certificates and what goes with them.
 package durable
 
 import (
@@ -8,12 +8,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // WriteFile replaces a file, all or nothing.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, data) {
-		return errors.Join(sync(path), sync(filepath.Dir(path))) // which costs next to nothing unless it is needed
+		return errors.Join(syncFile(path), SyncFolder(vfs.Default, filepath.Dir(path))) // which costs next to nothing unless it is needed
 	}
 	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
@@ -26,7 +28,7 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 	if err := os.Rename(draft.Name(), path); err != nil {
 		return err
 	}
-	return sync(filepath.Dir(path))
+	return SyncFolder(vfs.Default, filepath.Dir(path))
 }
 
 // MkdirAll makes a folder, and any above it that are missing.
@@ -39,7 +41,7 @@ func MkdirAll(dir string, mode fs.FileMode) error {
 	if err := errors.Join(MkdirAll(parent, mode), os.MkdirAll(dir, mode)); err != nil {
 		return err
 	}
-	return sync(parent)
+	return SyncFolder(vfs.Default, parent)
 }
 
 // Remove deletes a file.
@@ -47,10 +49,19 @@ func Remove(path string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	return sync(filepath.Dir(path))
+	return SyncFolder(vfs.Default, filepath.Dir(path))
 }
 
-func sync(path string) error {
+// SyncFolder makes a folder's list of names durable.
+func SyncFolder(disk vfs.FS, dir string) error {
+	folder, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func syncFile(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 const markFormat = "format-%d"
@@ -66,11 +67,7 @@ func Mark(fs vfs.FS, dir string, v compat.Version) error {
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	folder, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.SyncFolder(fs, dir)
 }
 
 // Copy gives a copy of a folder the original's mark.

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/compat"
-	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/sector"
 )
 
@@ -33,7 +33,7 @@ func Save(disk vfs.FS, dir, name string, value any) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return errors.Join(disk.Rename(path+".new", path), database.SyncFolder(disk, dir))
+	return errors.Join(disk.Rename(path+".new", path), durable.SyncFolder(disk, dir))
 }
 
 // Load reads what Save wrote. A damaged note counts as none, like one on a disk that was lost.

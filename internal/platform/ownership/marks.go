@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // A label speaks for a whole folder, but may be lost, and a store may be copied without it. So each store also has
@@ -106,7 +106,7 @@ func markStore(disk vfs.FS, dir string, own []ownerMark) error {
 			return err
 		}
 	}
-	return database.SyncFolder(disk, dir)
+	return durable.SyncFolder(disk, dir)
 }
 
 // ClaimStore must come before a store is used. It refuses another's, and otherwise marks it as this node's. It makes the folder if need be.

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // lockName is the file in a node's folder that its user locks.
@@ -45,5 +45,5 @@ func makeFolder(fs vfs.FS, dir string) error {
 	if err := errors.Join(makeFolder(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
 		return err
 	}
-	return database.SyncFolder(fs, parent)
+	return durable.SyncFolder(fs, parent)
 }

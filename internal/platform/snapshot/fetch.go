@@ -17,6 +17,7 @@ import (
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -159,14 +160,14 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 		return err
 	}
 	// Without its plan the folder is whole. A crash before the rename only wastes it.
-	if err := errors.Join(r.fs.Remove(r.path(planName)), SyncFolder(r.fs, r.dir)); err != nil {
+	if err := errors.Join(r.fs.Remove(r.path(planName)), durable.SyncFolder(r.fs, r.dir)); err != nil {
 		return err
 	}
 	if err := r.fs.Rename(r.dir, dir); err != nil {
 		return err
 	}
 	release(ctx, peer, p)
-	return SyncFolder(r.fs, r.fs.PathDir(dir))
+	return durable.SyncFolder(r.fs, r.fs.PathDir(dir))
 }
 
 // take has a source make a snapshot.
@@ -236,7 +237,7 @@ func (r *receiver) loadPlan() (p plan) {
 
 // begin makes the folder anew, with only a plan in it.
 func (r *receiver) begin(p *plan) error {
-	if err := errors.Join(r.fs.RemoveAll(r.dir), r.fs.MkdirAll(r.dir, 0o755), SyncFolder(r.fs, r.fs.PathDir(r.dir))); err != nil {
+	if err := errors.Join(r.fs.RemoveAll(r.dir), r.fs.MkdirAll(r.dir, 0o755), durable.SyncFolder(r.fs, r.fs.PathDir(r.dir))); err != nil {
 		return err
 	}
 	return r.writePlan(p)

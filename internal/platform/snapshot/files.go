@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"weft.dev/weft/internal/platform/database"
 )
 
 // writeBackBytes has the disk write a large file while it arrives. One sync of it all would leave the link idle, and hold up others' syncs.
@@ -29,9 +27,6 @@ func WriteFile(fs vfs.FS, path string, write func(io.Writer) error) error {
 	}
 	return fs.Rename(path+partSuffix, path)
 }
-
-// SyncFolder makes a folder's list of names durable.
-func SyncFolder(fs vfs.FS, dir string) error { return database.SyncFolder(fs, dir) }
 
 // plain reports whether a name stays within its folder.
 func plain(name string) bool { return filepath.IsLocal(name) && filepath.Base(name) == name }

@@ -13,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
@@ -99,7 +100,7 @@ func (r *receiver) renew(ctx context.Context, peer *rpc.Peer, p *plan) error {
 		return err
 	}
 	unneeded, *p = *p, *next
-	return SyncFolder(r.fs, r.dir)
+	return durable.SyncFolder(r.fs, r.dir)
 }
 
 // keepOnlyDataOf durably removes all files but the saved plan, and the data files that another plan names.
@@ -115,5 +116,5 @@ func (r *receiver) keepOnlyDataOf(p *plan) error {
 			err = r.fs.Remove(r.path(name))
 		}
 	}
-	return cmp.Or(err, SyncFolder(r.fs, r.dir))
+	return cmp.Or(err, durable.SyncFolder(r.fs, r.dir))
 }

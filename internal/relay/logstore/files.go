@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/workers"
 )
@@ -129,7 +130,7 @@ func (a *Archive) seal(s *segment, inMemory *openIndex) error {
 	defer workers.EndSpare()
 	sealed, e, err := writeIndex(s, inMemory)
 	if err == nil {
-		err = database.SyncFolder(a.options.FS, a.options.Dir)
+		err = durable.SyncFolder(a.options.FS, a.options.Dir)
 	}
 	if err != nil {
 		_ = s.table.remove() // or else the next start does

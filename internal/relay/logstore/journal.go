@@ -15,7 +15,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
-	"weft.dev/weft/internal/platform/snapshot"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // journalFormat has the Seq of a file's first batch, and a random number, so that no file is ever written over.
@@ -60,7 +60,7 @@ func (j *Journal) begin(first uint64) error {
 		return err
 	}
 	j.file, j.records, j.first = file, record.NewWriter(file), first
-	return snapshot.SyncFolder(j.FS, j.Dir)
+	return durable.SyncFolder(j.FS, j.Dir)
 }
 
 // Close ends the present file.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -152,7 +153,7 @@ func (s *saver) sync(o *output) error {
 	}
 	err := o.file.SyncData()
 	if err == nil && o.synced == 0 {
-		err = database.SyncFolder(s.FS, s.dir)
+		err = durable.SyncFolder(s.FS, s.dir)
 	}
 	o.synced = o.saved
 	return err

@@ -17,6 +17,7 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/relay/logstore"
 )
@@ -33,7 +34,7 @@ func version1(t *testing.T) (*vfs.MemFS, string) {
 		must(t, err)
 		must(t, snapshot.WriteFile(disk, "a/"+f.Name, func(w io.Writer) error { _, err := io.Copy(w, content); return err }))
 	}
-	must(t, errors.Join(snapshot.SyncFolder(disk, "a"), snapshot.SyncFolder(disk, "")))
+	must(t, errors.Join(durable.SyncFolder(disk, "a"), durable.SyncFolder(disk, "")))
 	want, err := os.ReadFile("testdata/version1.txt")
 	must(t, err)
 	return disk, string(want)

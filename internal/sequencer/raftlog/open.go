@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
@@ -147,11 +148,7 @@ func (l *Log) makeFolder() (err error) {
 	if err := l.fs.MkdirAll(l.dir, 0o700); err != nil {
 		return err
 	}
-	parent, err := l.fs.OpenDir(l.fs.PathDir(l.dir))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+	if err := durable.SyncFolder(l.fs, l.fs.PathDir(l.dir)); err != nil {
 		return err
 	}
 	l.folder, err = l.fs.OpenDir(l.dir)

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/platform/bloom"
+	"weft.dev/weft/internal/platform/durable"
 )
 
 // A run's file is blocks of one size, with the keys in ascending order. A block is records,
@@ -154,7 +155,7 @@ func (t *Table) load(ctx context.Context, f File) (_ *run, err error) {
 		}
 	}()
 	info, err := file.Stat()
-	if err = errors.Join(err, file.Sync(), syncFolder(t.fs, t.dir)); err != nil {
+	if err = errors.Join(err, file.Sync(), durable.SyncFolder(t.fs, t.dir)); err != nil {
 		return nil, err
 	}
 	if info.Size() != f.Bytes {
@@ -230,12 +231,4 @@ func writeSynced(file vfs.File, piece []byte) error {
 		return err
 	}
 	return file.SyncData()
-}
-
-func syncFolder(fs vfs.FS, dir string) error {
-	folder, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }

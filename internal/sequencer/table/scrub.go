@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -82,5 +83,5 @@ func (t *Table) rewrite(r *run) error {
 	if err := t.fs.Rename(fresh, t.path(r.File)); err != nil {
 		return err
 	}
-	return syncFolder(t.fs, t.dir)
+	return durable.SyncFolder(t.fs, t.dir)
 }

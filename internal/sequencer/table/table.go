@@ -30,6 +30,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/flat"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -99,7 +100,7 @@ func Open(fs vfs.FS, dir string) (*Table, error) {
 		open: map[uint64]*run{}, busy: map[uint64]int{}, wanted: map[uint64]uint64{},
 	}
 	t.broken, t.fail = context.WithCancelCause(context.Background())
-	return t, syncFolder(fs, fs.PathDir(dir))
+	return t, durable.SyncFolder(fs, fs.PathDir(dir))
 }
 
 // Close releases the files, once nothing else uses the table.
