@@ -12,7 +12,7 @@ Nor were the blocks kept with which they had just filled a gap in history, thoug
 
 ## Fix
 
-The teams come from any survivor, whichever log it has. And a plan on the first try's log takes over the whole, committed blocks that the other plan has sealed (`choose`, in `ops/backup/recover.go`).
+The teams come from any survivor, whichever log it has. And a plan on the first try's log takes over the whole, committed blocks that the other plan has sealed (`choose`, in `ops/recovery/repeat.go`).
 
 ## Tests
 

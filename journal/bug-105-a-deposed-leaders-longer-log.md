@@ -11,7 +11,7 @@ Within one run, survivors are compared as in an election. But between two runs, 
 
 ## Fix
 
-A repeated recovery compares its entries and their verdicts with the last try's (`replaces`, in `ops/backup/recover.go`). If they agree, the longer wins, as before. If they differ, the new side wins where it is in a committed block, or
+A repeated recovery compares its entries and their verdicts with the last try's (`replaces`, in `ops/recovery/repeat.go`). If they agree, the longer wins, as before. If they differ, the new side wins where it is in a committed block, or
 if the old side's survivor was given too, and so has lost the election. Otherwise the command refuses, and asks for all the survivors together.
 
 The teams had the same flaw, since they went by the log's clock alone. They now come from the Raft log that would win an election, also between two runs: the backup's file of teams has two more fields, which say whose they were.

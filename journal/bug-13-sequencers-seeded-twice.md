@@ -10,7 +10,7 @@ The only guard was that history had grown beyond the seed. With stores of their 
 
 ## Fix
 
-The seed is used up (`internal/ops/backup/seed.go`). Before it seeds a sequencer, `weft restore` draws a number, and writes it to the sequencer's folder and then to `seeded/LOG-NAME` in the backup.
+The seed is used up (`internal/ops/restore/sequencer.go`). Before it seeds a sequencer, `weft restore` draws a number, and writes it to the sequencer's folder and then to `seeded/LOG-NAME` in the backup.
 A later restore of that sequencer is refused unless its folder has the same number, which it loses once the seed is whole. So an interrupted restore can be repeated, and a finished one can't be on another disk.
 A backup that has seen the new log run seeds nobody. Each `weft recover` names a new log, and so makes new seeds.
 

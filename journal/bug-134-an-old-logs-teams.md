@@ -8,7 +8,7 @@ That network was lost too, and the second recovery was also given the first one'
 Teams of two logs were compared by the logs' clocks. A recovered log's clock goes on from the teams that it was given, so for a while it is behind that of an old sequencer which ran on after the last backup.
 
 ## Fix
-The backup's teams always say whose they are, and those of a log that ran later win (`yieldTo`, in `ops/backup/recover.go`). A log that a recovery made, but that never ran, comes last.
+The backup's teams always say whose they are, and those of a log that ran later win (`yieldTo`, in `ops/recovery/teams.go`). A log that a recovery made, but that never ran, comes last.
 
 ## Tests
 `TestASecondRecoveryKeepsTheNewLogsTeams`, on real processes, fails without the fix in both cases, and its control passes. `TestTheTeamsComeFromTheLatestLogThatRan`.

@@ -94,7 +94,7 @@ The new tests passed ten times, and the one with real processes three times. `Te
 History could not mend that, since it knew no payer. To copy the teams again at the end of a round would only have turned the first error into the second.
 
 **Fix.** Each entry has the number of the team that pays, and history's record has its growth. No outcome reads either. An export of the teams says up to which position it knows how entries have ended, and which of those it does not.
-`weft recover` posts the export's books, which leaves just what was settled, and charges for the rest from history (`ops/backup/accounts.go`, `sequencer/teams/recount.go`). It does that once and saves the result, so every sequencer gets the same seed.
+`weft recover` posts the export's books, which leaves just what was settled, and charges for the rest from history (`ops/recovery/accounts.go`, `sequencer/teams/recount.go`). It does that once and saves the result, so every sequencer gets the same seed.
 The backup also keeps the last export that its history has passed. If the newest is beyond the recovered log, the settings come from that, and the accounts from the older. A transaction that was saved but has not run keeps its payer, and is charged when it does.
 
 **Left.** Entries that history has dropped or lost can't be charged, and with no export from before the log's end nothing can be taken off. Both give a warning, and never fail a recovery. A team that is newer than the export does not exist afterwards, so nobody pays for it.

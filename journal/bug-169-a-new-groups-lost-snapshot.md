@@ -8,7 +8,7 @@ The group was added again, and later restored. It then had the lost log's state:
 The recovery set snapshots aside only for the groups that the backup's list of nodes or the recovered log knew.
 
 ## Fix
-It goes by the names in the backup's folder (`setSnapshotsAside`, in `ops/backup/plan.go`).
+It goes by the names in the backup's folder (`setSnapshotsAside`, in `ops/recovery/plan.go`).
 
 ## Tests
 `TestARecoveryLeavesNoSnapshotOfTheLostLogInUse` fails without the fix. The tester's case was run again, and passed.

@@ -10,7 +10,7 @@ The node listed no segments before it had read its store, and the backup never c
 
 ## Fix
 
-A catalog refuses to list until it has read its store. More generally, a round succeeds only after it has checked its result (`internal/ops/backup/check.go`): its history reaches as far as any history node's,
+A catalog refuses to list until it has read its store. More generally, a round succeeds only after it has checked its result (`internal/ops/backup/scrub.go`): its history reaches as far as any history node's,
 trails the log by at most two segments and 10 s, has a block, and leads from the ledger and from each group's snapshot to its end. It asks history to seal at once, with the new call `SealThrough`, and waits up to 3 s for the very last blocks.
 A backup that keeps running makes the same check, and logs an error.
 

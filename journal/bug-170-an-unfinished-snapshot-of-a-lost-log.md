@@ -8,7 +8,7 @@ The next backup took that copy for a snapshot of the new log, and exited with st
 An interrupted copy goes on where it stopped if its source has the same name. One that has all its files asks the source nothing, so nobody compared the logs.
 
 ## Fix
-A recovery deletes the backup's folder `work`, which has all such copies, before it gives the backup the new log's name (`commit`, in `ops/backup/recover.go`). Nothing else changes that name.
+A recovery deletes the backup's folder `work`, which has all such copies, before it gives the backup the new log's name (`commit`, in `ops/recovery/commit.go`). Nothing else changes that name.
 Hosts go on with copies too, but a host's folder of another log is refused as a whole.
 
 ## Tests

@@ -10,7 +10,7 @@ The ledger could be read only from history, from the genesis on.
 
 ## Fix
 
-When the ledger meets a gap, the backup takes it from the running network (`internal/ops/backup/export.go`). The leader gives its head, its pending attempts, placements and moves as of one moment, and then its table of nonces and code hashes in pages. Relays give the code.
+When the ledger meets a gap, the backup takes it from the running network (`internal/ops/backup/ledger.go`). The leader gives its head, its pending attempts, placements and moves as of one moment, and then its table of nonces and code hashes in pages. Relays give the code.
 The pages are from later moments, but the entries since the head overwrite whatever changed meanwhile. So the ledger is saved only once history has passed the last page. Pending attempts get their verdicts from history.
 The round then waits until history has passed its new snapshots too.
 

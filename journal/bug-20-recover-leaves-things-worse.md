@@ -11,7 +11,7 @@ It changed the backup and the stores while it checked them, went by names and si
 
 ## Fix
 
-A recovery has three steps (`internal/ops/backup/recover.go`).
+A recovery has three steps (`internal/ops/recovery/recovery.go`).
 
 1. It plans on a read-only union of all stores. It reads through all that a restore will need, turns to another copy of what is damaged, or to an older snapshot, and changes nothing.
 2. It adds to the backup, which stays one of the old log.

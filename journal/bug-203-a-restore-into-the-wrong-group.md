@@ -8,7 +8,7 @@ Nobody could call it, so no answer was wrong. But its group had a replica less t
 A host has its group checked only until it has a label, and a restore writes one from the same file.
 
 ## Fix
-`weft restore` refuses a host that the backup's own `cluster.json` has in another group (`checkGroup`, in `ops/backup/nodes.go`). That list came from the leader, or from `weft recover`.
+`weft restore` refuses a host that the backup's own `cluster.json` has in another group (`checkGroup`, in `ops/restore/node.go`). That list came from the leader, or from `weft recover`.
 
 It checks nothing if that copy can't be read, or is older than the host.
 

@@ -8,7 +8,7 @@ The recovery ended at position 134 of 461, with no warning. Had the new log then
 An empty directory in a machine's `nodes` was passed over as no relay's, sequencer's or host's. An empty `raft` or `relay` was read as one with no records.
 
 ## Fix
-A node that has run has files in each of those places. So the recovery refuses an empty one, and names it (`checkMounted`, in `ops/backup/remains.go`). It is an error, as a link to nowhere is, since only the operator knows whether the disk is lost.
+A node that has run has files in each of those places. So the recovery refuses an empty one, and names it (`checkMounted`, in `ops/recovery/survivors.go`). It is an error, as a link to nowhere is, since only the operator knows whether the disk is lost.
 
 An empty folder that is itself given with `--log` or `--history` was refused already. A store's `segments` can't be a mount point, since objects are renamed into it from the directory beside it.
 A shared store that is empty or away gives a warning as before: to have lost it is a common reason for a recovery.

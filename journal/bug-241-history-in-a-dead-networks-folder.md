@@ -7,7 +7,7 @@ A tester of the operator's tools recovered a dev network into a new folder, ran 
 A dev network's store is `history`, beside its cluster file. The backup saves the whole path, so that a recovery finds the store, and `weft recover` gave that path to the new network.
 
 ## Fix
-The backup notes that the store is inside the network's folder. `weft recover` then moves it into `--out`, leaves a link behind, and names the new place in the backup's cluster file (`Rehome`, in `ops/backup/rehome.go`).
+The backup notes that the store is inside the network's folder. `weft recover` then moves it into `--out`, leaves a link behind, and names the new place in the backup's cluster file (`Rehome`, in `ops/recovery/rehome.go`).
 It is moved and not copied, so a second recovery finds what the new log has sealed even if no backup has run since, and a repeated one still finds all of the old log's.
 By then the backup has all that the new log begins with, so a kill at any point loses nothing.
 

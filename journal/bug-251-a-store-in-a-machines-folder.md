@@ -7,7 +7,7 @@ A tester of the operator's tools read it, and a test then showed it. A surviving
 In a machine's folder only relays, sequencers and hosts were looked for. A store had to be named with `--history` as well.
 
 ## Fix
-The stores of that machine's history nodes are read too (`addStoresOf`, in `ops/backup/remains.go`). One without this network's label gives a warning. A machine with a history node alone is still refused, and needs `--history`.
+The stores of that machine's history nodes are read too (`addStoresOf`, in `ops/recovery/survivors.go`). One without this network's label gives a warning. A machine with a history node alone is still refused, and needs `--history`.
 
 ## Tests
 `TestARecoveryReadsTheStoreInAMachinesFolder` fails without the fix. It was not run on separate processes.

@@ -8,7 +8,7 @@ When the killed run's folder was deleted, all that had been pruned was gone, als
 The backup still named the old place, which was a link by then. A store behind a link was not moved: the new folder only got another link to it, and the command said nothing.
 
 ## Fix
-Such a store still stays, since the link may be the operator's own. But the cluster file names the place where it really is, and the command says not to delete that (`followLink`, in `ops/backup/rehome.go`).
+Such a store still stays, since the link may be the operator's own. But the cluster file names the place where it really is, and the command says not to delete that (`followLink`, in `ops/recovery/rehome.go`).
 
 ## Tests
 `TestARecoverySaysWhereAStoreBehindALinkStays`, on real processes, fails without the fix. In the state that the kill had left, made by hand, the command now names the killed run's folder as the one to keep.

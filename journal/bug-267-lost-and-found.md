@@ -8,7 +8,7 @@ It was refused, and told to mount a disk there. Without that directory it passed
 That fix refuses every empty directory in `nodes`.
 
 ## Fix
-That name is passed over (`nodesOf`, in `ops/backup/remains.go`).
+That name is passed over (`nodesOf`, in `ops/recovery/survivors.go`).
 
 ## Tests
 `TestADisksLostAndFoundIsNotTakenForANode` fails without the fix. The first case now passes.

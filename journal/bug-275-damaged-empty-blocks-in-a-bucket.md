@@ -8,7 +8,7 @@ A developer who read the fix of [bug 269](bug-269-damage-that-no-restore-needs.m
 Of a bucket, a recovery reads through only what a restore needs, and it went by positions. But the ledger is brought forward by blocks. So it met damage in a segment without entries, which had been neither replaced nor left out.
 
 ## Fix
-Every segment after the ledger's block is read through too, before anything else is read from it (`plan`, in `ops/backup/plan.go`). A damaged one is then treated as in a folder: a survivor's copy replaces it, or else it is set aside and becomes a gap.
+Every segment after the ledger's block is read through too, before anything else is read from it (`plan`, in `ops/recovery/plan.go`). A damaged one is then treated as in a folder: a survivor's copy replaces it, or else it is set aside and becomes a gap.
 
 ## Test
 `TestADamagedSegmentOfEmptyBlocksInABucketDoesNotStopARecovery`, on real processes, is that case. It fails without the fix.

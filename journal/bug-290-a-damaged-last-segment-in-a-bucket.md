@@ -8,7 +8,7 @@ A tester of the fix of [bug 275](bug-275-damaged-empty-blocks-in-a-bucket.md) lo
 The ledger and the snapshots were past that segment, so it was not read through. But what a survivor has is sealed from history's last block on, and from the last before each gap, and that block is read.
 
 ## Fix
-If there is anything to seal, those blocks are read first (`checkEdges`, in `ops/backup/plan.go`). Where one is damaged, its segment is read through like the others: a good copy replaces it, or it is set aside and sealed again from the survivor.
+If there is anything to seal, those blocks are read first (`checkEdges`, in `ops/recovery/plan.go`). Where one is damaged, its segment is read through like the others: a good copy replaces it, or it is set aside and sealed again from the survivor.
 So the fix acts only where the recovery would have failed.
 
 ## Test

@@ -9,7 +9,7 @@ A recovery keeps the uncommitted end of the best Raft log, since a follower hear
 The loss itself is known issue 107. The wrong thing was the boundary, by which users decide what to check.
 
 ## Fix
-**The position that a recovery names is the last that is known to be saved** (`ops/backup/saved.go`). That is so if one of these holds.
+**The position that a recovery names is the last that is known to be saved** (`ops/recovery/confirmed.go`). That is so if one of these holds.
 - History has sealed it.
 - A host, a relay, a sequencer or history has seen a saved batch at or after it, whose [tenure](../docs/glossary.md) is the one that the recovered log has there.
 - A majority of the sequencers is given, and no survivor has seen a batch of a tenure that they lack.

@@ -10,7 +10,7 @@ The fix of [bug 105](bug-105-a-deposed-leaders-longer-log.md) compares two tries
 But a leader makes empty batches until it notices that it is alone. So the side with more batches can have fewer entries.
 
 ## Fix
-**A plan that has all of the last try's entries, and more, replaces it** (`replaces`, in `ops/backup/recover.go`).
+**A plan that has all of the last try's entries, and more, replaces it** (`replaces`, in `ops/recovery/repeat.go`).
 One with more batches and fewer entries is of another side, and is judged as if an entry differed. It wins if it has a committed block in the place of the first entry that it lacks, or if a given Raft log has the try's last batch too. Otherwise the command asks for all survivors together.
 
 ## Tests

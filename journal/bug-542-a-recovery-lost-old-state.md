@@ -6,7 +6,7 @@
 Backups have no old state, and only all of history can build it again. The manual said to copy the archive's store into its new folder. But hosts run ahead of history, so a restore refused that store whenever the log's end was lost: it "already has" a later position.
 
 ## Fix
-**A store can be taken back** (`host/store/rewind.go`), since it keeps each key's earlier values. A restore rewinds a copy of the archive to where its log was ended, and replays history from there (`ops/backup/archive.go`). `--old` names the old folder, so nothing is copied by hand.
+**A store can be taken back** (`host/store/rewind.go`), since it keeps each key's earlier values. A restore rewinds a copy of the archive to where its log was ended, and replays history from there (`ops/restore/archivehost.go`). `--old` names the old folder, so nothing is copied by hand.
 
 | Option | |
 |---|---|

@@ -6,7 +6,7 @@
 A recovery needs no `network` file, so it told a backup from somebody's own folder by the names in it. One text file called `ledger` or `teams` was enough. It then deleted the folder `work` there, and replaced `teams`.
 
 ## Fix
-Without its identity, a folder counts as a backup only by what nobody else makes (`ops/backup/lineage.go`): the mark of its format, teams or a ledger that pass their checksum, or a lock beside a snapshot or a recovery's drafts. Any other must be empty.
+Without its identity, a folder counts as a backup only by what nobody else makes (`ops/recovery/identify.go`): the mark of its format, teams or a ledger that pass their checksum, or a lock beside a snapshot or a recovery's drafts. Any other must be empty.
 
 ## Test
 `TestARecoveryTakesNoFolderForABackupByItsNamesAlone` tries seven names.

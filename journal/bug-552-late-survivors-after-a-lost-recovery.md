@@ -11,7 +11,7 @@ In one run the survivor had position 571, and the second recovery ended at 469. 
 The survivor's folder is only read, so it still has those transactions.
 
 ## Cause
-Only the lost folder said in which block the new log begins. `logsThatRan` (`ops/backup/lineage.go`) takes any segment with a log's name as a sign that this log ran. The plan then ends that log, and survivors of the one before it count only for the teams.
+Only the lost folder said in which block the new log begins. `logsThatRan` (`ops/recovery/identify.go`) takes any segment with a log's name as a sign that this log ran. The plan then ends that log, and survivors of the one before it count only for the teams.
 
 ## Options
 Only the last is built, in a narrow form (`checkLateSurvivors`). It asks if no node of the recovered log is among the survivors, and a survivor of an earlier log goes beyond the plan's end.

@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -133,7 +134,7 @@ func restoreNode(ctx context.Context, b *backup.Backup, clusterFile string, self
 		b.Network = peers.New(b.Cluster, self.Name, identity)
 		defer b.Network.Close()
 	}
-	result, err := b.RestoreSurvivor(ctx, self, vfs.Default, dir, backup.NodeFolder{FS: vfs.Default, Dir: old})
+	result, err := restore.Survivor(ctx, b, self, vfs.Default, dir, backup.NodeFolder{FS: vfs.Default, Dir: old})
 	if err != nil {
 		return fmt.Errorf("%s: %w", self.Name, err)
 	}

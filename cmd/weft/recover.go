@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/deploy"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/durable"
 )
@@ -36,7 +37,7 @@ Then run "weft restore" on each machine. docs/recovery.md has every step.`
 func recoverCommand() *cobra.Command {
 	var from, out, clusterFile, machinesFile string
 	var folders, logs []string
-	var options backup.RecoverOptions
+	var options recovery.Options
 	var ports layout.Ports
 	cmd := &cobra.Command{Use: "recover --from FOLDER --out FOLDER", Short: "Begin to bring back a whole network, from a backup or from surviving disks", Long: recoverHelp, Args: cobra.NoArgs}
 	requiredFlag(cmd, &from, "from", "the backup's folder, or a new one if there is no backup")
@@ -75,7 +76,7 @@ func recoverCommand() *cobra.Command {
 			}
 			options.Stores = append(options.Stores, store)
 		}
-		next := *b.WithNewestNodes(cmd.Context(), options)
+		next := *recovery.WithNewestNodes(cmd.Context(), b, options)
 		if machinesFile != "" {
 			if next.Nodes, next.Machines, err = placeAgain(&next, machinesFile, ports); err != nil {
 				return err
@@ -94,7 +95,7 @@ func recoverCommand() *cobra.Command {
 		if err := deploy.Prepare(out, &next); err != nil {
 			return err
 		}
-		recovery, err := b.RecoverWith(cmd.Context(), options)
+		result, err := recovery.Run(cmd.Context(), b, options)
 		if err != nil {
 			return err
 		}
@@ -104,14 +105,14 @@ func recoverCommand() *cobra.Command {
 		if lowered := b.Cluster.History.DroppedBeforeBlock; lowered < next.History.DroppedBeforeBlock {
 			fmt.Printf("history.droppedBeforeBlock is lowered to %d, where the new log begins.\n", lowered)
 		}
-		next.Nodes, next.RemovedGroups, next.History = recovery.Nodes, recovery.RemovedGroups, b.Cluster.History
-		if err := b.Rehome(context.WithoutCancel(cmd.Context()), &next, out); err != nil {
+		next.Nodes, next.RemovedGroups, next.History = result.Nodes, result.RemovedGroups, b.Cluster.History
+		if err := recovery.Rehome(context.WithoutCancel(cmd.Context()), b, &next, out); err != nil {
 			fmt.Printf("History could not be moved into %s: %v\nThe new network keeps it in %s, so don't delete that.\n", out, err, next.History.Store)
 		}
 		if err := writeRecovered(path, unfinished, &next); err != nil {
 			return fmt.Errorf(`the old log is ended, but %s is not ready: run "weft recover" again: %w`, out, err)
 		}
-		printRecovery(recovery, from, out)
+		printRecovery(result, from, out)
 		return nil
 	}
 	return cmd
@@ -169,7 +170,7 @@ func placeAgain(file *cluster.File, machinesFile string, ports layout.Ports) ([]
 	return nodes, machines, err
 }
 
-func printRecovery(r *backup.Recovery, from, out string) {
+func printRecovery(r *recovery.Result, from, out string) {
 	clock := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
 	if r.Unvouched != nil {
 		fmt.Printf("Positions up to %d are kept, up to the end of block %d, of %s. Every transaction after that is lost, even if it had a receipt.\n", r.Position, r.Block, clock(r.Time))

@@ -9,6 +9,8 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -26,7 +28,7 @@ func TestAfterARecoveryWithoutHistoryOldStateIsReadByPosition(t *testing.T) {
 	time.Sleep(time.Minute) // for the Raft log to be cut too
 	n.until("the relay has pruned the block", func() bool { return !n.relayHas(old) })
 
-	left, options := map[string]backup.NodeFolder{}, backup.RecoverOptions{First: true}
+	left, options := map[string]backup.NodeFolder{}, recovery.Options{First: true}
 	for _, member := range n.File.Nodes {
 		if n.Stop(member.Name); member.Role == cluster.Host || member.Role == cluster.Sequencer {
 			left[member.Name] = backup.NodeFolder{FS: n.FS(member.Name), Dir: nodetest.Dir}
@@ -35,13 +37,13 @@ func TestAfterARecoveryWithoutHistoryOldStateIsReadByPosition(t *testing.T) {
 		n.SetFS(member.Name, vfs.NewMem())
 	}
 	b := &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: n.File, Sockets: clocktest.Sockets(), Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
-	recovery, err := b.RecoverWith(t.Context(), options)
-	if n.must(err); len(recovery.Gaps) != 1 {
-		t.Fatalf("history is lost, but the recovery is %+v", recovery)
+	result, err := recovery.Run(t.Context(), b, options)
+	if n.must(err); len(result.Gaps) != 1 {
+		t.Fatalf("history is lost, but the recovery is %+v", result)
 	}
-	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1 // as the command advises
+	n.File.History.DroppedBeforeBlock = result.Gaps[0].Last + 1 // as the command advises
 	for _, member := range n.File.Nodes {
-		_, err := b.RestoreSurvivor(t.Context(), member, n.FS(member.Name), nodetest.Dir, left[member.Name])
+		_, err := restore.Survivor(t.Context(), b, member, n.FS(member.Name), nodetest.Dir, left[member.Name])
 		n.must(err)
 	}
 	for _, member := range n.File.Nodes {

@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/lab/fault"
 )
 
@@ -234,7 +235,7 @@ func (s *stage) restore(g int, seconds float64) {
 	s.during(f, func() {
 		s.do(launch.Wipe, f.Nodes...)
 		s.rest(seconds)
-		_, err := s.backup().Restore(s.ctx, entry.Group(g), vfs.Default, s.disk(restored))
+		_, err := restore.Group(s.ctx, s.backup(), entry.Group(g), vfs.Default, s.disk(restored))
 		s.operated("K1", err, f.What)
 		s.start(f.Nodes...)
 	}, f.Nodes...)

@@ -25,6 +25,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
@@ -86,11 +87,11 @@ func loseGroup(r *hosttest.Rig, g entry.Group) {
 	}
 }
 
-func restore(t *testing.T, r *hosttest.Rig, b *backup.Backup, g entry.Group) {
+func restoreGroup(t *testing.T, r *hosttest.Rig, b *backup.Backup, g entry.Group) {
 	t.Helper()
 	first := hostsOf(r, g)[0]
 	r.Stop(first)
-	if _, err := b.Restore(t.Context(), g, r.FS(first), nodetest.Dir); err != nil {
+	if _, err := restore.Group(t.Context(), b, g, r.FS(first), nodetest.Dir); err != nil {
 		t.Fatal(err)
 	}
 	r.SetFS(first, r.CopyDisk(first))
@@ -112,7 +113,7 @@ func TestAGroupComesBackWithNothingLost(t *testing.T) {
 			keep(t, r, b, every)
 			r.Pruned(0, r.Last()+100) // so only history has what followed the first snapshot
 			loseGroup(r, 0)
-			restore(t, r, b, 0)
+			restoreGroup(t, r, b, 0)
 		})
 	}
 }
@@ -133,7 +134,7 @@ func TestAGroupComesBackFromOneSnapshotAndABucket(t *testing.T) {
 	}
 	r.Pruned(0, r.Last()+100)
 	loseGroup(r, 0)
-	restore(t, r, b, 0)
+	restoreGroup(t, r, b, 0)
 }
 
 func TestAGroupComesBackAcrossMoves(t *testing.T) {
@@ -166,7 +167,7 @@ func TestAGroupComesBackAcrossMoves(t *testing.T) {
 			r.Outlast() // so only history has the moves
 			r.Pruned(c.lost, before)
 			loseGroup(r, c.lost)
-			restore(t, r, b, c.lost)
+			restoreGroup(t, r, b, c.lost)
 			if c.moves[len(c.moves)-1].to == c.lost {
 				return
 			}
@@ -231,7 +232,7 @@ func TestABackupThatStoppedLongAgoCatchesUpAfterTheLoss(t *testing.T) {
 	if err := b.Keep(t.Context(), r.Operator, once); err == nil || !strings.Contains(err.Error(), "group 0") {
 		t.Errorf("a backup without group 0 gave %v", err)
 	}
-	restore(t, r, b, 0)
+	restoreGroup(t, r, b, 0)
 }
 
 // damageChunks makes a node's snapshots look as if its disk had flipped a bit in every table.
@@ -291,7 +292,7 @@ func TestRestoreRefusesToDoHarm(t *testing.T) {
 	r.Run(200)
 	refused := func(b *backup.Backup, g entry.Group, why string) {
 		t.Helper()
-		if _, err := b.Restore(t.Context(), g, r.FS(replicas[0]), nodetest.Dir); err == nil || !strings.Contains(err.Error(), why) {
+		if _, err := restore.Group(t.Context(), b, g, r.FS(replicas[0]), nodetest.Dir); err == nil || !strings.Contains(err.Error(), why) {
 			t.Errorf("got %v, want %q", err, why)
 		}
 	}
@@ -352,7 +353,7 @@ func TestRestoreFailsAcrossAGapEvenIfThatWasDropped(t *testing.T) {
 		}
 	}
 	disk := vfs.NewMem()
-	if position, err := b.Restore(t.Context(), 0, disk, nodetest.Dir); err == nil || !strings.Contains(err.Error(), "history lacks positions") {
+	if position, err := restore.Group(t.Context(), b, 0, disk, nodetest.Dir); err == nil || !strings.Contains(err.Error(), "history lacks positions") {
 		t.Errorf("without position %d, a restore named position %d, and gave %v", lost, position, err)
 	}
 	if _, err := disk.Stat(nodetest.Dir + "/" + host.StateFolder); err == nil {
@@ -377,7 +378,7 @@ func TestABackupBelongsToOneLog(t *testing.T) {
 		r.Stop(n.Name)
 		r.SetFS(n.Name, vfs.NewCrashableMem())
 	}
-	if _, err := b.Restore(t.Context(), 0, r.FS(replicas[0]), nodetest.Dir); err != nil {
+	if _, err := restore.Group(t.Context(), b, 0, r.FS(replicas[0]), nodetest.Dir); err != nil {
 		t.Fatal(err)
 	}
 	if err := cluster.AllowFounding(filepath.Dir(r.Path), r.File.Nodes); err != nil {
@@ -392,7 +393,7 @@ func TestABackupBelongsToOneLog(t *testing.T) {
 
 	r.Until("an empty host follows the new log", func() bool { return envs[replicas[1]].NotReady() == "" })
 	r.Stop(replicas[1])
-	if _, err := b.Restore(t.Context(), 0, r.FS(replicas[1]), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "another log") {
+	if _, err := restore.Group(t.Context(), b, 0, r.FS(replicas[1]), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "another log") {
 		t.Errorf("restoring a host of the new log gave %v", err)
 	}
 	if err := b.Keep(t.Context(), r.Dial(certs.Operator), once); err == nil || !strings.Contains(err.Error(), "is the backup of log") {
@@ -419,7 +420,7 @@ func TestRestoreRefusesTheBucketOfAnotherLog(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "does not hold log") {
+	if _, err := restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "does not hold log") {
 		t.Errorf("got %v", err)
 	}
 }

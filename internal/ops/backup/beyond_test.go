@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
@@ -33,7 +34,7 @@ func TestAStoreFromBeyondARecoverysEndIsRefused(t *testing.T) {
 	r.Check()
 	old := r.FS("host-0-0")
 	wipeAll(r)
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	bringBack(t, r, b)
 	expectRefusedStore(t, r, old)
@@ -54,7 +55,7 @@ func TestALostLogsStoreIsRefusedThoughTheNewLogHasPassedIt(t *testing.T) {
 	mustSucceed(t, err)
 	old := r.FS("host-0-0")
 	wipeAll(r)
-	_, err = b.Recover(t.Context(), nil)
+	_, err = recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	bringBack(t, r, b)
 	awaitTimeAfter(t, r, lost.Time)
@@ -113,7 +114,7 @@ func TestAnOldSnapshotServesAllReplicasAfterTwoRecoveries(t *testing.T) {
 	s.ReplaceProof(heard)
 	position, _ := s.Position()
 	mustSucceed(t, errors.Join(s.ApplyChecked(nil, position), s.Close()))
-	_, err = b.Recover(t.Context(), nil)
+	_, err = recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	bringBack(t, r, b)
 	awaitTimeAfter(t, r, heard.Time)
@@ -121,7 +122,7 @@ func TestAnOldSnapshotServesAllReplicasAfterTwoRecoveries(t *testing.T) {
 	r.Stop("sequencer-0")
 	logs := []backup.NodeFolder{{FS: r.FS("sequencer-0"), Dir: nodetest.Dir}}
 	wipeAll(r)
-	_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs})
+	_, err = recovery.Run(t.Context(), b, recovery.Options{Logs: logs})
 	mustSucceed(t, err)
 	bringBack(t, r, b) // in which the replicas copy the restored host
 }

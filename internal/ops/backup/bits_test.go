@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 )
 
@@ -56,11 +57,11 @@ func recoverTeams(t *testing.T, r *hosttest.Rig, b *backup.Backup, change func([
 	for _, name := range names {
 		damageOnlyCopy(t, b, name, change)
 	}
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 	if got := teamsOf(t, r); fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("the teams are\n%v, want\n%v", got, want)
 	}
@@ -94,20 +95,20 @@ func TestAnEarlierReleasesBackupOutlivesLostTeamsAfterADrop(t *testing.T) {
 	backUp(t, r, b)
 	wipeAll(r)
 	damageOnlyCopy(t, b, "teams", zero)
-	var recovery *backup.Recovery
+	var result *recovery.Result
 	for range 2 { // a repeated recovery must not take the teams without keys for the whole
-		_, err := b.Recover(t.Context(), nil)
+		_, err := recovery.FromStores(t.Context(), b, nil)
 		mustAsk(t, err, "--without-teams")
-		recovery, err = b.RecoverWith(t.Context(), backup.RecoverOptions{WithoutTeams: true})
+		result, err = recovery.Run(t.Context(), b, recovery.Options{WithoutTeams: true})
 		mustSucceed(t, err)
 	}
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 	for i := range want {
 		want[i].Keys = nil
 	}
-	if got := teamsOf(t, r); !recovery.Keyless || fmt.Sprint(got) != fmt.Sprint(want) {
+	if got := teamsOf(t, r); !result.Keyless || fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("the teams are\n%v, want\n%v", got, want)
 	}
 }
@@ -164,7 +165,7 @@ func TestAFlippedBitInAPortOfTheOnlyClusterFileTakesAnotherCopy(t *testing.T) {
 	given, err := backup.OpenWith(b.Dir, copied, b.Log)
 	mustSucceed(t, err)
 	given.Sockets = b.Sockets
-	_, err = given.Recover(t.Context(), nil)
+	_, err = recovery.FromStores(t.Context(), given, nil)
 	mustSucceed(t, err)
 	got, err := backup.Open(b.Dir, b.Log)
 	if mustSucceed(t, err); !reflect.DeepEqual(got.Cluster.Nodes, want.Cluster.Nodes) {
@@ -192,9 +193,9 @@ func TestAFlippedBitInASnapshotWithoutParityIsMendedByItsChecksum(t *testing.T) 
 		mustSucceed(t, b.FS.RemoveAll(snapshot+"/parity")) // which no earlier release wrote
 		damageFile(t, b.FS, pathWith(t, b, snapshot, file), flipMiddle)
 	}
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }

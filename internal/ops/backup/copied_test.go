@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -22,10 +24,10 @@ func TestACopyOfABackupNeedsNoEmptyDirectory(t *testing.T) {
 	wipeAll(r)
 	mustSucceed(t, b.FS.RemoveAll("/backup/history/unfinished"))
 	mustSucceed(t, b.FS.RemoveAll("/backup/history/indexes")) // as before the first merge
-	position, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+	position, err := restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir)
 	mustSucceed(t, err)
-	recovery, err := b.Recover(t.Context(), nil)
-	if mustSucceed(t, err); recovery.Position != position {
-		t.Errorf("a restore ends at position %d, and a recovery at %d", position, recovery.Position)
+	result, err := recovery.FromStores(t.Context(), b, nil)
+	if mustSucceed(t, err); result.Position != position {
+		t.Errorf("a restore ends at position %d, and a recovery at %d", position, result.Position)
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -39,9 +41,9 @@ func TestABadSectorInASurvivorStopsNoRecovery(t *testing.T) {
 			r.Stop("sequencer-0")
 			disk := sectortest.Spoil(t, r.FS("sequencer-0"), nodetest.Dir+"/"+file)
 			wipeAll(r)
-			recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
-			if mustSucceed(t, err); recovery.Position < r.Last() {
-				t.Errorf("the recovery ends at position %d, before %d", recovery.Position, r.Last())
+			result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
+			if mustSucceed(t, err); result.Position < r.Last() {
+				t.Errorf("the recovery ends at position %d, before %d", result.Position, r.Last())
 			}
 		})
 	}
@@ -62,7 +64,7 @@ func TestARestoreCopiesWhatItMayNotLink(t *testing.T) {
 		}
 		return nil
 	}))
-	_, err := b.Restore(t.Context(), 0, b.FS, "/host")
+	_, err := restore.Group(t.Context(), b, 0, b.FS, "/host")
 	mustSucceed(t, err)
 }
 
@@ -75,10 +77,10 @@ func TestARecoveryEndsAtDamageOnlyOnTheOperatorsWord(t *testing.T) {
 	logs := outrunHistory(t, r, b)
 	mustSucceed(t, logs[0].FS.RemoveAll(nodetest.Dir+"/relay"))
 	logs[0].FS = sectortest.Spoil(t, logs[0].FS, nodetest.Dir+"/raft/log-")
-	if recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs}); err == nil && recovery.Position < r.Last()-100 {
-		t.Fatalf("the recovery ends at position %d of %d", recovery.Position, r.Last())
+	if result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: logs}); err == nil && result.Position < r.Last()-100 {
+		t.Fatalf("the recovery ends at position %d of %d", result.Position, r.Last())
 	}
-	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs, UntilGap: true})
+	_, err := recovery.Run(t.Context(), b, recovery.Options{Logs: logs, UntilGap: true})
 	mustSucceed(t, err)
 }
 
@@ -114,10 +116,10 @@ func TestDamagedUnsealedBatchesAreFetchedAgainOrStopARecovery(t *testing.T) {
 		flipFirst()
 	}
 	wipeAll(r)
-	if recovery, err := b.Recover(t.Context(), nil); err == nil {
-		t.Fatalf("the recovery ends at position %d of %d", recovery.Position, r.Last())
+	if result, err := recovery.FromStores(t.Context(), b, nil); err == nil {
+		t.Fatalf("the recovery ends at position %d of %d", result.Position, r.Last())
 	}
-	_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{UntilGap: true})
+	_, err = recovery.Run(t.Context(), b, recovery.Options{UntilGap: true})
 	mustSucceed(t, err)
 }
 
@@ -141,10 +143,10 @@ func TestARecoveryGivesUpNoSingleRequestToDamage(t *testing.T) {
 			wipeAll(r)
 			mustSucceed(t, disk.RemoveAll(nodetest.Dir+"/relay"))
 			logs := []backup.NodeFolder{{FS: earlier, Dir: nodetest.Dir}, {FS: sectortest.Spoil(t, disk, nodetest.Dir+"/"+file), Dir: nodetest.Dir}}
-			if _, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs}); err == nil || !strings.Contains(err.Error(), "is damaged") {
+			if _, err := recovery.Run(t.Context(), b, recovery.Options{Logs: logs}); err == nil || !strings.Contains(err.Error(), "is damaged") {
 				t.Fatalf("the recovery lacks a saved request, and says: %v", err)
 			}
-			_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs, UntilGap: true})
+			_, err = recovery.Run(t.Context(), b, recovery.Options{Logs: logs, UntilGap: true})
 			mustSucceed(t, err)
 		})
 	}
@@ -166,9 +168,9 @@ func TestARecoveryDoesNotVouchForTheEndOfALogWithoutAWatermark(t *testing.T) {
 	wipeAll(r)
 	expect := func(unconfirmed ...string) {
 		t.Helper()
-		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}, First: true})
-		if mustSucceed(t, err); recovery.Position < r.Last() || !slices.Equal(recovery.UnconfirmedEnds, unconfirmed) {
-			t.Errorf("want position %d and the unconfirmed ends %q, got %+v", r.Last(), unconfirmed, recovery)
+		result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}, First: true})
+		if mustSucceed(t, err); result.Position < r.Last() || !slices.Equal(result.UnconfirmedEnds, unconfirmed) {
+			t.Errorf("want position %d and the unconfirmed ends %q, got %+v", r.Last(), unconfirmed, result)
 		}
 	}
 	expect()
@@ -201,10 +203,10 @@ func TestARecoverySaysWhereHistorysUnsealedBatchesLackAnObject(t *testing.T) {
 			mustSucceed(t, err)
 			mustSucceed(t, store.Delete(t.Context(), listed[missing].Name))
 			wipeAll(r)
-			_, refusal := b.Recover(t.Context(), []objects.Store{store})
-			recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Stores: []objects.Store{store}, UntilGap: true})
+			_, refusal := recovery.FromStores(t.Context(), b, []objects.Store{store})
+			result, err := recovery.Run(t.Context(), b, recovery.Options{Stores: []objects.Store{store}, UntilGap: true})
 			mustSucceed(t, err)
-			mustFail(t, refusal, fmt.Sprintf("missing after position %d.", recovery.Position))
+			mustFail(t, refusal, fmt.Sprintf("missing after position %d.", result.Position))
 		})
 	}
 }

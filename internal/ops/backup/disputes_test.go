@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -54,7 +55,7 @@ func TestADisputeOutlastsABackupAndARecovery(t *testing.T) {
 	mustSucceed(t, surviving.Delete(t.Context(), notes[0].Name))
 	dispute(surviving, inASurvivor)
 
-	_, err = b.Recover(t.Context(), []objects.Store{surviving})
+	_, err = recovery.FromStores(t.Context(), b, []objects.Store{surviving})
 	mustSucceed(t, err)
 	bringBack(t, r, b)
 	mustFail(t, ask(inTheBackup), "differs from the one given")

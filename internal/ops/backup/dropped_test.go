@@ -24,6 +24,8 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -103,11 +105,11 @@ func TestADropUpToTheLastSnapshotsLeavesEnoughToRecover(t *testing.T) {
 	r.Check()
 	wipeAll(r)
 	dropByHand(t, b, lastSnapshots(b))
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 func TestARunningBackupsLedgerIsAsNewAsItsLastSnapshots(t *testing.T) {
@@ -139,8 +141,8 @@ func TestARunningBackupsLedgerIsAsNewAsItsLastSnapshots(t *testing.T) {
 	b := afterPowerLoss(running)
 	b.Cluster = new(*b.Cluster)
 	dropByHand(t, b, lastSnapshots(b))
-	if recovery, err := b.Recover(t.Context(), nil); err != nil || recovery.Position < r.Last() {
-		t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+	if result, err := recovery.FromStores(t.Context(), b, nil); err != nil || result.Position < r.Last() {
+		t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 	}
 }
 
@@ -170,17 +172,17 @@ func TestARecoveryTakesTheNoncesFromASequencerIfHistoryDoesNotReachTheLedger(t *
 				flipBit(t, b.FS, "/backup/ledger.spare")
 			}
 
-			_, err := b.Recover(t.Context(), nil)
+			_, err := recovery.FromStores(t.Context(), b, nil)
 			mustFail(t, err, "it has the nonces only as of")
-			var recovery *backup.Recovery
+			var result *recovery.Result
 			for range 2 { // it may be repeated
-				if recovery, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs}); err != nil || recovery.Position < r.Last() {
-					t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+				if result, err = recovery.Run(t.Context(), b, recovery.Options{Logs: logs}); err != nil || result.Position < r.Last() {
+					t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 				}
 			}
 			r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 			bringBack(t, r, afterPowerLoss(b))
-			checkSums(t, r, recovery.Position)
+			checkSums(t, r, result.Position)
 		})
 	}
 }
@@ -194,7 +196,7 @@ func TestARecoveryGivesUpAndVouchesForNoBlockOfTheNewLog(t *testing.T) {
 	outrunHistory(t, r, b)
 	b.Cluster = new(*r.File)
 	b.Cluster.History.DroppedBeforeBlock, b.Cluster.History.VouchedBeforeBlock = 1_000_000, 1_000_000
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	saved, err := b.FS.Open("/backup/" + cluster.FileName)
 	mustSucceed(t, err)
@@ -202,15 +204,15 @@ func TestARecoveryGivesUpAndVouchesForNoBlockOfTheNewLog(t *testing.T) {
 	var file cluster.File
 	mustSucceed(t, json.NewDecoder(saved).Decode(&file))
 	for _, got := range []cluster.HistorySettings{b.Cluster.History, file.History} {
-		if got.DroppedBeforeBlock != recovery.Block+1 || got.VouchedBeforeBlock != recovery.Block+1 {
-			t.Errorf("the new log begins after block %d, with the settings %+v", recovery.Block, got)
+		if got.DroppedBeforeBlock != result.Block+1 || got.VouchedBeforeBlock != result.Block+1 {
+			t.Errorf("the new log begins after block %d, with the settings %+v", result.Block, got)
 		}
 	}
 }
 
 // restoredHistory returns what a restore gives a history node.
 func restoredHistory(t *testing.T, b *backup.Backup, disk vfs.FS) *catalog.Catalog {
-	_, err := b.RestoreNode(t.Context(), b.Cluster.WithRole(cluster.History)[0], disk, nodetest.Dir)
+	_, err := restore.Node(t.Context(), b, b.Cluster.WithRole(cluster.History)[0], disk, nodetest.Dir)
 	mustSucceed(t, err)
 	c := catalog.New(objects.Folder(disk, nodetest.Dir+"/"+history.OwnStore), b.Cluster)
 	mustSucceed(t, c.Refresh(t.Context(), true))
@@ -261,7 +263,7 @@ func TestARepeatedRecoveryKeepsTheIndexOfDroppedBlocks(t *testing.T) {
 	backUp(t, r, b)
 	logs := outrunHistory(t, r, b)
 	dropByHand(t, b, lastSnapshots(b))
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 
 	// As if a history node of that try had merged the indexes, and so given them its log's name.
@@ -279,7 +281,7 @@ func TestARepeatedRecoveryKeepsTheIndexOfDroppedBlocks(t *testing.T) {
 		mustSucceed(t, errors.Join(err, store.Put(t.Context(), ref.Name(), bytes.NewReader(data), ref.Bytes), store.Delete(t.Context(), index.Name)))
 	}
 
-	_, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs})
+	_, err = recovery.Run(t.Context(), b, recovery.Options{Logs: logs})
 	mustSucceed(t, err)
 	if attempts, err := catalogOf(t, b).Linked().Attempts(t.Context(), common.Hash{1}, dropped); attempts != nil || err != nil || dropped == 0 {
 		t.Errorf("with history dropped before block %d, an unknown hash has %v, %v", dropped, attempts, err)

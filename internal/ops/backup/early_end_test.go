@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -33,21 +34,21 @@ func TestARecoveryMayEndBeforeItsLedger(t *testing.T) {
 	wipeAll(r)
 	mustSucceed(t, vfs.CopyAcrossFS(b.FS, "/backup/ledger", early.FS, "/backup/ledger")) // so that only the ledger tells of what is lost
 
-	_, err := early.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), early, nil)
 	mustFail(t, err, "ledger is of block")
-	var recovery *backup.Recovery
+	var result *recovery.Result
 	for range 2 {
-		recovery, err = early.RecoverWith(t.Context(), backup.RecoverOptions{UntilGap: true})
-		if mustSucceed(t, err); recovery.Position >= r.Last() || recovery.Known < r.Last() {
-			t.Fatalf("position %d had a receipt, and the recovery is %+v", r.Last(), recovery)
+		result, err = recovery.Run(t.Context(), early, recovery.Options{UntilGap: true})
+		if mustSucceed(t, err); result.Position >= r.Last() || result.Known < r.Last() {
+			t.Fatalf("position %d had a receipt, and the recovery is %+v", r.Last(), result)
 		}
 	}
-	whole, err := afterPowerLoss(early).Recover(t.Context(), []objects.Store{survivor})
+	whole, err := recovery.FromStores(t.Context(), afterPowerLoss(early), []objects.Store{survivor})
 	if mustSucceed(t, err); whole.Position < r.Last() {
 		t.Errorf("a survivor has position %d, but the recovery is %+v", r.Last(), whole)
 	}
 	bringBack(t, r, afterPowerLoss(early))
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 func TestALedgerBeyondTheEndAddsNoNonceToASurvivors(t *testing.T) {
@@ -67,11 +68,11 @@ func TestALedgerBeyondTheEndAddsNoNonceToASurvivors(t *testing.T) {
 	late := common.Address{1} // whose first transaction is lost
 	mustSucceed(t, b.ChangeLedger(func(l *ledger.Ledger) { l.Head.Block, l.Nonces[late] = 1_000_000, 1 }))
 
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs, UntilGap: true})
+	result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: logs, UntilGap: true})
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, afterPowerLoss(b))
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 	reply, err := protocol.Nonces.Call(t.Context(), r.Dial("gateway-0").WithRole(cluster.Sequencer)[0].Peer, &protocol.NoncesRequest{Senders: []common.Address{late}})
 	if mustSucceed(t, err); reply.Nonces[0].Next != 0 {
 		t.Errorf("the sender has the nonce %+v", reply.Nonces[0])

@@ -7,16 +7,16 @@ import (
 
 // Segments returns what a restore sees of the backup's store.
 func (b *Backup) Segments() (objects.Store, error) {
-	id, err := b.identity()
+	id, err := b.Identity()
 	if err != nil {
 		return nil, err
 	}
-	return b.segments(id)
+	return b.SegmentsOf(id)
 }
 
 // ChangeLedger edits the backup's ledger.
 func (b *Backup) ChangeLedger(change func(*ledger.Ledger)) error {
-	l := b.readLedger(b.root().in(ledgerFile))
+	l := b.ReadLedger(b.Root().In(LedgerFile))
 	change(l)
 	return b.saveLedger(l)
 }

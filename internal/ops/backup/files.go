@@ -14,28 +14,28 @@ import (
 )
 
 // read passes the file at the path to a function.
-func (f folder) read(decode func(io.Reader) error) error {
-	file, err := f.fs.Open(f.path)
+func (f Folder) read(decode func(io.Reader) error) error {
+	file, err := f.FS.Open(f.Path)
 	if err != nil {
-		return snapshot.ExplainAbsence(f.path, err)
+		return snapshot.ExplainAbsence(f.Path, err)
 	}
 	defer file.Close()
 	if err := decode(file); err != nil {
-		return fmt.Errorf("reading %s: %w", f.path, err)
+		return fmt.Errorf("reading %s: %w", f.Path, err)
 	}
 	return nil
 }
 
 // write replaces the file at the path, whole and durably.
-func (f folder) write(encode func(io.Writer) error) error {
-	if err := snapshot.WriteFile(f.fs, f.path, encode); err != nil {
+func (f Folder) write(encode func(io.Writer) error) error {
+	if err := snapshot.WriteFile(f.FS, f.Path, encode); err != nil {
 		return err
 	}
-	return durable.SyncFolder(f.fs, f.fs.PathDir(f.path))
+	return durable.SyncFolder(f.FS, f.FS.PathDir(f.Path))
 }
 
-// writeJSON is for what an operator may want to read or edit.
-func (f folder) writeJSON(value any) error {
+// WriteJSON is for what an operator may want to read or edit.
+func (f Folder) WriteJSON(value any) error {
 	return f.write(func(w io.Writer) error {
 		encoder := json.NewEncoder(w)
 		encoder.SetIndent("", "  ")
@@ -43,19 +43,19 @@ func (f folder) writeJSON(value any) error {
 	})
 }
 
-func (f folder) readJSON(value any) error {
+func (f Folder) ReadJSON(value any) error {
 	return f.read(func(r io.Reader) error { return json.NewDecoder(r).Decode(value) })
 }
 
-// writeChecked is for data in which damage must not go unnoticed. It has gzip's checksum.
-func (f folder) writeChecked(value any) error {
+// WriteChecked is for data in which damage must not go unnoticed. It has gzip's checksum.
+func (f Folder) WriteChecked(value any) error {
 	return f.write(func(w io.Writer) error {
 		plain, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
 		return errors.Join(encodeVersioned(plain, value), plain.Close())
 	})
 }
 
-func (f folder) readChecked(value any) error {
+func (f Folder) ReadChecked(value any) error {
 	return f.read(func(r io.Reader) error { return decodeChecked(r, value) })
 }
 
@@ -74,27 +74,27 @@ func decodeChecked(r io.Reader, value any) error {
 // spareSuffix names the second copy of a small file without which nothing can be recovered.
 const spareSuffix = ".spare"
 
-func (f folder) spare() folder { return folder{f.fs, f.path + spareSuffix} }
+func (f Folder) Spare() Folder { return Folder{f.FS, f.Path + spareSuffix} }
 
 // writeTwice writes a file and its spare. The old spare is removed first, so that it is never older than the file.
-func (f folder) writeTwice(write func(folder) error) error {
-	if err := f.spare().remove(); err != nil {
+func (f Folder) writeTwice(write func(Folder) error) error {
+	if err := f.Spare().Remove(); err != nil {
 		return err
 	}
 	if err := write(f); err != nil {
 		return err
 	}
-	return write(f.spare())
+	return write(f.Spare())
 }
 
-func (f folder) writeCheckedTwice(value any) error {
-	return f.writeTwice(func(f folder) error { return f.writeChecked(value) })
+func (f Folder) WriteCheckedTwice(value any) error {
+	return f.writeTwice(func(f Folder) error { return f.WriteChecked(value) })
 }
 
-// readEither reads a file or, if that is damaged or missing, its spare. If both fail, the error is the first.
-func (f folder) readEither(read func(folder) error) error {
+// ReadEither reads a file or, if that is damaged or missing, its spare. If both fail, the error is the first.
+func (f Folder) ReadEither(read func(Folder) error) error {
 	err := read(f)
-	if (database.IsDamage(err) || sector.IsBad(err)) && read(f.spare()) == nil {
+	if (database.IsDamage(err) || sector.IsBad(err)) && read(f.Spare()) == nil {
 		return nil
 	}
 	return err

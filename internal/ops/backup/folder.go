@@ -1,25 +1,3 @@
-// Package backup keeps what brings a group, or a whole network, back after all its disks are lost:
-// snapshots, and history's segments, which have the entries since then with all their inputs.
-//
-//	network         which log the backup is of
-//	log-5577        that log's mark, which gives away a mixture of copies from before and after a recovery
-//	group-7-81234   group 7's store as of position 81234, with its parity
-//	ledger          nonces, code and placements as of the end of some segment: see package ledger
-//	ledger-5577     a ledger of only that log: a surviving sequencer's, or one beyond where a recovery has ended it
-//	cluster.json    the cluster file, with the nodes that the network had lately
-//	groups          each host's group again, with a checksum
-//	store-inside    history's store lies inside the network's own folder
-//	teams           the teams, with their quotas, their accounts and the digests of their keys
-//	import          the state that the network began with, if it was imported, with its parity
-//	history         a copy of the segments, unless the network keeps them in S3
-//	recent          if it does, the batches that history has not sealed
-//	*.spare         second copies of network, teams, ledger and cluster.json, and of some segments: see spares.go
-//	seeded          which sequencers have been restored since a recovery
-//	work            whatever is still changing, and the snapshots that history and the ledger have yet to pass
-//
-// Keep fills the folder. For one group, Restore fills a host's folder from it. For a whole network, Recover
-// comes first, and then RestoreNode for each node. Recover can also make the folder from the nodes' surviving disks.
-// Every file appears whole, so Restore can run beside Keep.
 package backup
 
 import (
@@ -41,64 +19,64 @@ import (
 )
 
 const (
-	lockFile      = "lock"
-	historyFolder = "history"
-	recentFolder  = "recent"
+	LockFile      = "lock"
+	HistoryFolder = "history"
+	RecentFolder  = "recent"
 )
 
-// A folder is a path on a disk.
-type folder struct {
-	fs   vfs.FS
-	path string
+// A Folder is a path on a disk.
+type Folder struct {
+	FS   vfs.FS
+	Path string
 }
 
-func (f folder) in(name string) folder { return folder{f.fs, f.fs.PathJoin(f.path, name)} }
+func (f Folder) In(name string) Folder { return Folder{f.FS, f.FS.PathJoin(f.Path, name)} }
 
-func (f folder) numbered(prefix string, n uint64) folder { return f.in(fmt.Sprint(prefix, n)) }
+func (f Folder) Numbered(prefix string, n uint64) Folder { return f.In(fmt.Sprint(prefix, n)) }
 
-// stat gives fs.ErrNotExist only for what is really absent, and not behind a link that leads nowhere. So do list and read.
-func (f folder) stat() error {
-	_, err := f.fs.Stat(f.path)
-	return snapshot.ExplainAbsence(f.path, err)
+// Stat gives fs.ErrNotExist only for what is really absent, and not behind a link that leads nowhere. So do list and read.
+func (f Folder) Stat() error {
+	_, err := f.FS.Stat(f.Path)
+	return snapshot.ExplainAbsence(f.Path, err)
 }
 
-func (f folder) list() ([]string, error) {
-	names, err := f.fs.List(f.path)
-	return names, snapshot.ExplainAbsence(f.path, err)
+func (f Folder) List() ([]string, error) {
+	names, err := f.FS.List(f.Path)
+	return names, snapshot.ExplainAbsence(f.Path, err)
 }
 
-// exists is true also if the disk won't say. Whoever goes on to use the folder then gets the error.
-func (f folder) exists() bool {
-	err := f.stat()
+// Exists is true also if the disk won't say. Whoever goes on to use the folder then gets the error.
+func (f Folder) Exists() bool {
+	err := f.Stat()
 	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
-// isEmpty is false also if the disk won't say. A fresh file system counts as empty.
-func (f folder) isEmpty() bool {
-	info, err := f.fs.Stat(f.path)
+// IsEmpty is false also if the disk won't say. A fresh file system counts as empty.
+func (f Folder) IsEmpty() bool {
+	info, err := f.FS.Stat(f.Path)
 	if err != nil || !info.IsDir() {
 		return err == nil && info.Size() == 0
 	}
-	names, err := f.list()
+	names, err := f.List()
 	return err == nil && (len(names) == 0 || slices.Equal(names, []string{"lost+found"}))
 }
 
-func (f folder) remove() error { return f.fs.RemoveAll(f.path) }
+func (f Folder) Remove() error { return f.FS.RemoveAll(f.Path) }
 
-func (f folder) make() error {
-	return errors.Join(f.fs.MkdirAll(f.path, 0o755), durable.SyncFolder(f.fs, f.fs.PathDir(f.path)))
+func (f Folder) Make() error {
+	return errors.Join(f.FS.MkdirAll(f.Path, 0o755), durable.SyncFolder(f.FS, f.FS.PathDir(f.Path)))
 }
 
-func (f folder) moveTo(to folder) error {
-	if err := f.fs.Rename(f.path, to.path); err != nil {
+func (f Folder) MoveTo(to Folder) error {
+	if err := f.FS.Rename(f.Path, to.Path); err != nil {
 		return err
 	}
-	return durable.SyncFolder(f.fs, f.fs.PathDir(to.path))
+	return durable.SyncFolder(f.FS, f.FS.PathDir(to.Path))
 }
 
-// numbers returns those of the names with a prefix, highest first.
-func (f folder) numbers(prefix string) (numbers []uint64, err error) {
-	names, err := f.list()
+// Numbers returns those of the names with a prefix, highest first.
+func (f Folder) Numbers(prefix string) (numbers []uint64, err error) {
+	names, err := f.List()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -114,30 +92,48 @@ func (f folder) numbers(prefix string) (numbers []uint64, err error) {
 	return numbers, err
 }
 
-// copyTo copies the files of a database that nobody has open. Only its large files, which are never changed, may be shared.
-func (f folder) copyTo(to folder) error { return f.copyThrough(f.fs, to) }
+// CopyTo copies the files of a database that nobody has open. Only its large files, which are never changed, may be shared.
+func (f Folder) CopyTo(to Folder) error { return f.copyThrough(f.FS, to) }
 
-// salvageTo is copyTo for a folder of which anything is better than nothing. Bad sectors become zeros.
-func (f folder) salvageTo(to folder) error { return f.copyThrough(sector.AsZeros(f.fs), to) }
+// SalvageTo is copyTo for a folder of which anything is better than nothing. Bad sectors become zeros.
+func (f Folder) SalvageTo(to Folder) error { return f.copyThrough(sector.AsZeros(f.FS), to) }
 
-func (f folder) copyThrough(reader vfs.FS, to folder) error {
-	names, err := f.list()
-	if err := errors.Join(err, to.remove(), to.make()); err != nil {
+func (f Folder) copyThrough(reader vfs.FS, to Folder) error {
+	names, err := f.List()
+	if err := errors.Join(err, to.Remove(), to.Make()); err != nil {
 		return err
 	}
 	for _, name := range names {
-		from, to := f.in(name), to.in(name)
-		if info, err := from.fs.Stat(from.path); err == nil && info.IsDir() {
+		from, to := f.In(name), to.In(name)
+		if info, err := from.FS.Stat(from.Path); err == nil && info.IsDir() {
 			continue
 		}
-		if from.fs == to.fs && slices.Contains([]string{".sst", ".blob", ".seg", ".idx"}, filepath.Ext(name)) {
-			err = database.LinkOrCopy(reader, from.path, to.path)
+		if from.FS == to.FS && slices.Contains([]string{".sst", ".blob", ".seg", ".idx"}, filepath.Ext(name)) {
+			err = database.LinkOrCopy(reader, from.Path, to.Path)
 		} else {
-			err = vfs.CopyAcrossFS(reader, from.path, to.fs, to.path)
+			err = vfs.CopyAcrossFS(reader, from.Path, to.FS, to.Path)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return durable.SyncFolder(to.fs, to.path)
+	return durable.SyncFolder(to.FS, to.Path)
+}
+
+// A NodeFolder is that of a node, or of a machine with nodes.
+type NodeFolder struct {
+	FS  vfs.FS
+	Dir string
+}
+
+// NodesOf returns the folders of a machine's nodes. They may lie in the root of a disk.
+func NodesOf(machine Folder) (found []Folder) {
+	names, _ := machine.In("nodes").List()
+	slices.Sort(names)
+	for _, name := range names {
+		if name != "lost+found" {
+			found = append(found, machine.In("nodes").In(name))
+		}
+	}
+	return found
 }

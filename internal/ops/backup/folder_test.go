@@ -12,16 +12,16 @@ import (
 func TestSomeRecentSnapshotIsAlwaysWithinHistory(t *testing.T) {
 	// A snapshot is taken at every position, and history trails by five.
 	const trail = 5
-	root := folder{vfs.NewMem(), "/backup"}
+	root := Folder{vfs.NewMem(), "/backup"}
 	for position := uint64(1); position < 50; position++ {
 		end := entry.Position(max(position, trail) - trail)
-		if err := root.numbered(groupPrefix(0), position).make(); err != nil {
+		if err := root.Numbered(GroupPrefix(0), position).Make(); err != nil {
 			t.Fatal(err)
 		}
 		if err := root.removeNeedless(0, end); err != nil {
 			t.Fatal(err)
 		}
-		kept, _ := root.numbers(groupPrefix(0))
+		kept, _ := root.Numbers(GroupPrefix(0))
 		oldest := slices.Min(kept)
 		if len(kept) > 3 || kept[0] != position || end > 0 && entry.Position(oldest) > end || oldest+2*trail < position {
 			t.Fatalf("with history at %d, it keeps %v", end, kept)

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 )
 
@@ -22,6 +23,6 @@ func TestARecoveryTakesNoSegmentOfAnotherRecoverysLog(t *testing.T) {
 	// It is empty, so a recovery that counts it fails at its damage.
 	foreign := segment.Ref{FirstBlock: 2, LastBlock: 1 << 20, Log: 2}
 	mustSucceed(t, store.Put(t.Context(), foreign.Name(), strings.NewReader(""), 0))
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 }

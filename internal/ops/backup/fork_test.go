@@ -29,21 +29,21 @@ func headAt(side segmenttest.Side, block uint64, batch int) protocol.Head {
 	return protocol.Head{Seq: b.Seq - uint64(lastBatch-batch), Hash: b.Batches[batch], Tenure: b.Tenures.At(b.Seq), Block: block, Time: b.Time, Ancestry: b.Ancestry}
 }
 
-func (h holding) past(t *testing.T) past { return h.vouchedBefore(t, 0) }
+func (h holding) past(t *testing.T) Past { return h.vouchedBefore(t, 0) }
 
-func (h holding) vouchedBefore(t *testing.T, block uint64) past {
+func (h holding) vouchedBefore(t *testing.T, block uint64) Past {
 	b := &Backup{Cluster: &cluster.File{History: cluster.HistorySettings{VouchedBeforeBlock: block}}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	sealed := catalog.New(h.store(t), b.Cluster)
 	if err := sealed.Refresh(t.Context(), true); err != nil {
 		t.Fatal(err)
 	}
-	return past{b, sealed, catalog.Lineage{}, sealed.End(), false}
+	return Past{b, sealed, catalog.Lineage{}, sealed.End(), false}
 }
 
 // checkSnapshotAt is checkSnapshot for the store of a host that has followed a log up to a head.
-func (p past) checkSnapshotAt(t *testing.T, head protocol.Head) error {
-	snapshot := folder{vfs.NewMem(), "/snapshot"}
-	s, err := store.Open(snapshot.fs, snapshot.path, store.Options{})
+func (p Past) checkSnapshotAt(t *testing.T, head protocol.Head) error {
+	snapshot := Folder{vfs.NewMem(), "/snapshot"}
+	s, err := store.Open(snapshot.FS, snapshot.Path, store.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,18 +51,18 @@ func (p past) checkSnapshotAt(t *testing.T, head protocol.Head) error {
 	if err := errors.Join(s.Apply([]protocol.Result{{Outcome: &entry.Outcome{}}}, 0), s.Close()); err != nil {
 		t.Fatal(err)
 	}
-	return p.checkSnapshot(t.Context(), 0, snapshot, snapshot)
+	return p.CheckSnapshot(t.Context(), 0, snapshot, snapshot)
 }
 
 // tellsSidesApart demands that a snapshot and a ledger which end with a batch pass if they are of history's side, and only then.
-func (p past) tellsSidesApart(t *testing.T, block uint64, batch int) {
+func (p Past) tellsSidesApart(t *testing.T, block uint64, batch int) {
 	t.Helper()
 	for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: entry.ErrFork} {
 		head := headAt(side, block, batch)
 		if err := p.checkSnapshotAt(t, head); !errors.Is(err, want) {
 			t.Errorf("a snapshot of side %d gives %v", side.Name, err)
 		}
-		if err := p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head}); !errors.Is(err, want) {
+		if err := p.CheckLedgerSide(t.Context(), p.Sealed, &ledger.Ledger{Head: head}); !errors.Is(err, want) {
 			t.Errorf("a ledger of side %d gives %v", side.Name, err)
 		}
 	}
@@ -92,7 +92,7 @@ func TestTheFirstReleasesBlocksTellSidesApartAsFarAsTheyCan(t *testing.T) {
 	old := segmenttest.Side{OnlyLastBatches: true}
 	inSegment := holding{old, nil, [][2]uint64{{1, 30}}}
 	inSegment.past(t).tellsSidesApart(t, 20, lastBatch)
-	if err := inSegment.past(t).checkSnapshotAt(t, headAt(old, 20, firstBatch)); !errors.Is(err, errUnlinked) {
+	if err := inSegment.past(t).checkSnapshotAt(t, headAt(old, 20, firstBatch)); !errors.Is(err, ErrUnlinked) {
 		t.Errorf("a batch whose hash was not stored gives %v", err)
 	}
 	for _, h := range []holding{inSegment, {old, droppedBlocks, [][2]uint64{{41, 50}}}} {
@@ -122,7 +122,7 @@ func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing
 			head := headAt(forkedSide, 20, firstBatch)
 			for _, word := range []uint64{0, c.word - 1, c.word} {
 				p := c.vouchedBefore(t, word)
-				for _, err := range []error{p.checkSnapshotAt(t, head), p.checkLedgerSide(t.Context(), p.sealed, &ledger.Ledger{Head: head})} {
+				for _, err := range []error{p.checkSnapshotAt(t, head), p.CheckLedgerSide(t.Context(), p.Sealed, &ledger.Ledger{Head: head})} {
 					if (err == nil) != (word == c.word) || err != nil && !strings.Contains(err.Error(), fmt.Sprintf("vouchedBeforeBlock to %d.", c.word)) {
 						t.Errorf("with the operator's word before block %d, it gives %v", word, err)
 					}
@@ -134,7 +134,7 @@ func TestASnapshotOfAForksOtherSideIsRefusedWhereHistoryLacksItsBlock(t *testing
 
 func TestTheBlockAfterAGapLinksTheBatchBeforeIt(t *testing.T) {
 	p := holding{segments: [][2]uint64{{21, 30}}}.past(t)
-	for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: errUnlinked} {
+	for side, want := range map[segmenttest.Side]error{{}: nil, forkedSide: ErrUnlinked} {
 		if err := p.checkSnapshotAt(t, headAt(side, 20, lastBatch)); !errors.Is(err, want) {
 			t.Errorf("a snapshot of side %d gives %v", side.Name, err)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 )
 
@@ -20,12 +21,12 @@ func TestARecoveryNoticesAFlippedGroupInTheBackupsClusterFile(t *testing.T) {
 	damaged.Nodes = slices.Clone(damaged.Nodes)
 	damaged.Nodes[slices.IndexFunc(damaged.Nodes, func(n cluster.Node) bool { return n.Name == "host-0-1" })].Group ^= 1
 	b.Cluster = &damaged
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustFail(t, err, "has host-0-1 in group 1, but it was in group 0")
 
 	// That check must not keep a sound file from being used.
 	b.Cluster = r.File
 	flipBit(t, b.FS, b.Dir+"/groups")
-	_, err = b.Recover(t.Context(), nil)
+	_, err = recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 }

@@ -18,32 +18,32 @@ import (
 // The ledger has only the nonces and code that the log has changed or brought. The rest are in the import, so a backup keeps a copy of that.
 // It may be the last copy, so it has parity, like a snapshot.
 
-func (b *Backup) imported() genesis.Folder { return genesis.In(b.FS, b.Dir, b.Cluster) }
+func (b *Backup) Imported() genesis.Folder { return genesis.In(b.FS, b.Dir, b.Cluster) }
 
-func folderOf(f genesis.Folder) folder { return folder{f.FS, f.Dir} }
+func folderOf(f genesis.Folder) Folder { return Folder{f.FS, f.Dir} }
 
-// An importFinder finds a whole copy of each part of the import, and changes nothing but its scratch folder.
+// An ImportFinder finds a whole copy of each part of the import, and changes nothing but its scratch folder.
 // The cluster file has the import's hash, so no place need be trusted.
-type importFinder struct {
+type ImportFinder struct {
 	*Backup
 	places  []genesis.Folder
-	scratch folder // for the backup's copy, mended; zero once that is among the places
+	scratch Folder // for the backup's copy, mended; zero once that is among the places
 	found   map[string]genesis.Folder
 }
 
-// findImport looks in the backup, beside the cluster file, and in the folders of some nodes or machines.
-func (b *Backup) findImport(scratch folder, survivors ...NodeFolder) *importFinder {
-	f := &importFinder{b, []genesis.Folder{b.imported(), genesis.Beside(b.Cluster)}, scratch, map[string]genesis.Folder{}}
+// FindImport looks in the backup, beside the cluster file, and in the folders of some nodes or machines.
+func (b *Backup) FindImport(scratch Folder, survivors ...NodeFolder) *ImportFinder {
+	f := &ImportFinder{b, []genesis.Folder{b.Imported(), genesis.Beside(b.Cluster)}, scratch, map[string]genesis.Folder{}}
 	for _, given := range survivors {
-		for _, own := range append(nodesOf(folder{given.FS, given.Dir}), folder{given.FS, given.Dir}) {
-			f.places = append(f.places, genesis.In(own.fs, own.path, b.Cluster))
+		for _, own := range append(NodesOf(Folder{given.FS, given.Dir}), Folder{given.FS, given.Dir}) {
+			f.places = append(f.places, genesis.In(own.FS, own.Path, b.Cluster))
 		}
 	}
 	return f
 }
 
-// part returns a place that has a whole part.
-func (f *importFinder) part(ctx context.Context, name string) (place genesis.Folder, flaw error) {
+// Part returns a place that has a whole part.
+func (f *ImportFinder) Part(ctx context.Context, name string) (place genesis.Folder, flaw error) {
 	if place, isFound := f.found[name]; isFound {
 		return place, nil
 	}
@@ -53,7 +53,7 @@ func (f *importFinder) part(ctx context.Context, name string) (place genesis.Fol
 			f.found[name] = f.places[i]
 			return f.places[i], nil
 		}
-		if flaw = cmp.Or(flaw, err); i == len(f.places)-1 && f.scratch.path != "" {
+		if flaw = cmp.Or(flaw, err); i == len(f.places)-1 && f.scratch.Path != "" {
 			f.mend(ctx)
 		}
 	}
@@ -62,36 +62,36 @@ func (f *importFinder) part(ctx context.Context, name string) (place genesis.Fol
 }
 
 // mend adds a place with what the parity makes of the backup's copy. Some of its parts may be whole though the mending fails.
-func (f *importFinder) mend(ctx context.Context) {
-	mended := genesis.In(f.scratch.fs, f.scratch.path, f.Cluster)
-	f.places, f.scratch = append(f.places, mended), folder{}
-	own, to := folderOf(f.imported()), folderOf(mended)
-	if !own.parityFolder().exists() {
+func (f *ImportFinder) mend(ctx context.Context) {
+	mended := genesis.In(f.scratch.FS, f.scratch.Path, f.Cluster)
+	f.places, f.scratch = append(f.places, mended), Folder{}
+	own, to := folderOf(f.Imported()), folderOf(mended)
+	if !own.parityFolder().Exists() {
 		return
 	}
 	err := own.withParity(func(p *parity.File) error {
-		return errors.Join(to.remove(), to.make(), p.Mend(ctx, own.path, to.fs, to.path))
+		return errors.Join(to.Remove(), to.Make(), p.Mend(ctx, own.Path, to.FS, to.Path))
 	})
 	if err != nil {
-		f.Log.Warn("the backup's import can't be mended", "folder", own.path, "error", err)
+		f.Log.Warn("the backup's import can't be mended", "folder", own.Path, "error", err)
 	}
 }
 
-// ofGroup returns the place from which a group's store can be made at the genesis.
-func (f *importFinder) ofGroup(ctx context.Context, g entry.Group) (genesis.Folder, error) {
+// OfGroup returns the place from which a group's store can be made at the genesis.
+func (f *ImportFinder) OfGroup(ctx context.Context, g entry.Group) (genesis.Folder, error) {
 	if name, isNeeded := genesis.PartOf(f.Cluster, cluster.Node{Role: cluster.Host, Group: g}); isNeeded {
-		return f.part(ctx, name)
+		return f.Part(ctx, name)
 	}
 	return genesis.Folder{}, nil
 }
 
 // copyTo gives a folder every part that it can, and returns the first failure.
-func (f *importFinder) copyTo(ctx context.Context, to genesis.Folder) (failure error) {
+func (f *ImportFinder) copyTo(ctx context.Context, to genesis.Folder) (failure error) {
 	if f.Cluster.Import == "" {
 		return nil
 	}
 	for _, name := range genesis.Parts(f.Cluster.Groups) {
-		from, err := f.part(ctx, name)
+		from, err := f.Part(ctx, name)
 		if err == nil && from != to {
 			err = to.Fetch(ctx, name, from.Send)
 		}
@@ -100,25 +100,25 @@ func (f *importFinder) copyTo(ctx context.Context, to genesis.Folder) (failure e
 	return failure
 }
 
-// save makes the backup's own copy whole, with its parity. Parity that was written for fewer parts gives way only to that of all.
-func (f *importFinder) save(ctx context.Context) error {
+// Save makes the backup's own copy whole, with its parity. Parity that was written for fewer parts gives way only to that of all.
+func (f *ImportFinder) Save(ctx context.Context) error {
 	if f.Cluster.Import == "" {
 		return nil
 	}
-	own := folderOf(f.imported())
-	lack := f.copyTo(ctx, f.imported())
-	if !own.exists() || lack != nil && own.parityFolder().exists() || own.withParity(func(p *parity.File) error { return p.Check(own.path) }) == nil {
+	own := folderOf(f.Imported())
+	lack := f.copyTo(ctx, f.Imported())
+	if !own.Exists() || lack != nil && own.parityFolder().Exists() || own.withParity(func(p *parity.File) error { return p.Check(own.Path) }) == nil {
 		return lack
 	}
-	return errors.Join(lack, own.protect(ctx))
+	return errors.Join(lack, own.Protect(ctx))
 }
 
-// lend lets a sequencer's code read the shared part.
-func (f *importFinder) lend(ctx context.Context, env *node.Env) (release func(), _ error) {
+// Lend lets a sequencer's code read the shared part.
+func (f *ImportFinder) Lend(ctx context.Context, env *node.Env) (release func(), _ error) {
 	if f.Cluster.Import == "" {
 		return func() {}, nil
 	}
-	place, err := f.part(ctx, genesis.SharedPart)
+	place, err := f.Part(ctx, genesis.SharedPart)
 	if err == nil {
 		env.Imported, err = place.Open(ctx, genesis.SharedPart, 64<<20)
 	}
@@ -127,42 +127,12 @@ func (f *importFinder) lend(ctx context.Context, env *node.Env) (release func(),
 
 // keepImport reads the backup's copy of the import through, and replaces what is missing or damaged.
 func (k *keeper) keepImport(ctx context.Context) error {
-	scratch := k.work.in("import")
-	defer scratch.remove()
-	return k.findImport(scratch).save(ctx)
-}
-
-// saveImport gives the backup all the parts that are left. It fails only for those that a restore needs.
-func (p *plan) saveImport(ctx context.Context) error {
-	lack := p.imports.save(ctx)
-	if lack == nil {
-		return nil
-	}
-	p.Log.Warn("the backup lacks some of the import", "error", lack)
-	err := p.imported().Check(ctx, genesis.SharedPart)
-	for g, s := range p.starts {
-		if s.position == 0 && int(g) < p.Cluster.Groups {
-			err = cmp.Or(err, p.imported().Check(ctx, genesis.GroupPart(g)))
-		}
-	}
-	return err
+	scratch := k.work.In("import")
+	defer scratch.Remove()
+	return k.FindImport(scratch).Save(ctx)
 }
 
 // CopyImport gives the folder of a recovered network's cluster file the backup's import, if there is one.
 func (b *Backup) CopyImport(ctx context.Context, dir string) error {
-	return b.findImport(folder{}).copyTo(ctx, genesis.In(vfs.Default, dir, b.Cluster))
-}
-
-// restoreImport gives a node the shared part, if it needs that. Its machine may be new.
-func (b *Backup) restoreImport(ctx context.Context, self cluster.Node, own folder) error {
-	if name, _ := genesis.PartOf(b.Cluster, self); name != genesis.SharedPart {
-		return nil
-	}
-	scratch := own.in(restoringFolder)
-	defer scratch.remove()
-	from, err := b.findImport(scratch).part(ctx, genesis.SharedPart)
-	if err != nil {
-		return err
-	}
-	return genesis.In(own.fs, own.path, b.Cluster).Fetch(ctx, genesis.SharedPart, from.Send)
+	return b.FindImport(Folder{}).copyTo(ctx, genesis.In(vfs.Default, dir, b.Cluster))
 }

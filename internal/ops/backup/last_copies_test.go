@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -48,16 +49,16 @@ func TestARecoveryKeepsWhatHistoryHadNotSealed(t *testing.T) {
 			wipeAll(r)
 
 			last := unsealed[len(unsealed)-1]
-			var recovery *backup.Recovery
+			var result *recovery.Result
 			for _, stores := range [][]objects.Store{{store}, nil, {store}} { // to repeat it takes nothing away
 				var err error
-				recovery, err = b.Recover(t.Context(), stores)
-				if mustSucceed(t, err); recovery.Block < last.Block || recovery.Position < last.Last {
-					t.Fatalf("history had block %d, up to position %d, but the recovery is %+v", last.Block, last.Last, recovery)
+				result, err = recovery.FromStores(t.Context(), b, stores)
+				if mustSucceed(t, err); result.Block < last.Block || result.Position < last.Last {
+					t.Fatalf("history had block %d, up to position %d, but the recovery is %+v", last.Block, last.Last, result)
 				}
 			}
 			bringBack(t, r, afterPowerLoss(b))
-			checkSums(t, r, recovery.Position)
+			checkSums(t, r, result.Position)
 		})
 	}
 }
@@ -79,9 +80,9 @@ func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
 		}
 		disk := survivor.CrashClone(vfs.CrashCloneCfg{})
 		flipBit(t, disk, nodetest.Dir+"/relay/"+name)
-		recovery, err := afterPowerLoss(original).RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
-		if damaged++; err != nil || recovery.Position < r.Last() {
-			t.Errorf("with %s damaged: position %d had a receipt, but the recovery is %+v, %v", name, r.Last(), recovery, err)
+		result, err := recovery.Run(t.Context(), afterPowerLoss(original), recovery.Options{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
+		if damaged++; err != nil || result.Position < r.Last() {
+			t.Errorf("with %s damaged: position %d had a receipt, but the recovery is %+v, %v", name, r.Last(), result, err)
 		}
 	}
 	if damaged == 0 {
@@ -95,7 +96,7 @@ func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
 			mustSucceed(t, survivor.Remove(nodetest.Dir+"/relay/"+name)) // one flipped bit there would be set right
 		}
 	}
-	_, err = original.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: survivor, Dir: nodetest.Dir}}})
+	_, err = recovery.Run(t.Context(), original, recovery.Options{Logs: []backup.NodeFolder{{FS: survivor, Dir: nodetest.Dir}}})
 	mustFail(t, err, "has any of the log that can be read")
 }
 
@@ -140,7 +141,7 @@ func TestALateSurvivorOfARecoveredLogCounts(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
-	first, err := b.Recover(t.Context(), nil)
+	first, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	bringBack(t, r, b)
 	var reached uint64
@@ -155,18 +156,18 @@ func TestALateSurvivorOfARecoveredLogCounts(t *testing.T) {
 	wipeAll(r)
 
 	for range 2 {
-		_, err = b.Recover(t.Context(), nil)
+		_, err = recovery.FromStores(t.Context(), b, nil)
 		mustSucceed(t, err)
 	}
-	var recovery *backup.Recovery
-	for _, options := range []backup.RecoverOptions{{Logs: logs}, {}, {Logs: logs}} {
-		recovery, err = b.RecoverWith(t.Context(), options)
-		if mustSucceed(t, err); recovery.Block < reached {
-			t.Fatalf("the survivor has block %d, but the recovery is %+v", reached, recovery)
+	var result *recovery.Result
+	for _, options := range []recovery.Options{{Logs: logs}, {}, {Logs: logs}} {
+		result, err = recovery.Run(t.Context(), b, options)
+		if mustSucceed(t, err); result.Block < reached {
+			t.Fatalf("the survivor has block %d, but the recovery is %+v", reached, result)
 		}
 	}
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 // The survivor has nothing after the first try's end, but it is the last copy of blocks before that.
@@ -185,11 +186,11 @@ func TestALateSurvivorFillsAGap(t *testing.T) {
 	backUp(t, r, b)
 	wipeAll(r)
 	mustSucceed(t, copyOfHistory(b).Delete(t.Context(), catalogOf(t, b).Segments(0)[0].Name()))
-	first, err := b.Recover(t.Context(), nil)
+	first, err := recovery.FromStores(t.Context(), b, nil)
 	if mustSucceed(t, err); len(first.Gaps) == 0 {
 		t.Fatal("the first try has no gap")
 	}
-	again, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs})
+	again, err := recovery.Run(t.Context(), b, recovery.Options{Logs: logs})
 	if mustSucceed(t, err); len(again.Gaps) > 0 || again.Position != first.Position {
 		t.Fatalf("after %+v, the recovery is %+v", first, again)
 	}

@@ -6,6 +6,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -28,10 +29,10 @@ func TestALostHeartbeatStopsNoRecovery(t *testing.T) {
 	wipeAll(r)
 	mustSucceed(t, disk.RemoveAll(nodetest.Dir+"/relay"))
 	damaged := backup.NodeFolder{FS: sectortest.Spoil(t, disk, nodetest.Dir+"/raft/log-"), Dir: nodetest.Dir}
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{damaged}})
+	result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{damaged}})
 	mustSucceed(t, err)
-	if recovery.Position != reply.Head.Position {
-		t.Errorf("the recovery ends at position %d, not %d", recovery.Position, reply.Head.Position)
+	if result.Position != reply.Head.Position {
+		t.Errorf("the recovery ends at position %d, not %d", result.Position, reply.Head.Position)
 	}
 }
 
@@ -50,10 +51,10 @@ func TestARecoveryDoesNotCallABlockWholeWhoseEndItLacks(t *testing.T) {
 	survivor := backup.NodeFolder{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}
 	wipeAll(r)
 	for range 2 { // a repeated recovery builds on the first
-		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{survivor}, First: true})
+		result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{survivor}, First: true})
 		mustSucceed(t, err)
-		if recovery.Block < reply.Head.Block || recovery.WholeBlock >= recovery.Block || recovery.WholeBlock == 0 {
-			t.Errorf("the disk was copied in block %d or later; the recovery ends in block %d, and calls %d whole", reply.Head.Block, recovery.Block, recovery.WholeBlock)
+		if result.Block < reply.Head.Block || result.WholeBlock >= result.Block || result.WholeBlock == 0 {
+			t.Errorf("the disk was copied in block %d or later; the recovery ends in block %d, and calls %d whole", reply.Head.Block, result.Block, result.WholeBlock)
 		}
 	}
 }

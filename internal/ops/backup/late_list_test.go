@@ -7,7 +7,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -25,9 +25,9 @@ func TestALateSurvivorsListDoesNotReplaceThatOfARecovery(t *testing.T) {
 	_, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: []cluster.Node{lane}})
 	mustSucceed(t, err)
 	late := outrunHistory(t, r, newBackup(t, r))
-	first, err := b.Recover(t.Context(), nil)
+	first, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
-	second, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: late})
+	second, err := recovery.Run(t.Context(), b, recovery.Options{Logs: late})
 	if mustSucceed(t, err); !slices.Equal(first.Nodes, second.Nodes) {
 		t.Errorf("the nodes were %v, and are now %v", first.Nodes, second.Nodes)
 	}

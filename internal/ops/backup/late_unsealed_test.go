@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -59,13 +60,13 @@ func TestALateUnsealedObjectIsNoPartOfTheRecoveredLog(t *testing.T) {
 	mustSucceed(t, err)
 	for range 2 { // the second recovery meets it too
 		wipeAll(r)
-		recovery, err := b.Recover(t.Context(), nil)
-		if mustSucceed(t, err); recovery.Position != lost-1 {
-			t.Fatalf("only the late object has position %d, but the recovery is %+v", lost, recovery)
+		result, err := recovery.FromStores(t.Context(), b, nil)
+		if mustSucceed(t, err); result.Position != lost-1 {
+			t.Fatalf("only the late object has position %d, but the recovery is %+v", lost, result)
 		}
 		mustSucceed(t, copyOfHistory(b).Put(t.Context(), late.Name, bytes.NewReader(data), late.Bytes))
 		bringBack(t, r, b)
-		checkSums(t, r, recovery.Position)
+		checkSums(t, r, result.Position)
 		mustSucceed(t, b.Keep(t.Context(), r.Dial(certs.Operator), once))
 	}
 }

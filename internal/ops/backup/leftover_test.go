@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -20,12 +21,12 @@ func TestARestoreLeavesNoCopyThatWouldReplaceIt(t *testing.T) {
 	b, disk := newBackup(t, r), vfs.NewMem()
 	r.Run(10)
 	backUp(t, r, b)
-	_, err := b.Restore(t.Context(), 0, disk, nodetest.Dir)
+	_, err := restore.Group(t.Context(), b, 0, disk, nodetest.Dir)
 	mustSucceed(t, err)
 	_, err = vfs.Clone(disk, disk, state, state+".copy")
 	mustSucceed(t, err)
 
-	_, err = b.Restore(t.Context(), 0, disk, nodetest.Dir)
+	_, err = restore.Group(t.Context(), b, 0, disk, nodetest.Dir)
 	mustSucceed(t, err)
 	for suffix, stays := range map[string]bool{"": true, ".copy": false, ".aside": true, ".aside-2": true} {
 		if _, err := disk.Stat(state + suffix); (err == nil) != stays {

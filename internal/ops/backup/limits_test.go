@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/host/hosttest"
-	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/known"
 )
@@ -18,12 +18,12 @@ func TestARecoveryWithoutAnySurvivorNamesWhatItKeeps(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{First: true})
-	if mustSucceed(t, err); recovery.SavedPosition == 0 || recovery.SavedPosition != recovery.Position || recovery.Position > r.Last()-200 {
-		t.Fatalf("history stopped 200 positions before %d, but the recovery is %+v", r.Last(), recovery)
+	result, err := recovery.Run(t.Context(), b, recovery.Options{First: true})
+	if mustSucceed(t, err); result.SavedPosition == 0 || result.SavedPosition != result.Position || result.Position > r.Last()-200 {
+		t.Fatalf("history stopped 200 positions before %d, but the recovery is %+v", r.Last(), result)
 	}
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.SavedPosition)
+	checkSums(t, r, result.SavedPosition)
 }
 
 func TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft(t *testing.T) {
@@ -34,9 +34,9 @@ func TestARecoveryKeepsReceiptsOfWhichNoDiskIsLeft(t *testing.T) {
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
 	outrunHistory(t, r, b)
-	recovery, err := b.Recover(t.Context(), nil)
-	if mustSucceed(t, err); recovery.Position < r.Last() {
-		t.Errorf("position %d had a receipt, but the recovery ends at %d", r.Last(), recovery.Position)
+	result, err := recovery.FromStores(t.Context(), b, nil)
+	if mustSucceed(t, err); result.Position < r.Last() {
+		t.Errorf("position %d had a receipt, but the recovery ends at %d", r.Last(), result.Position)
 	}
 }
 
@@ -50,11 +50,11 @@ func TestASecondBackupMakesUpForALostSnapshot(t *testing.T) {
 	second := afterPowerLoss(b)
 	wipeAll(r)
 	loseTables(t, b)
-	if _, err := b.Recover(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "the state of group 0") {
+	if _, err := recovery.FromStores(t.Context(), b, nil); err == nil || !strings.Contains(err.Error(), "the state of group 0") {
 		t.Fatalf("a recovery without the only snapshot of group 0 ended with %v", err)
 	}
-	recovery, err := second.RecoverWith(t.Context(), backup.RecoverOptions{First: true})
-	if mustSucceed(t, err); recovery.SavedPosition != recovery.Position || recovery.Position < r.Last() {
-		t.Errorf("the log ended at %d, but the second backup's recovery is %+v", r.Last(), recovery)
+	result, err := recovery.Run(t.Context(), second, recovery.Options{First: true})
+	if mustSucceed(t, err); result.SavedPosition != result.Position || result.Position < r.Last() {
+		t.Errorf("the log ended at %d, but the second backup's recovery is %+v", r.Last(), result)
 	}
 }

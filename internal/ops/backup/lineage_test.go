@@ -14,7 +14,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -29,7 +29,7 @@ func TestARecoveryFromAStoreAloneTakesNoOtherGenesis(t *testing.T) {
 	awaitSealed(t, r, r.Last())
 	left := leave(r, "history-0")
 	store := storeIn(left[0])
-	options := backup.RecoverOptions{Stores: []objects.Store{store}, SameGenesis: true}
+	options := recovery.Options{Stores: []objects.Store{store}, SameGenesis: true}
 	for name, edit := range map[string]func(*cluster.File){
 		"chain id": func(f *cluster.File) { f.ChainID++ },
 		"groups":   func(f *cluster.File) { f.Groups-- },
@@ -42,17 +42,17 @@ func TestARecoveryFromAStoreAloneTakesNoOtherGenesis(t *testing.T) {
 		b := newBackup(t, r)
 		b.Cluster = new(*r.File)
 		edit(b.Cluster)
-		_, err := b.RecoverWith(t.Context(), options)
+		_, err := recovery.Run(t.Context(), b, options)
 		mustFail(t, err, "another chain id, genesis or number of groups")
 	}
 
 	// An earlier release's store does not name its genesis.
 	mustSucceed(t, store.Delete(t.Context(), history.GenesisDirectory+"/"+r.File.GenesisHash()))
-	_, err := newBackup(t, r).RecoverWith(t.Context(), backup.RecoverOptions{Stores: options.Stores})
+	_, err := recovery.Run(t.Context(), newBackup(t, r), recovery.Options{Stores: options.Stores})
 	mustAsk(t, err, "--same-genesis")
-	for _, options := range []backup.RecoverOptions{options, {Logs: left}} {
-		if recovery, err := newBackup(t, r).RecoverWith(t.Context(), options); err != nil || recovery.Position < r.Last() {
-			t.Errorf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+	for _, options := range []recovery.Options{options, {Logs: left}} {
+		if result, err := recovery.Run(t.Context(), newBackup(t, r), options); err != nil || result.Position < r.Last() {
+			t.Errorf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestABucketOutlivesTheFolderOfARecoveryThatWasNeverStarted(t *testing.T) {
 			r.Run(10)
 			r.Check()
 			awaitSealed(t, r, r.Last())
-			options := backup.RecoverOptions{Logs: leave(r, survivors...)}
+			options := recovery.Options{Logs: leave(r, survivors...)}
 			store, err := objects.OpenOver(r.Sockets, r.File.HistoryStore())
 			mustSucceed(t, err)
 			unsealed, err := store.List(t.Context(), history.UnsealedDirectory, "")
@@ -91,19 +91,19 @@ func TestABucketOutlivesTheFolderOfARecoveryThatWasNeverStarted(t *testing.T) {
 				err = errors.Join(err, store.Delete(t.Context(), object.Name))
 			}
 			mustSucceed(t, err)
-			_, err = newBackup(t, r).Recover(t.Context(), nil)
+			_, err = recovery.FromStores(t.Context(), newBackup(t, r), nil)
 			mustSucceed(t, err)
 
 			b := newBackup(t, r)
-			_, err = b.RecoverWith(t.Context(), options)
+			_, err = recovery.Run(t.Context(), b, options)
 			mustAsk(t, err, "--first-recovery")
 			options.First = true
-			recovery, err := b.RecoverWith(t.Context(), options)
-			if err != nil || recovery.SavedPosition < r.Last() || recovery.Keyless {
-				t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+			result, err := recovery.Run(t.Context(), b, options)
+			if err != nil || result.SavedPosition < r.Last() || result.Keyless {
+				t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 			}
 			bringBack(t, r, b)
-			checkSums(t, r, recovery.Position)
+			checkSums(t, r, result.Position)
 		})
 	}
 }
@@ -116,7 +116,7 @@ func TestARecoveryTakesNoFolderForABackupByItsNamesAlone(t *testing.T) {
 	r.Run(10)
 	r.Check()
 	awaitSealed(t, r, r.Last())
-	options := backup.RecoverOptions{Logs: leave(r, "history-0")}
+	options := recovery.Options{Logs: leave(r, "history-0")}
 	for _, name := range []string{"ledger", "teams", "teams.spare", "network", "unchecked", "recovering", "group-1-2"} {
 		b := newBackup(t, r)
 		mustSucceed(t, b.FS.MkdirAll(b.Dir+"/work/thesis", 0o755))
@@ -124,7 +124,7 @@ func TestARecoveryTakesNoFolderForABackupByItsNamesAlone(t *testing.T) {
 			_, err := io.WriteString(w, "somebody's own notes")
 			return err
 		}))
-		_, err := b.RecoverWith(t.Context(), options)
+		_, err := recovery.Run(t.Context(), b, options)
 		if _, loss := b.FS.Stat(b.Dir + "/work/thesis"); loss != nil || err == nil || !strings.Contains(err.Error(), "choose a new or empty folder") {
 			t.Errorf("beside a file %q, the recovery gives %v, and the other folder %v", name, err, loss)
 		}

@@ -12,6 +12,8 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -51,9 +53,9 @@ func TestALinkToNowhereIsNotTakenForAnAbsentFile(t *testing.T) {
 			onDisk.FS, onDisk.Dir = vfs.Default, root+"/backup"
 			var err error
 			if pattern == "host/state" || pattern == "backup/history/segments" {
-				_, err = onDisk.Restore(t.Context(), 0, vfs.Default, root+"/host")
+				_, err = restore.Group(t.Context(), &onDisk, 0, vfs.Default, root+"/host")
 			} else {
-				_, err = onDisk.RecoverWith(t.Context(), backup.RecoverOptions{
+				_, err = recovery.Run(t.Context(), &onDisk, recovery.Options{
 					Logs:   []backup.NodeFolder{{FS: vfs.Default, Dir: root + "/machine"}},
 					Stores: []objects.Store{objects.Folder(vfs.Default, root+"/store")},
 				})

@@ -13,6 +13,8 @@ import (
 	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -33,7 +35,7 @@ func TestARecoveryLeavesNoSnapshotOfTheLostLogInUse(t *testing.T) {
 	for _, dir := range []string{"/backup", "/backup/work"} {
 		mustSucceed(t, durable.SyncFolder(b.FS, dir))
 	}
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 
 	b = afterPowerLoss(b)
@@ -64,13 +66,13 @@ func TestARecoveredBackupThatIsCopiedOverAnEarlierCopyIsRefused(t *testing.T) {
 	}
 	copyTo("/mixed")
 	wipeAll(r)
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 
-	if _, err := copyTo("/mixed").Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "mixes copies") {
+	if _, err := restore.Group(t.Context(), copyTo("/mixed"), 0, vfs.NewMem(), nodetest.Dir); err == nil || !strings.Contains(err.Error(), "mixes copies") {
 		t.Errorf("a restore from the mixture ends with %v", err)
 	}
-	_, err = copyTo("/fresh").Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+	_, err = restore.Group(t.Context(), copyTo("/fresh"), 0, vfs.NewMem(), nodetest.Dir)
 	mustSucceed(t, err)
 }
 
@@ -87,7 +89,7 @@ func TestASurvivorThatCannotBeLookedAtIsNotPassedOver(t *testing.T) {
 		}
 		return nil
 	}))
-	if recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: logs}); err == nil {
-		t.Errorf("the recovery says nothing of the Raft log, and ends at position %d of %d", recovery.Position, r.Last())
+	if result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: logs}); err == nil {
+		t.Errorf("the recovery says nothing of the Raft log, and ends at position %d of %d", result.Position, r.Last())
 	}
 }

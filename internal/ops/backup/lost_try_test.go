@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/known"
@@ -21,7 +22,7 @@ func afterALostRecovery(t *testing.T) (*hosttest.Rig, []backup.NodeFolder) {
 	r.Run(100)
 	r.Check()
 	late := leave(r, "sequencer-0")
-	first, err := newBackup(t, r).RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{early}})
+	first, err := recovery.Run(t.Context(), newBackup(t, r), recovery.Options{Logs: []backup.NodeFolder{early}})
 	if err != nil || first.Position >= r.Last() {
 		t.Fatalf("only the late survivor has position %d, and the first recovery is %+v, %v", r.Last(), first, err)
 	}
@@ -34,7 +35,7 @@ func TestLateSurvivorsCountAfterTheFolderOfARecoveryIsLost(t *testing.T) {
 		return
 	}
 	r, survivors := afterALostRecovery(t)
-	second, err := newBackup(t, r).RecoverWith(t.Context(), backup.RecoverOptions{Logs: survivors, First: true})
+	second, err := recovery.Run(t.Context(), newBackup(t, r), recovery.Options{Logs: survivors, First: true})
 	if mustSucceed(t, err); second.Position < r.Last() {
 		t.Errorf("a survivor has position %d, but the second recovery ends at %d: %+v", r.Last(), second.Position, second)
 	}
@@ -45,11 +46,11 @@ func TestASecondRecoveryLeavesOutALateSurvivorOnlyOnTheOperatorsWord(t *testing.
 		return
 	}
 	r, survivors := afterALostRecovery(t)
-	options := backup.RecoverOptions{Logs: survivors, First: true}
-	second, err := newBackup(t, r).RecoverWith(t.Context(), options)
+	options := recovery.Options{Logs: survivors, First: true}
+	second, err := recovery.Run(t.Context(), newBackup(t, r), options)
 	if _, asks := errors.AsType[*backup.Question](err); asks {
 		options.UntilGap = true
-		_, err = newBackup(t, r).RecoverWith(t.Context(), options)
+		_, err = recovery.Run(t.Context(), newBackup(t, r), options)
 		mustSucceed(t, err)
 	} else if mustSucceed(t, err); second.Position < r.Last() {
 		t.Errorf("a survivor has position %d, but the second recovery ends at %d without a question", r.Last(), second.Position)

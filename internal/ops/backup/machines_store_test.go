@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -24,8 +25,8 @@ func TestARecoveryReadsTheStoreInAMachinesFolder(t *testing.T) {
 	_, err := vfs.Clone(loseNetwork(t, r), machine, nodetest.Dir, "/machine/nodes/history-0")
 	mustSucceed(t, err)
 	mustSucceed(t, machine.MkdirAll("/machine/nodes/host-0-0/state", 0o755))
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}})
-	if mustSucceed(t, err); recovery.Position < r.Last() {
-		t.Errorf("that machine has position %d, but the recovery ends at %d", r.Last(), recovery.Position)
+	result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}})
+	if mustSucceed(t, err); result.Position < r.Last() {
+		t.Errorf("that machine has position %d, but the recovery ends at %d", r.Last(), result.Position)
 	}
 }

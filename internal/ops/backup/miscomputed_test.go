@@ -16,6 +16,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -28,7 +30,7 @@ func TestNoHostIsRestoredOverAReceiptThatItComputesOtherwise(t *testing.T) {
 	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	b := newBackup(t, r)
-	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
+	_, err := recovery.Run(t.Context(), b, recovery.Options{Logs: outrunHistory(t, r, b)})
 	mustSucceed(t, err)
 	restoreOverAWrongReceipt(t, b, r.Last(), compat.Rules.Newest)
 }
@@ -41,7 +43,7 @@ func TestNoHostIsRestoredOverAWrongReceiptThatItsSnapshotHasPassed(t *testing.T)
 	b := newBackup(t, r)
 	r.Run(100)
 	early := r.Last()
-	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
+	_, err := recovery.Run(t.Context(), b, recovery.Options{Logs: outrunHistory(t, r, b)})
 	mustSucceed(t, err)
 	restoreOverAWrongReceipt(t, b, early, compat.Rules.Newest)
 }
@@ -56,7 +58,7 @@ func TestAWrongReceiptOfTheFirstReleaseIsAnError(t *testing.T) {
 	b := newBackup(t, r)
 	r.Run(100)
 	backUp(t, r, b)
-	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: outrunHistory(t, r, b)})
+	_, err := recovery.Run(t.Context(), b, recovery.Options{Logs: outrunHistory(t, r, b)})
 	mustSucceed(t, err)
 	falsifyReceipt(t, b, wrong, compat.Version1)
 	bringBack(t, r, b)
@@ -85,7 +87,7 @@ func TestAWrongReceiptOfTheFirstReleaseIsAnError(t *testing.T) {
 
 func restoreOverAWrongReceipt(t *testing.T, b *backup.Backup, at entry.Position, rules compat.Version) {
 	changed := falsifyReceipt(t, b, at, rules)
-	_, err := b.Restore(t.Context(), changed.Entry.Groups[0], vfs.NewMem(), nodetest.Dir)
+	_, err := restore.Group(t.Context(), b, changed.Entry.Groups[0], vfs.NewMem(), nodetest.Dir)
 	mustFail(t, err, "but this machine computes")
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -25,14 +26,14 @@ func TestAnEmptyMountPointIsNotTakenForALostDisk(t *testing.T) {
 		mustSucceed(t, machine.MkdirAll("/machine/nodes/host-0-0/state", 0o755))
 		mustSucceed(t, machine.RemoveAll(point))
 		mustSucceed(t, machine.MkdirAll(point, 0o755))
-		options := backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}}
-		if recovery, err := afterPowerLoss(b).RecoverWith(t.Context(), options); err != nil {
+		options := recovery.Options{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}}
+		if result, err := recovery.Run(t.Context(), afterPowerLoss(b), options); err != nil {
 			mustFail(t, err, point+" is empty")
 		} else {
-			t.Errorf("without %s it recovers %d positions of %d, and says nothing", point, recovery.Position, r.Last())
+			t.Errorf("without %s it recovers %d positions of %d, and says nothing", point, result.Position, r.Last())
 		}
 		mustSucceed(t, machine.RemoveAll(point))
-		_, err = afterPowerLoss(b).RecoverWith(t.Context(), options)
+		_, err = recovery.Run(t.Context(), afterPowerLoss(b), options)
 		mustSucceed(t, err)
 	}
 }
@@ -46,8 +47,8 @@ func TestADisksLostAndFoundIsNotTakenForANode(t *testing.T) {
 	_, err := vfs.Clone(outrunHistory(t, r, b)[0].FS, machine, nodetest.Dir, "/machine/nodes/sequencer-0")
 	mustSucceed(t, err)
 	mustSucceed(t, machine.MkdirAll("/machine/nodes/lost+found", 0o700))
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}})
-	if mustSucceed(t, err); recovery.Position < r.Last() {
-		t.Errorf("that machine has position %d, but the recovery ends at %d", r.Last(), recovery.Position)
+	result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{{FS: machine, Dir: "/machine"}}})
+	if mustSucceed(t, err); result.Position < r.Last() {
+		t.Errorf("that machine has position %d, but the recovery ends at %d", r.Last(), result.Position)
 	}
 }

@@ -20,7 +20,7 @@ type Need struct {
 // Needs returns what the backup needs of a running network's history. It may run beside Keep.
 // It reads the ledger and the snapshots through, and fails if the backup could not bring that network back.
 func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
-	id, err := b.identity()
+	id, err := b.Identity()
 	if err != nil {
 		return Need{}, err
 	}
@@ -30,29 +30,29 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 		return Need{}, fmt.Errorf("it is the backup of log %016x, but the network follows log %016x", id.Log, live.Log)
 	}
 	// These come before history's listing, since a running backup moves them on.
-	l := b.loadLedger(id)
-	teams, err := b.loadTeams()
+	l := b.LoadLedger(id)
+	teams, err := b.LoadTeams()
 	if err != nil {
 		return Need{}, err
 	}
-	sealed, err := b.history(ctx, id)
+	sealed, err := b.History(ctx, id)
 	if err != nil {
 		return Need{}, err
 	}
-	if err := errors.Join(checkLedger(sealed, l, sealed.End()), b.checkLedgerSide(ctx, sealed, l)); err != nil {
+	if err := errors.Join(CheckLedger(sealed, l, sealed.End()), b.CheckLedgerSide(ctx, sealed, l)); err != nil {
 		return Need{}, err
 	}
 	first := l.Head.Position
-	if accounts := lastUpTo(sealed.End().Last, teams.Passed, teams.Export); accounts != nil {
+	if accounts := LastUpTo(sealed.End().Last, teams.Passed, teams.Export); accounts != nil {
 		first = min(first, accounts.Position)
 	}
 	var unsaved []entry.Group
 	for _, g := range net.Groups() {
-		saved, err := past{b, sealed, id.lineage(), sealed.End(), false}.lastUsable(ctx, g)
+		saved, err := Past{b, sealed, id.Lineage(), sealed.End(), false}.lastUsable(ctx, g)
 		if err != nil {
 			return Need{}, err
 		}
-		start, err := checkGroupFrom(sealed, l, g, saved)
+		start, err := CheckGroupFrom(sealed, l, g, saved)
 		if err != nil {
 			return Need{}, err
 		}
@@ -67,31 +67,31 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 }
 
 // lastUsable returns the position of a group's last whole snapshot that history has passed and confirms, or 0.
-func (p past) lastUsable(ctx context.Context, g entry.Group) (start entry.Position, err error) {
-	b, sealed := p.Backup, p.sealed
+func (p Past) lastUsable(ctx context.Context, g entry.Group) (start entry.Position, err error) {
+	b, sealed := p.Backup, p.Sealed
 	const tries = 3 // a running backup may replace a snapshot while it is copied
 	const prefix = "read-"
-	work := b.root().in(workFolder)
-	left, _ := work.numbers(prefix) // by a command that was killed; the next one tries again
+	work := b.Root().In(WorkFolder)
+	left, _ := work.Numbers(prefix) // by a command that was killed; the next one tries again
 	for _, number := range left {
-		_ = work.numbered(prefix, number).remove() // likewise
+		_ = work.Numbered(prefix, number).Remove() // likewise
 	}
-	scratch := work.numbered(prefix, rand.Uint64())
+	scratch := work.Numbered(prefix, rand.Uint64())
 	for i, isReplaced := 0, true; i < tries && isReplaced; i++ {
-		positions, unlisted := b.root().numbers(groupPrefix(g))
+		positions, unlisted := b.Root().Numbers(GroupPrefix(g))
 		if err := errors.Join(unlisted, sealed.Refresh(ctx, false)); err != nil {
 			return 0, err
 		}
 		isReplaced = false
-		start, err = lastWhole(positions, sealed.End().Last, func(position uint64) (bool, error) {
-			snapshot := b.root().snapshot(g, position)
-			defer scratch.remove()
+		start, err = LastWhole(positions, sealed.End().Last, func(position uint64) (bool, error) {
+			snapshot := b.Root().Snapshot(g, position)
+			defer scratch.Remove()
 			whole, err := b.copyWhole(ctx, snapshot, scratch)
-			if isReplaced = isReplaced || !whole && !snapshot.exists(); !whole || err != nil {
+			if isReplaced = isReplaced || !whole && !snapshot.Exists(); !whole || err != nil {
 				return false, err
 			}
-			p.end = sealed.End()
-			if err = p.checkSnapshot(ctx, g, snapshot, scratch); errors.Is(err, errUnlinked) {
+			p.End = sealed.End()
+			if err = p.CheckSnapshot(ctx, g, snapshot, scratch); errors.Is(err, ErrUnlinked) {
 				return false, nil
 			}
 			return err == nil, err

@@ -20,6 +20,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -48,12 +50,12 @@ func TestANetworkComesBackWithoutABackup(t *testing.T) {
 	if clocktest.Run(t, TestANetworkComesBackWithoutABackup) {
 		return
 	}
-	for name, choose := range map[string]func(left []backup.NodeFolder) backup.RecoverOptions{
-		"from history's store alone": func(left []backup.NodeFolder) backup.RecoverOptions {
-			return backup.RecoverOptions{Stores: []objects.Store{storeIn(left[0])}}
+	for name, choose := range map[string]func(left []backup.NodeFolder) recovery.Options{
+		"from history's store alone": func(left []backup.NodeFolder) recovery.Options {
+			return recovery.Options{Stores: []objects.Store{storeIn(left[0])}}
 		},
-		"from the folders of history and of hosts": func(left []backup.NodeFolder) backup.RecoverOptions {
-			return backup.RecoverOptions{Logs: left, JoinGaps: true}
+		"from the folders of history and of hosts": func(left []backup.NodeFolder) recovery.Options {
+			return recovery.Options{Logs: left, JoinGaps: true}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,12 +72,12 @@ func TestANetworkComesBackWithoutABackup(t *testing.T) {
 			r.Check()
 			awaitSealed(t, r, r.Last())
 			b, options := newBackup(t, r), choose(leave(r, "history-0", "host-0-1", "host-1-2"))
-			recovery, err := b.RecoverWith(t.Context(), options)
-			if err != nil || recovery.Position < r.Last() || (len(recovery.Replayed) == 0) != options.JoinGaps {
-				t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+			result, err := recovery.Run(t.Context(), b, options)
+			if err != nil || result.Position < r.Last() || (len(result.Replayed) == 0) != options.JoinGaps {
+				t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 			}
 			bringBack(t, r, afterPowerLoss(b))
-			checkSums(t, r, recovery.Position)
+			checkSums(t, r, result.Position)
 			if got := teamsOf(t, r); fmt.Sprint(got) != fmt.Sprint(teams) {
 				t.Errorf("the teams are\n%v, want\n%v", got, teams)
 			}
@@ -93,24 +95,24 @@ func TestARecoveredNetworkComesBackFromHistorysStoreAlone(t *testing.T) {
 	r.Check()
 	awaitSealed(t, r, r.Last())
 	first := newBackup(t, r)
-	recovery, err := first.RecoverWith(t.Context(), backup.RecoverOptions{Logs: leave(r, "history-0")})
+	result, err := recovery.Run(t.Context(), first, recovery.Options{Logs: leave(r, "history-0")})
 	mustSucceed(t, err)
 	bringBack(t, r, first)
 	r.Until("the new log has a segment", func() bool {
 		sealed, err := protocol.Sealed.Call(t.Context(), r.Dial("operator").History()[0].Peer, &protocol.None{})
-		return err == nil && sealed.EndBlock > recovery.Block
+		return err == nil && sealed.EndBlock > result.Block
 	})
 
-	b, options := newBackup(t, r), backup.RecoverOptions{Stores: []objects.Store{storeIn(leave(r, "history-0")[0])}}
-	_, err = b.RecoverWith(t.Context(), options)
+	b, options := newBackup(t, r), recovery.Options{Stores: []objects.Store{storeIn(leave(r, "history-0")[0])}}
+	_, err = recovery.Run(t.Context(), b, options)
 	mustAsk(t, err, "--without-teams")
 	if names, _ := b.FS.List(b.Dir); !slices.Equal(names, []string{"lock"}) {
 		t.Errorf("a recovery that asked has left %v", names)
 	}
 	options.WithoutTeams = true
-	second, err := b.RecoverWith(t.Context(), options)
-	if err != nil || second.Block <= recovery.Block {
-		t.Fatalf("the first log ended in block %d, and the second recovery is %+v, %v", recovery.Block, second, err)
+	second, err := recovery.Run(t.Context(), b, options)
+	if err != nil || second.Block <= result.Block {
+		t.Fatalf("the first log ended in block %d, and the second recovery is %+v, %v", result.Block, second, err)
 	}
 	bringBack(t, r, b)
 	checkSums(t, r, second.Position)
@@ -126,24 +128,24 @@ func TestARecoveryWithoutABackupRefusesWhatIsNotTheNetworks(t *testing.T) {
 	awaitSealed(t, r, r.Last())
 	own, strangers := leave(r, "history-0"), objects.Folder(vfs.NewMem(), "/store")
 	mustSucceed(t, errors.Join(strangers.Create(t.Context()), history.AddLabel(t.Context(), strangers, 7)))
-	refused := func(b *backup.Backup, options backup.RecoverOptions, why string) {
+	refused := func(b *backup.Backup, options recovery.Options, why string) {
 		t.Helper()
 		before, _ := b.FS.List(b.Dir)
-		_, err := b.RecoverWith(t.Context(), options)
+		_, err := recovery.Run(t.Context(), b, options)
 		mustFail(t, err, why)
 		if after, _ := b.FS.List(b.Dir); len(after) != len(before) {
 			t.Errorf("the folder had %v, and has %v", before, after)
 		}
 	}
-	refused(newBackup(t, r), backup.RecoverOptions{}, "no survivor says which log")
-	refused(newBackup(t, r), backup.RecoverOptions{Logs: own, Stores: []objects.Store{strangers}}, "two logs")
+	refused(newBackup(t, r), recovery.Options{}, "no survivor says which log")
+	refused(newBackup(t, r), recovery.Options{Logs: own, Stores: []objects.Store{strangers}}, "two logs")
 	b := newBackup(t, r)
 	b.Cluster = new(*r.File)
 	b.Cluster.ChainID++
-	refused(b, backup.RecoverOptions{Logs: own}, "another chain id")
+	refused(b, recovery.Options{Logs: own}, "another chain id")
 	b = newBackup(t, r)
 	mustSucceed(t, b.FS.MkdirAll(b.Dir+"/work/thesis", 0o755))
-	refused(b, backup.RecoverOptions{Logs: own}, "choose a new or empty folder")
+	refused(b, recovery.Options{Logs: own}, "choose a new or empty folder")
 }
 
 // withoutHistorysStart returns a network under load, and a backup that has dropped the first segments.
@@ -161,12 +163,12 @@ func withoutHistorysStart(t *testing.T) (*hosttest.Rig, *backup.Backup) {
 }
 
 // leaveAfterADrop is leave for such a network. A copy of the backup's history stands in for that of the history node.
-func leaveAfterADrop(t *testing.T, names ...string) (*hosttest.Rig, *backup.Backup, backup.RecoverOptions) {
+func leaveAfterADrop(t *testing.T, names ...string) (*hosttest.Rig, *backup.Backup, recovery.Options) {
 	r, b := withoutHistorysStart(t)
 	r.Check()
 	left := leave(r, names...)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
-	return r, b, backup.RecoverOptions{Logs: left, Stores: []objects.Store{copyOfHistory(afterPowerLoss(b))}}
+	return r, b, recovery.Options{Logs: left, Stores: []objects.Store{copyOfHistory(afterPowerLoss(b))}}
 }
 
 func TestARecoveryNeedsNoParticularFileOfABackup(t *testing.T) {
@@ -179,10 +181,10 @@ func TestARecoveryNeedsNoParticularFileOfABackup(t *testing.T) {
 	for _, name := range append(names, "history/network") {
 		b := afterPowerLoss(whole)
 		mustSucceed(t, errors.Join(b.FS.RemoveAll(b.Dir+"/"+name), b.FS.RemoveAll(b.Dir+"/"+name+".spare")))
-		recovery, err := b.RecoverWith(t.Context(), left)
-		if err != nil || recovery.Position < r.Last() {
-			t.Errorf("without %s, the recovery is %+v, %v", name, recovery, err)
-		} else if _, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); err != nil {
+		result, err := recovery.Run(t.Context(), b, left)
+		if err != nil || result.Position < r.Last() {
+			t.Errorf("without %s, the recovery is %+v, %v", name, result, err)
+		} else if _, err := restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir); err != nil {
 			t.Errorf("without %s, a restore gives %v", name, err)
 		}
 	}
@@ -194,14 +196,14 @@ func TestAfterADropANetworkComesBackFromASequencerAndHostsWithoutItsBackup(t *te
 	}
 	r, _, left := leaveAfterADrop(t, "host-0-2", "host-1-1", "sequencer-0")
 	b := newBackup(t, r)
-	_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left.Logs[:2], Stores: left.Stores})
+	_, err := recovery.Run(t.Context(), b, recovery.Options{Logs: left.Logs[:2], Stores: left.Stores})
 	mustFail(t, err, "give a sequencer's folder")
-	recovery, err := b.RecoverWith(t.Context(), left)
-	if err != nil || recovery.Position < r.Last() || recovery.Keyless {
-		t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+	result, err := recovery.Run(t.Context(), b, left)
+	if err != nil || result.Position < r.Last() || result.Keyless {
+		t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 	}
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 // History is lost too, and the sequencer has pruned the log's start. A backup, if there is one, ends long before what it still has.
@@ -221,15 +223,15 @@ func TestANetworkComesBackFromASequencerAndHostsWithoutHistory(t *testing.T) {
 			time.Sleep(time.Minute) // for the Raft log to be cut too
 			r.Outlast()
 			left := leave(r, "host-0-2", "sequencer-0", "host-1-1")
-			_, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left[:2]})
+			_, err := recovery.Run(t.Context(), b, recovery.Options{Logs: left[:2]})
 			mustFail(t, err, "the state of group 1")
-			recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left})
-			if err != nil || recovery.Position < r.Last() || len(recovery.Gaps) != 1 {
-				t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+			result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: left})
+			if err != nil || result.Position < r.Last() || len(result.Gaps) != 1 {
+				t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 			}
-			r.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1 // as the command advises
+			r.File.History.DroppedBeforeBlock = result.Gaps[0].Last + 1 // as the command advises
 			bringBack(t, r, b)
-			checkSums(t, r, recovery.Position)
+			checkSums(t, r, result.Position)
 		})
 	}
 }
@@ -249,16 +251,16 @@ func TestAHostThatIsBeyondHistoryStandsInForALostSnapshotOnTheOperatorsWord(t *t
 	}
 	r, b, survivor := outrunAfterADrop(t)
 	mustSucceed(t, b.FS.RemoveAll(pathWith(t, b, b.Dir, "/group-0-")))
-	options := backup.RecoverOptions{Logs: []backup.NodeFolder{survivor}}
-	_, err := b.RecoverWith(t.Context(), options)
+	options := recovery.Options{Logs: []backup.NodeFolder{survivor}}
+	_, err := recovery.Run(t.Context(), b, options)
 	mustAsk(t, err, "--join-gaps")
 	options.JoinGaps = true
-	recovery, err := b.RecoverWith(t.Context(), options)
-	if err != nil || recovery.Position >= r.Last() {
-		t.Fatalf("the host has position %d, and the recovery is %+v, %v", r.Last(), recovery, err)
+	result, err := recovery.Run(t.Context(), b, options)
+	if err != nil || result.Position >= r.Last() {
+		t.Fatalf("the host has position %d, and the recovery is %+v, %v", r.Last(), result, err)
 	}
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 	if origin, err := store.OriginOf(survivor.FS, survivor.Dir+"/"+host.StateFolder); err != nil || origin.Position < r.Last() {
 		t.Errorf("the survivor is now %+v, %v", origin, err)
 	}
@@ -286,12 +288,12 @@ func TestAnArchiveThatIsBeyondARecoveryKeepsItsOldStateAfterADrop(t *testing.T) 
 	s, err := store.Open(b.FS, snapshot, store.Options{})
 	mustSucceed(t, err)
 	mustSucceed(t, errors.Join(s.Prune(entry.Forever), s.Close(), b.FS.RemoveAll(snapshot+"/parity"))) // as any host but an archive does
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
-	want := pastOf(t, old, r.Counters[0], recovery.Position)
+	want := pastOf(t, old, r.Counters[0], result.Position)
 	archive := cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: true}
 
-	said, err := b.RestoreNode(t.Context(), archive, vfs.NewMem(), nodetest.Dir)
+	said, err := restore.Node(t.Context(), b, archive, vfs.NewMem(), nodetest.Dir)
 	if err != nil || !strings.Contains(said, "--old") {
 		t.Errorf("without its old folder, it %s: %v", said, err)
 	}
@@ -300,12 +302,12 @@ func TestAnArchiveThatIsBeyondARecoveryKeepsItsOldStateAfterADrop(t *testing.T) 
 	mustSucceed(t, err)
 	for to, from := range map[backup.NodeFolder]backup.NodeFolder{{FS: r.FS(replicas[0]), Dir: nodetest.Dir}: old, copied: {}} {
 		for range 2 {
-			_, err = b.RestoreSurvivor(t.Context(), archive, to.FS, to.Dir, from)
+			_, err = restore.Survivor(t.Context(), b, archive, to.FS, to.Dir, from)
 			mustSucceed(t, err)
 		}
 		origin, err := store.OriginOf(to.FS, to.Dir+"/"+host.StateFolder)
-		if err != nil || origin.Position != recovery.Position || !slices.Equal(pastOf(t, to, r.Counters[0], recovery.Position), want) {
-			t.Errorf("the recovery ends at %d, and the archive is %+v, or has another past: %v", recovery.Position, origin, err)
+		if err != nil || origin.Position != result.Position || !slices.Equal(pastOf(t, to, r.Counters[0], result.Position), want) {
+			t.Errorf("the recovery ends at %d, and the archive is %+v, or has another past: %v", result.Position, origin, err)
 		}
 	}
 
@@ -318,7 +320,7 @@ func TestAnArchiveThatIsBeyondARecoveryKeepsItsOldStateAfterADrop(t *testing.T) 
 	results, through, err := whole.Results(5, 0, 1<<30)
 	results[0].Outcome.Digest++
 	mustSucceed(t, errors.Join(err, s.Apply(results, through), s.Close(), whole.Close()))
-	_, err = b.RestoreSurvivor(t.Context(), archive, vfs.NewMem(), nodetest.Dir, old)
+	_, err = restore.Survivor(t.Context(), b, archive, vfs.NewMem(), nodetest.Dir, old)
 	mustFail(t, err, "other results than the backup")
 }
 
@@ -331,13 +333,13 @@ func TestWithoutASharedStoreARecoveryVouchesOnlyOnTheOperatorsWord(t *testing.T)
 	r.Run(10)
 	backUp(t, r, b)
 	left := leave(r, "history-0", "sequencer-0")
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left})
-	if mustSucceed(t, err); recovery.SavedPosition != 0 || recovery.WholeBlock != 0 || recovery.Position < r.Last() {
-		t.Fatalf("the recovery is %+v", recovery)
+	result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: left})
+	if mustSucceed(t, err); result.SavedPosition != 0 || result.WholeBlock != 0 || result.Position < r.Last() {
+		t.Fatalf("the recovery is %+v", result)
 	}
-	mustAsk(t, recovery.Unvouched, "--first-recovery")
-	recovery, err = b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left, First: true})
-	if mustSucceed(t, err); recovery.SavedPosition < r.Last() || recovery.Unvouched != nil {
-		t.Errorf("position %d had a receipt, and the recovery is %+v", r.Last(), recovery)
+	mustAsk(t, result.Unvouched, "--first-recovery")
+	result, err = recovery.Run(t.Context(), b, recovery.Options{Logs: left, First: true})
+	if mustSucceed(t, err); result.SavedPosition < r.Last() || result.Unvouched != nil {
+		t.Errorf("position %d had a receipt, and the recovery is %+v", r.Last(), result)
 	}
 }

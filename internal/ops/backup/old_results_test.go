@@ -17,11 +17,11 @@ import (
 
 // longPast has four segments. The first three have one entry each, and the last very many. It returns the records
 // of group 0, which has the first entry, the third and the last. The first can't be run.
-func longPast(t *testing.T) (_ past, own []*segment.Record) {
+func longPast(t *testing.T) (_ Past, own []*segment.Record) {
 	p, next := holding{}.past(t), entry.Position(1)
 	p.FS, p.Dir = vfs.NewMem(), "/backup"
 	for i, b := range (segmenttest.Side{}).Blocks(1, 4) {
-		b.First, b.Last = next, []entry.Position{1, 2, 3, comparedPositions + 10}[i]
+		b.First, b.Last = next, []entry.Position{1, 2, 3, ComparedPositions + 10}[i]
 		var records []*segment.Record
 		for ; next <= b.Last; next++ {
 			e := &entry.Entry{Place: entry.Place{Position: next, Block: b.Number, Rules: compat.Rules.Newest, Groups: []entry.Group{1}}}
@@ -36,11 +36,11 @@ func longPast(t *testing.T) (_ past, own []*segment.Record) {
 		builder := segment.NewBuilder()
 		builder.Add(&b, records, nil)
 		ref, data := builder.Finish()
-		if err := p.sealed.Put(t.Context(), ref, data); err != nil {
+		if err := p.Sealed.Put(t.Context(), ref, data); err != nil {
 			t.Fatal(err)
 		}
 	}
-	p.end = p.sealed.End()
+	p.End = p.Sealed.End()
 	return p, own
 }
 
@@ -63,21 +63,21 @@ func TestARestoreComparesEveryResultOfAStoreThatNoHashConfirms(t *testing.T) {
 			return []protocol.Result{r[0], {Record: protocol.Record{Position: 2}, Outcome: &entry.Outcome{Position: 2}}, r[1], r[2]}
 		}, otherResult(2)},
 	} {
-		results, err := run(t.Context(), p.newRunners(p.sealed, p.loadLedger(identity{})), 0, own, entry.Forever)
+		results, err := RunRecords(t.Context(), p.NewRunners(p.Sealed, p.LoadLedger(Identity{})), 0, own, entry.Forever)
 		if err != nil {
 			t.Fatal(err)
 		}
-		snapshot := folder{vfs.NewMem(), "/snapshot"}
-		s, err := store.Open(snapshot.fs, snapshot.path, store.Options{})
+		snapshot := Folder{vfs.NewMem(), "/snapshot"}
+		s, err := store.Open(snapshot.FS, snapshot.Path, store.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		beyond := headAt(forkedSide, 20, firstBatch)
 		s.Reach(beyond.Proof())
-		if err := errors.Join(s.Apply([]protocol.Result{{Outcome: &entry.Outcome{}}}, 0), s.Apply(c.change(results), p.end.Last), s.Close()); err != nil {
+		if err := errors.Join(s.Apply([]protocol.Result{{Outcome: &entry.Outcome{}}}, 0), s.Apply(c.change(results), p.End.Last), s.Close()); err != nil {
 			t.Fatal(err)
 		}
-		if err := p.checkResults(t.Context(), ledger.New(p.Cluster), 0, snapshot, snapshot); !errors.Is(err, c.want) {
+		if err := p.CheckResults(t.Context(), ledger.New(p.Cluster), 0, snapshot, snapshot); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

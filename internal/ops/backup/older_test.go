@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -27,7 +28,7 @@ func TestNothingIsConvertedWhileAnOlderNodeAnswers(t *testing.T) {
 	b.Network = r.Dial(self.Name)
 	r.Stop(self.Name)
 	r.LabelAsRelease3(self.Name)
-	_, err := b.RestoreNode(t.Context(), self, r.FS(self.Name), nodetest.Dir)
+	_, err := restore.Node(t.Context(), b, self, r.FS(self.Name), nodetest.Dir)
 	mustFail(t, err, why)
 
 	names, err := b.FS.List(b.Dir)
@@ -38,7 +39,7 @@ func TestNothingIsConvertedWhileAnOlderNodeAnswers(t *testing.T) {
 		}
 	}
 	mustSucceed(t, format.Mark(b.FS, b.Dir, compat.Version2))
-	_, err = b.RestoreNode(t.Context(), self, vfs.NewMem(), nodetest.Dir)
+	_, err = restore.Node(t.Context(), b, self, vfs.NewMem(), nodetest.Dir)
 	mustFail(t, err, why)
 	mustFail(t, b.Keep(t.Context(), r.Operator, once), why)
 	if version, err := format.Of(b.FS, b.Dir); version != compat.Version2 {
@@ -47,6 +48,6 @@ func TestNothingIsConvertedWhileAnOlderNodeAnswers(t *testing.T) {
 
 	stop()
 	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
-	_, err = b.RestoreNode(t.Context(), self, vfs.NewMem(), nodetest.Dir)
+	_, err = restore.Node(t.Context(), b, self, vfs.NewMem(), nodetest.Dir)
 	mustSucceed(t, err)
 }

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 )
@@ -31,15 +32,15 @@ func TestARecoveryTakesNoClusterFileOfAnotherNetworkWithTheSameGenesis(t *testin
 	}
 	for name, c := range map[string]struct {
 		b       *backup.Backup
-		options backup.RecoverOptions
+		options recovery.Options
 	}{
-		"nodes' folders": {newBackup(t, r), backup.RecoverOptions{Logs: left[1:], First: true}},
-		"a store":        {newBackup(t, r), backup.RecoverOptions{Stores: []objects.Store{storeIn(left[0])}}},
-		"a backup":       {kept, backup.RecoverOptions{}},
+		"nodes' folders": {newBackup(t, r), recovery.Options{Logs: left[1:], First: true}},
+		"a store":        {newBackup(t, r), recovery.Options{Stores: []objects.Store{storeIn(left[0])}}},
+		"a backup":       {kept, recovery.Options{}},
 	} {
 		t.Log("from", name)
 		c.b.Cluster = &other
-		_, err := c.b.RecoverWith(t.Context(), c.options)
+		_, err := recovery.Run(t.Context(), c.b, c.options)
 		mustAsk(t, err, "--same-network")
 
 		// Nothing was changed, and one node in common is enough: the file may be old.
@@ -47,12 +48,12 @@ func TestARecoveryTakesNoClusterFileOfAnotherNetworkWithTheSameGenesis(t *testin
 		old.Nodes, old.History = slices.Clone(other.Nodes), r.File.History
 		i := slices.IndexFunc(old.Nodes, func(n cluster.Node) bool { return n.Name == "history-0" })
 		old.Nodes[i], c.b.Cluster = r.File.Nodes[i], &old
-		_, err = c.b.RecoverWith(t.Context(), c.options)
+		_, err = recovery.Run(t.Context(), c.b, c.options)
 		mustSucceed(t, err)
 	}
 	b := newBackup(t, r)
 	b.Cluster = &other
-	if recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left, SameNetwork: true}); err != nil || !slices.Equal(recovery.Nodes, other.Nodes) {
-		t.Errorf("with the operator's word, the recovery is %+v, %v", recovery, err)
+	if result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: left, SameNetwork: true}); err != nil || !slices.Equal(result.Nodes, other.Nodes) {
+		t.Errorf("with the operator's word, the recovery is %+v, %v", result, err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -67,7 +68,7 @@ func TestARestoreDestroysNoOldState(t *testing.T) {
 	want := oldest(archive, host.StateFolder)
 	for range 2 {
 		for disk, isArchive := range map[vfs.FS]bool{archive: true, ordinary: false} {
-			if _, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: isArchive}, disk, nodetest.Dir); err != nil {
+			if _, err := restore.Node(t.Context(), b, cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: isArchive}, disk, nodetest.Dir); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -93,7 +94,7 @@ func TestARestoreSaysIfNothingLeadsOnFromTheBackup(t *testing.T) {
 	r.Pruned(0, r.Last()+100)
 	b.Network = r.Dial(replicas[0])
 	restore := func() error {
-		_, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host}, vfs.NewMem(), nodetest.Dir)
+		_, err := restore.Node(t.Context(), b, cluster.Node{Name: replicas[0], Role: cluster.Host}, vfs.NewMem(), nodetest.Dir)
 		return err
 	}
 	for _, name := range replicas {
@@ -128,7 +129,7 @@ func TestARestoreThatKeepsAnArchiveBringsItsGroupBack(t *testing.T) {
 	for _, name := range replicas {
 		r.Stop(name)
 	}
-	if _, err := b.RestoreNode(t.Context(), cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: true}, archive, nodetest.Dir); err != nil {
+	if _, err := restore.Node(t.Context(), b, cluster.Node{Name: replicas[0], Role: cluster.Host, Archive: true}, archive, nodetest.Dir); err != nil {
 		t.Fatal(err)
 	}
 	r.SetFS(replicas[0], archive)

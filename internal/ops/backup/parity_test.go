@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -33,11 +35,11 @@ func TestADamagedSnapshotBringsItsGroupBackAfterADrop(t *testing.T) {
 	wipeAll(r)
 	flipBit(t, b.FS, pathWith(t, b, pathWith(t, b, b.Dir, "/group-0-"), ".sst"))
 	mustSucceed(t, b.FS.Remove(pathWith(t, b, pathWith(t, b, b.Dir, "/group-1-"), "marker.manifest")))
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 // The manual has the operator run the backup once more before a lost group is restored.
@@ -57,7 +59,7 @@ func TestABackupMendsTheSnapshotOfALostGroup(t *testing.T) {
 		b = afterPowerLoss(b)
 		flipBit(t, b.FS, pathWith(t, b, snapshot, ".sst"))
 	}
-	if position, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir); err != nil || position < r.Last() {
+	if position, err := restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir); err != nil || position < r.Last() {
 		t.Errorf("the group is restored up to position %d of %d: %v", position, r.Last(), err)
 	}
 }
@@ -72,9 +74,9 @@ func TestASnapshotIsMendedThoughItsParitysIndexIsDamaged(t *testing.T) {
 	snapshot := pathWith(t, b, b.Dir, "/group-0-")
 	damageFile(t, b.FS, pathWith(t, b, snapshot, ".sst"), func(data []byte) { data[0] ^= 0xff })
 	damageFile(t, b.FS, snapshot+"/parity/blocks", func(data []byte) { clear(data[len(data)-100:]) })
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }

@@ -15,47 +15,47 @@ import (
 
 // These go before the name of a snapshot that no restore may use.
 const (
-	lostPrefix    = "lost-" // it is further than a recovered log
-	damagedPrefix = "damaged-"
+	LostPrefix    = "lost-" // it is further than a recovered log
+	DamagedPrefix = "damaged-"
 )
 
-// workFolder has the snapshots that Keep has yet to finish or to publish. They are of the backup's log, so a recovery must leave none there.
-const workFolder = "work"
+// WorkFolder has the snapshots that Keep has yet to finish or to publish. They are of the backup's log, so a recovery must leave none there.
+const WorkFolder = "work"
 
-func groupPrefix(g entry.Group) string { return fmt.Sprintf("group-%d-", g) }
+func GroupPrefix(g entry.Group) string { return fmt.Sprintf("group-%d-", g) }
 
-// snapshots returns the positions of a group's, published or not, highest first.
-func (f folder) snapshots(g entry.Group) ([]uint64, error) {
-	waiting, err := f.in(workFolder).numbers(groupPrefix(g)) // first, since one may be published meanwhile
-	published, other := f.numbers(groupPrefix(g))
+// Snapshots returns the positions of a group's, published or not, highest first.
+func (f Folder) Snapshots(g entry.Group) ([]uint64, error) {
+	waiting, err := f.In(WorkFolder).Numbers(GroupPrefix(g)) // first, since one may be published meanwhile
+	published, other := f.Numbers(GroupPrefix(g))
 	positions := slices.Concat(waiting, published)
 	slices.Sort(positions)
 	slices.Reverse(positions)
 	return slices.Compact(positions), errors.Join(err, other)
 }
 
-// snapshot returns where one of those is now.
-func (f folder) snapshot(g entry.Group, position uint64) folder {
-	published := f.numbered(groupPrefix(g), position)
-	if waiting := f.in(workFolder).numbered(groupPrefix(g), position); !published.exists() && waiting.exists() {
+// Snapshot returns where one of those is now.
+func (f Folder) Snapshot(g entry.Group, position uint64) Folder {
+	published := f.Numbered(GroupPrefix(g), position)
+	if waiting := f.In(WorkFolder).Numbered(GroupPrefix(g), position); !published.Exists() && waiting.Exists() {
 		return waiting
 	}
 	return published
 }
 
-// publish does that for a group's snapshots up to a position.
-func (f folder) publish(g entry.Group, through entry.Position) (published []uint64, _ error) {
-	work := f.in(workFolder)
-	waiting, err := work.numbers(groupPrefix(g))
+// Publish does that for a group's snapshots up to a position.
+func (f Folder) Publish(g entry.Group, through entry.Position) (published []uint64, _ error) {
+	work := f.In(WorkFolder)
+	waiting, err := work.Numbers(GroupPrefix(g))
 	if err != nil {
 		return nil, err
 	}
 	for _, position := range waiting[firstUpTo(waiting, through):] {
-		from, to := work.numbered(groupPrefix(g), position), f.numbered(groupPrefix(g), position)
-		if to.stat() == nil { // the backup was copied over an earlier copy
-			err = from.remove()
+		from, to := work.Numbered(GroupPrefix(g), position), f.Numbered(GroupPrefix(g), position)
+		if to.Stat() == nil { // the backup was copied over an earlier copy
+			err = from.Remove()
 		} else {
-			err = from.moveTo(to)
+			err = from.MoveTo(to)
 		}
 		if err != nil {
 			return published, err
@@ -65,13 +65,13 @@ func (f folder) publish(g entry.Group, through entry.Position) (published []uint
 	return published, nil
 }
 
-// groups returns those that have a snapshot.
-func (f folder) groups() (groups []entry.Group, _ error) {
-	waiting, err := f.in(workFolder).list()
+// Groups returns those that have a snapshot.
+func (f Folder) Groups() (groups []entry.Group, _ error) {
+	waiting, err := f.In(WorkFolder).List()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	published, err := f.list()
+	published, err := f.List()
 	for _, name := range slices.Concat(published, waiting) {
 		var g entry.Group
 		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
@@ -82,8 +82,8 @@ func (f folder) groups() (groups []entry.Group, _ error) {
 }
 
 // newest returns the position of a group's last snapshot, if it has any.
-func (f folder) newest(g entry.Group) (position uint64, ok bool, err error) {
-	positions, err := f.snapshots(g)
+func (f Folder) newest(g entry.Group) (position uint64, ok bool, err error) {
+	positions, err := f.Snapshots(g)
 	if len(positions) == 0 {
 		return 0, false, err
 	}
@@ -95,8 +95,8 @@ func firstUpTo(positions []uint64, end entry.Position) int {
 	return sort.Search(len(positions), func(i int) bool { return entry.Position(positions[i]) <= end })
 }
 
-// lastWhole returns the last of some snapshots' positions, highest first, that is not after end and whose snapshot is whole, or 0.
-func lastWhole(positions []uint64, end entry.Position, isWhole func(position uint64) (bool, error)) (entry.Position, error) {
+// LastWhole returns the last of some snapshots' positions, highest first, that is not after end and whose snapshot is whole, or 0.
+func LastWhole(positions []uint64, end entry.Position, isWhole func(position uint64) (bool, error)) (entry.Position, error) {
 	for _, position := range positions[firstUpTo(positions, end):] {
 		if whole, err := isWhole(position); whole || err != nil {
 			return entry.Position(position), err
@@ -108,9 +108,9 @@ func lastWhole(positions []uint64, end entry.Position, isWhole func(position uin
 // removeNeedless leaves a group's newest snapshot, the last published one that is not beyond the end of history, and the one after that.
 // A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
 // The one after it will be the next to serve, however often snapshots are taken.
-func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
-	published, err := f.numbers(groupPrefix(g))
-	positions, other := f.snapshots(g)
+func (f Folder) removeNeedless(g entry.Group, end entry.Position) error {
+	published, err := f.Numbers(GroupPrefix(g))
+	positions, other := f.Snapshots(g)
 	if err := errors.Join(err, other); err != nil {
 		return err
 	}
@@ -123,17 +123,17 @@ func (f folder) removeNeedless(g entry.Group, end entry.Position) error {
 			continue
 		}
 		// Renamed first, so that nobody takes what is left of it for the whole.
-		doomed := f.in(groupPrefix(g) + "removed")
-		err = errors.Join(err, doomed.remove(), f.snapshot(g, position).moveTo(doomed), doomed.remove())
+		doomed := f.In(GroupPrefix(g) + "removed")
+		err = errors.Join(err, doomed.Remove(), f.Snapshot(g, position).MoveTo(doomed), doomed.Remove())
 	}
 	return err
 }
 
-// setAside renames one of a group's snapshots.
-func (f folder) setAside(g entry.Group, position uint64, prefix string) error {
-	aside := f.numbered(prefix+groupPrefix(g), position)
-	if err := aside.remove(); err != nil {
+// SetAside renames one of a group's snapshots.
+func (f Folder) SetAside(g entry.Group, position uint64, prefix string) error {
+	aside := f.Numbered(prefix+GroupPrefix(g), position)
+	if err := aside.Remove(); err != nil {
 		return err
 	}
-	return f.snapshot(g, position).moveTo(aside)
+	return f.Snapshot(g, position).MoveTo(aside)
 }

@@ -15,6 +15,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
@@ -66,7 +68,7 @@ func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T
 			r.Check()
 			backUp(t, r, b)
 			wrong, last := settleWrongly(t, r)
-			var options backup.RecoverOptions
+			var options recovery.Options
 			if source != "a survivor" {
 				mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
 			}
@@ -74,9 +76,9 @@ func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T
 				options.Logs = []backup.NodeFolder{{FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir}}
 			}
 			wipeAll(r)
-			recovery, err := b.RecoverWith(t.Context(), options)
-			if mustSucceed(t, err); recovery.Position < last || !slices.Equal(recovery.Overruled, []entry.Position{wrong}) {
-				t.Fatalf("position %d of %d is wrong, but the recovery is %+v", wrong, last, recovery)
+			result, err := recovery.Run(t.Context(), b, options)
+			if mustSucceed(t, err); result.Position < last || !slices.Equal(result.Overruled, []entry.Position{wrong}) {
+				t.Fatalf("position %d of %d is wrong, but the recovery is %+v", wrong, last, result)
 			}
 			names, _ := b.FS.List(b.Dir)
 			for _, name := range names {
@@ -85,12 +87,12 @@ func TestARecoveryPassesAWrongSettlementAndKeepsItsNodeInQuarantine(t *testing.T
 					t.Errorf("a restore would begin from %s, which may have the wrong values", name)
 				}
 			}
-			recovery, err = b.Recover(t.Context(), nil) // to repeat it takes nothing away
-			if mustSucceed(t, err); recovery.Position < last || !slices.Equal(recovery.Quarantined, []string{"gateway-0"}) {
-				t.Fatalf("repeated, it is %+v", recovery)
+			result, err = recovery.FromStores(t.Context(), b, nil) // to repeat it takes nothing away
+			if mustSucceed(t, err); result.Position < last || !slices.Equal(result.Quarantined, []string{"gateway-0"}) {
+				t.Fatalf("repeated, it is %+v", result)
 			}
 			sequencer := r.File.WithRole(cluster.Sequencer)[0]
-			_, err = b.RestoreNode(t.Context(), sequencer, r.FS(sequencer.Name), nodetest.Dir)
+			_, err = restore.Node(t.Context(), b, sequencer, r.FS(sequencer.Name), nodetest.Dir)
 			mustSucceed(t, err)
 			r.Start(sequencer.Name, roles.Run)
 			if roster, _, err := peers.AskLeader(t.Context(), r.Dial(certs.Operator), protocol.ChangeNodes, &protocol.ChangeRequest{}); err != nil || !roster.Quarantines.Holds("gateway-0") {

@@ -16,6 +16,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
@@ -45,7 +47,7 @@ func bringBack(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
 		if n.Role == cluster.Host && !strings.HasSuffix(n.Name, "-0") {
 			continue
 		}
-		if _, err := b.RestoreNode(t.Context(), n, r.FS(n.Name), nodetest.Dir); err != nil {
+		if _, err := restore.Node(t.Context(), b, n, r.FS(n.Name), nodetest.Dir); err != nil {
 			t.Fatalf("%s: %v", n.Name, err)
 		}
 		r.SetFS(n.Name, r.CopyDisk(n.Name)) // what it has written must survive a loss of power
@@ -74,8 +76,8 @@ func TestANetworkComesBackFromABucket(t *testing.T) {
 	r.Run(100)
 	oldDisk := loseNetwork(t, r)
 	for range 2 { // it may be repeated
-		if recovery, err := b.Recover(t.Context(), nil); err != nil || recovery.Position < r.Last() {
-			t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+		if result, err := recovery.FromStores(t.Context(), b, nil); err != nil || result.Position < r.Last() {
+			t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 		}
 	}
 
@@ -129,7 +131,7 @@ func TestANetworkComesBackAfterHistoryWasDropped(t *testing.T) {
 		if err := b.FS.Rename("/backup/"+name, "/away"); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := b.Recover(t.Context(), []objects.Store{surviving}); err == nil || !strings.Contains(err.Error(), why) {
+		if _, err := recovery.FromStores(t.Context(), b, []objects.Store{surviving}); err == nil || !strings.Contains(err.Error(), why) {
 			t.Errorf("without %s: %v", name, err)
 		}
 		if err := b.FS.Rename("/away", "/backup/"+name); err != nil {
@@ -137,9 +139,9 @@ func TestANetworkComesBackAfterHistoryWasDropped(t *testing.T) {
 		}
 	}
 
-	recovery, err := b.Recover(t.Context(), []objects.Store{surviving})
-	if err != nil || recovery.Position < r.Last() {
-		t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), recovery, err)
+	result, err := recovery.FromStores(t.Context(), b, []objects.Store{surviving})
+	if err != nil || result.Position < r.Last() {
+		t.Fatalf("position %d had a receipt, but the recovery is %+v, %v", r.Last(), result, err)
 	}
 	bringBack(t, r, b)
 
@@ -148,14 +150,14 @@ func TestANetworkComesBackAfterHistoryWasDropped(t *testing.T) {
 	var counted, sent uint64
 	for g, key := range r.Counters {
 		copied := operator.Hosts(entry.Group(g))[2] // it was not restored, but has copied a replica
-		read, err := protocol.Read.Call(t.Context(), copied.Peer, &protocol.ReadRequest{At: recovery.Position, Keys: []entry.Key{key}})
+		read, err := protocol.Read.Call(t.Context(), copied.Peer, &protocol.ReadRequest{At: result.Position, Keys: []entry.Key{key}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		counted += read.Values[0].Big().Uint64()
 	}
 	for _, sender := range r.Senders() {
-		reply, err := protocol.Sender.Call(t.Context(), operator.Relays()[0].Peer, &protocol.SenderRequest{Address: sender, At: recovery.Position})
+		reply, err := protocol.Sender.Call(t.Context(), operator.Relays()[0].Peer, &protocol.SenderRequest{Address: sender, At: result.Position})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
@@ -57,7 +58,7 @@ func markAsUnconfirmed(s *store.Store, proof protocol.Proof) {
 }
 
 func restoreFrom(t *testing.T, _ *hosttest.Rig, b *backup.Backup, _ string) error {
-	_, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+	_, err := restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir)
 	return err
 }
 

@@ -18,16 +18,16 @@ import (
 )
 
 // History has neither the list of nodes nor the teams' accounts, so the backup asks the leader for those.
-// A recovery adds the changes of teams that came later: see teams.go.
+// A recovery adds the changes of teams that came later: see recovery/teams.go.
 
 const (
-	teamsFile = "teams"
+	TeamsFile = "teams"
 	// groupsFile has each host's group. So has the cluster file, but that has no checksum, and a recovery has no node to compare it with.
 	groupsFile = "groups"
 )
 
-// savedTeams is the content of teamsFile.
-type savedTeams struct {
+// SavedTeams is the content of teamsFile.
+type SavedTeams struct {
 	Time   time.Time
 	Export *protocol.TeamsExport
 	// Log is whose they are, or 0 in an old file. End is that of the survivor's Raft log from which a recovery took them, or zero if the leader gave them.
@@ -53,8 +53,8 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	defer cancel()
 	roster, _, err := peers.AskLeader(ctx, k.net, protocol.ChangeNodes, &protocol.ChangeRequest{})
 	if err != nil {
-		if err = fmt.Errorf("asking for the list of nodes: %w", err); !k.root().in(cluster.FileName).exists() { // a recovery takes any newer list from survivors
-			err = errors.Join(err, k.saveGiven(k.edited))
+		if err = fmt.Errorf("asking for the list of nodes: %w", err); !k.Root().In(cluster.FileName).Exists() { // a recovery takes any newer list from survivors
+			err = errors.Join(err, k.SaveGiven(k.edited))
 		}
 		return err
 	}
@@ -66,17 +66,17 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 	if file.Validate() != nil { // the leader may have another node at such a port
 		file.Nodes = roster.Nodes
 	}
-	if err := errors.Join(k.saveGiven(&file), k.saveQuarantines(quarantinesByLog{k.id.Log: roster.Quarantines})); err != nil {
+	if err := errors.Join(k.SaveGiven(&file), k.SaveQuarantines(QuarantinesByLog{k.id.Log: roster.Quarantines})); err != nil {
 		return err
 	}
-	teams := savedTeams{Time: time.Now(), Log: k.id.Log}
+	teams := SavedTeams{Time: time.Now(), Log: k.id.Log}
 	if teams.Export, _, err = peers.AskLeader(ctx, k.net, protocol.ExportTeams, &protocol.None{}); err != nil {
 		return fmt.Errorf("asking for the teams: %w", err)
 	}
-	if before, err := k.loadTeams(); err == nil {
-		teams.Passed = lastUpTo(k.sealed.End().Last, before.Passed, before.Export)
+	if before, err := k.LoadTeams(); err == nil {
+		teams.Passed = LastUpTo(k.sealed.End().Last, before.Passed, before.Export)
 	}
-	return errors.Join(k.saveTeams(teams), stale)
+	return errors.Join(k.SaveTeams(teams), stale)
 }
 
 // withServedPorts gives each gateway the port that its clients use. The leader does not know of an edit that only the gateway's file has.
@@ -91,13 +91,13 @@ func (k *keeper) withServedPorts(listed []cluster.Node) []cluster.Node {
 	return nodes
 }
 
-// saveGiven is saveCluster for a file that lies elsewhere.
-func (b *Backup) saveGiven(given *cluster.File) error {
+// SaveGiven is saveCluster for a file that lies elsewhere.
+func (b *Backup) SaveGiven(given *cluster.File) error {
 	file, err := withWholePath(given)
 	if err != nil {
 		return err
 	}
-	return errors.Join(b.saveInside(given), b.saveCluster(file))
+	return errors.Join(b.saveInside(given), b.SaveCluster(file))
 }
 
 // withWholePath returns a cluster file that names the same store of history, wherever it is put.
@@ -109,69 +109,31 @@ func withWholePath(given *cluster.File) (_ *cluster.File, err error) {
 	return &file, err
 }
 
-// saveCluster writes the backup's own cluster file, and what vouches for it.
-func (b *Backup) saveCluster(file *cluster.File) error {
+// SaveCluster writes the backup's own cluster file, and what vouches for it.
+func (b *Backup) SaveCluster(file *cluster.File) error {
 	groups := map[string]entry.Group{}
 	for _, n := range file.WithRole(cluster.Host) {
 		groups[n.Name] = n.Group
 	}
-	if err := b.root().in(groupsFile).writeChecked(groups); err != nil {
+	if err := b.Root().In(groupsFile).WriteChecked(groups); err != nil {
 		return err
 	}
-	return b.root().in(cluster.FileName).writeTwice(func(f folder) error { return f.writeJSON(file) })
+	return b.Root().In(cluster.FileName).writeTwice(func(f Folder) error { return f.WriteJSON(file) })
 }
 
-// WithNewestNodes returns the cluster file from which a recovery with these survivors begins.
-func (b *Backup) WithNewestNodes(ctx context.Context, survivors RecoverOptions) *cluster.File {
-	id, _, _ := b.identify(ctx, survivors) // the recovery reports that
-	file, _ := b.newestList(id, survivors.Logs)
-	return file
-}
-
-// newestList returns the backup's cluster file with any newer list of nodes that a survivor has, and that survivor's folder.
-// On an old list the new network would lack the nodes that were added since, and wait for machines that are gone.
-// An earlier log's list does not count, since the recovery that ended that log may have chosen other machines.
-func (b *Backup) newestList(id identity, survivors []NodeFolder) (file *cluster.File, from string) {
-	file = b.Cluster
-	for _, given := range survivors {
-		folders, _ := nodeFolders(folder{given.FS, given.Dir}) // the recovery reports that
-		for _, f := range folders {
-			roster := b.configOf(f).Folder().Roster()
-			if roster == nil || roster.Log != id.Log || roster.Version <= file.Version {
-				continue
-			}
-			newer := *b.Cluster
-			roster.CopyTo(&newer)
-			newer.Nodes = slices.Clone(roster.Nodes)
-			for i, n := range newer.Nodes {
-				if saved, err := b.Cluster.Node(n.Name); err == nil && saved.Addr == n.Addr {
-					newer.Nodes[i].RPC = saved.RPC // see withServedPorts
-				}
-			}
-			if newer.Validate() != nil { // another node may have such a port now
-				newer.Nodes = roster.Nodes
-			}
-			if newer.Validate() == nil {
-				file, from = &newer, f.path
-			}
-		}
-	}
-	return file, from
-}
-
-// checkGroups refuses a cluster file that has a host in another group than the network had. No host ever changes its group.
-func (b *Backup) checkGroups() error {
+// CheckGroups refuses a cluster file that has a host in another group than the network had. No host ever changes its group.
+func (b *Backup) CheckGroups() error {
 	var groups map[string]entry.Group
-	saved := b.root().in(groupsFile)
-	if err := saved.readChecked(&groups); err != nil {
-		if b.root().in(cluster.FileName).exists() { // otherwise there was no backup
+	saved := b.Root().In(groupsFile)
+	if err := saved.ReadChecked(&groups); err != nil {
+		if b.Root().In(cluster.FileName).Exists() { // otherwise there was no backup
 			b.Log.Warn("nothing vouches for the hosts' groups in the cluster file", "error", err.Error())
 		}
 		return nil
 	}
 	for _, n := range b.Cluster.WithRole(cluster.Host) {
 		if g, known := groups[n.Name]; known && g != n.Group {
-			return fmt.Errorf("the backup's cluster file has %s in group %d, but it was in group %d: mend the file or, if that is meant, delete %s", n.Name, n.Group, g, saved.path)
+			return fmt.Errorf("the backup's cluster file has %s in group %d, but it was in group %d: mend the file or, if that is meant, delete %s", n.Name, n.Group, g, saved.Path)
 		}
 	}
 	return nil
@@ -185,7 +147,7 @@ func (k *keeper) rereadSettings() error {
 	file, err := cluster.Load(k.ClusterFile)
 	switch {
 	case err != nil:
-	case (&Backup{Cluster: file}).settings() != k.settings():
+	case (&Backup{Cluster: file}).SettingsHash() != k.SettingsHash():
 		err = errors.New("it is now that of another network")
 	case file.History.Store != k.Cluster.History.Store: // the saved file tells a restore where this backup's segments are
 		err = errors.New("it names another store for history: start the backup again")
@@ -213,22 +175,44 @@ func (k *keeper) useNodes(roster *protocol.Roster) {
 	}
 }
 
-func (b *Backup) saveTeams(teams savedTeams) error {
-	return b.root().in(teamsFile).writeCheckedTwice(teams)
+func (b *Backup) SaveTeams(teams SavedTeams) error {
+	return b.Root().In(TeamsFile).WriteCheckedTwice(teams)
 }
 
-// knownTeams is loadTeams for a recovery.
-func (b *Backup) knownTeams() (savedTeams, error) {
-	teams, err := b.loadTeams()
+// KnownTeams is loadTeams for a recovery.
+func (b *Backup) KnownTeams() (SavedTeams, error) {
+	teams, err := b.LoadTeams()
 	if teams.Keyless {
-		return savedTeams{}, fmt.Errorf("the backup's teams: an earlier recovery went without them: %w", fs.ErrNotExist)
+		return SavedTeams{}, fmt.Errorf("the backup's teams: an earlier recovery went without them: %w", fs.ErrNotExist)
 	}
 	return teams, err
 }
 
-func (b *Backup) loadTeams() (teams savedTeams, _ error) {
-	if err := b.root().in(teamsFile).readEither(func(f folder) error { return f.readChecked(&teams) }); err != nil {
+func (b *Backup) LoadTeams() (teams SavedTeams, _ error) {
+	if err := b.Root().In(TeamsFile).ReadEither(func(f Folder) error { return f.ReadChecked(&teams) }); err != nil {
 		return teams, fmt.Errorf("the backup's teams: %w", err)
 	}
 	return teams, nil
+}
+
+// LastUpTo returns the furthest export that is not beyond a position, or nil. Of equals it takes the later.
+func LastUpTo(end entry.Position, exports ...*protocol.TeamsExport) (last *protocol.TeamsExport) {
+	for _, export := range exports {
+		if export != nil && export.Position <= end && (last == nil || export.Position >= last.Position) {
+			last = export
+		}
+	}
+	return last
+}
+
+// InsideFile is there if history's store lies inside the network's own folder, as a dev network's does. It has the store's name in that folder.
+// The backup's cluster file has the whole path instead, so that a recovery finds the store.
+const InsideFile = "store-inside"
+
+func (b *Backup) saveInside(file *cluster.File) error {
+	store := file.History.Store
+	if filepath.IsLocal(store) && store == filepath.Base(store) && file.OnOneMachine() && file.Nodes[0].Machine() == "127.0.0.1" {
+		return b.Root().In(InsideFile).WriteJSON(store)
+	}
+	return b.Root().In(InsideFile).Remove()
 }

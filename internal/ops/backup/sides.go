@@ -15,22 +15,22 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// checkOneSide refuses objects from both sides of a fork, or of a log that has gone back. Those have one log's name, and a catalog would splice them.
+// CheckOneSide refuses objects from both sides of a fork, or of a log that has gone back. Those have one log's name, and a catalog would splice them.
 // It goes back from the last segment, and compares each object that is worth reading with those that have passed.
-func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bool) error {
-	end := u.lastBlock()
-	all := slices.DeleteFunc(u.inUse(), func(r *replica) bool { return r.ref.FirstBlock > end })
-	slices.SortStableFunc(all, func(a, b *replica) int {
-		return cmp.Or(cmp.Compare(min(b.ref.LastBlock, end), min(a.ref.LastBlock, end)), cmp.Compare(a.ref.Level, b.ref.Level))
+func (u *Union) CheckOneSide(ctx context.Context, worthReading func(*Replica) bool) error {
+	end := u.LastBlock()
+	all := slices.DeleteFunc(u.InUse(), func(r *Replica) bool { return r.Ref.FirstBlock > end })
+	slices.SortStableFunc(all, func(a, b *Replica) int {
+		return cmp.Or(cmp.Compare(min(b.Ref.LastBlock, end), min(a.Ref.LastBlock, end)), cmp.Compare(a.Ref.Level, b.Ref.Level))
 	})
-	var passed []*opened // the segment that begins first, and then the indexes
+	var passed []*Opened // the segment that begins first, and then the indexes
 	for _, r := range all {
-		next := &opened{replica: r}
+		next := &Opened{Replica: r}
 		for i := 0; i < len(passed) && worthReading(r); i++ {
-			if u.mayDiffer(r, passed[i].replica) || u.mayDiffer(passed[i].replica, r) {
+			if u.mayDiffer(r, passed[i].Replica) || u.mayDiffer(passed[i].Replica, r) {
 				continue
 			}
-			if side, err := next.compare(ctx, passed[i]); err != nil {
+			if side, err := next.Compare(ctx, passed[i]); err != nil {
 				return err
 			} else if side == segment.OtherSide {
 				return fmt.Errorf("%w: %v and %v are of different sides. Choose one, and leave out the other's stores and folders, or move its objects out of them",
@@ -38,9 +38,9 @@ func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bo
 			}
 		}
 		switch {
-		case passed == nil || r.ref.Level > 0:
+		case passed == nil || r.Ref.Level > 0:
 			passed = append(passed, next)
-		case r.ref.FirstBlock < passed[0].ref.FirstBlock:
+		case r.Ref.FirstBlock < passed[0].Ref.FirstBlock:
 			passed[0] = next
 		}
 	}
@@ -49,75 +49,73 @@ func (u *union) checkOneSide(ctx context.Context, worthReading func(*replica) bo
 
 // mayDiffer reports whether a draft and an index may differ though they are of one side. A recovery may
 // end its last block early, or with records that were never saved. The lost log's index then has that block otherwise.
-func (u *union) mayDiffer(draft, index *replica) bool {
-	return draft.store == u.Store && index.ref.Level > 0 && draft.ref.Log != index.ref.Log && index.ref.LastBlock >= draft.ref.FirstBlock
+func (u *Union) mayDiffer(draft, index *Replica) bool {
+	return draft.Store == u.Store && index.Ref.Level > 0 && draft.Ref.Log != index.Ref.Log && index.Ref.LastBlock >= draft.Ref.FirstBlock
 }
 
-// checkStoresOneSide is checkOneSide for a restore, which reads the objects from a position on. No recovery may have come before it.
-func checkStoresOneSide(ctx context.Context, id identity, first entry.Position, stores ...objects.Store) error {
-	u := &union{replicas: map[string][]*replica{}}
+// CheckStoresOneSide is checkOneSide for a restore, which reads the objects from a position on. No recovery may have come before it.
+func CheckStoresOneSide(ctx context.Context, id Identity, first entry.Position, stores ...objects.Store) error {
+	u := &Union{Replicas: map[string][]*Replica{}}
 	for _, s := range stores {
-		if err := u.add(ctx, s, id.lineage()); err != nil {
+		if err := u.Add(ctx, s, id.Lineage()); err != nil {
 			return err
 		}
 	}
-	return u.checkOneSide(ctx, func(r *replica) bool { return r.ref.Last >= first })
+	return u.CheckOneSide(ctx, func(r *Replica) bool { return r.Ref.Last >= first })
 }
 
-// An opened replica has its footer read once, when that is first needed.
-type opened struct {
-	*replica
+// An Opened replica has its footer read once, when that is first needed.
+type Opened struct {
+	*Replica
 	file *segment.File
 }
 
-func (o *opened) object(ctx context.Context) (_ segment.Object, err error) {
+func (o *Opened) object(ctx context.Context) (_ segment.Object, err error) {
 	if o.file == nil {
-		if o.file, err = segment.Open(ctx, uncached{o.store, o.ref}, o.ref.Bytes); err != nil {
+		if o.file, err = segment.Open(ctx, Uncached{o.Store, o.Ref}, o.Ref.Bytes); err != nil {
 			return segment.Object{}, err
 		}
 	}
-	return segment.Object{Ref: o.ref, File: o.file}, nil
+	return segment.Object{Ref: o.Ref, File: o.file}, nil
 }
 
-// compare takes damage for no evidence, unless both have been read through: a restore may not need that object.
-func (o *opened) compare(ctx context.Context, later *opened) (side segment.Side, _ error) {
+// Compare takes damage for no evidence, unless both have been read through: a restore may not need that object.
+func (o *Opened) Compare(ctx context.Context, later *Opened) (side segment.Side, _ error) {
 	own, err := o.object(ctx)
 	theirs, failure := later.object(ctx)
 	if err = cmp.Or(err, failure); err == nil {
 		side, err = segment.Compare(ctx, own, theirs)
 	}
-	if err != nil && (!isDamage(err) || o.whole && later.whole) {
+	if err != nil && (!IsDamage(err) || o.Whole && later.Whole) {
 		return side, fmt.Errorf("comparing %v with %v: %w", o, later, err)
 	}
 	return side, nil
 }
 
-func (r *replica) String() string { return fmt.Sprintf("%s in %v", r.ref.Name(), r.store) }
+func (r *Replica) String() string { return fmt.Sprintf("%s in %v", r.Ref.Name(), r.Store) }
 
-// A past is a log's history up to a segment, with which snapshots, ledgers and survivors are compared.
-type past struct {
+// A Past is a log's history up to a segment, with which snapshots, ledgers and survivors are compared.
+type Past struct {
 	*Backup
-	sealed  *catalog.Catalog
-	lineage catalog.Lineage
-	end     segment.Ref
-	goesOn  bool // the log keeps its name, unlike in a recovery
+	Sealed  *catalog.Catalog
+	Lineage catalog.Lineage
+	End     segment.Ref
+	GoesOn  bool // the log keeps its name, unlike in a recovery
 }
 
-func (p *plan) past() past { return past{p.Backup, p.sealed, p.base.lineage(), p.certain, false} }
-
-// contradicts reports whether history can't be of the same side as a batch that a node has seen.
-func (p past) contradicts(ctx context.Context, seen protocol.Proof) (bool, error) {
+// Contradicts reports whether history can't be of the same side as a batch that a node has seen.
+func (p Past) Contradicts(ctx context.Context, seen protocol.Proof) (bool, error) {
 	switch {
-	case seen.Block == 0 || !p.lineage.Has(segment.Ref{Log: seen.Log, LastBlock: seen.Block}):
+	case seen.Block == 0 || !p.Lineage.Has(segment.Ref{Log: seen.Log, LastBlock: seen.Block}):
 		return false, nil
-	case seen.Block > p.end.LastBlock:
-		return seen.Position < p.end.Last, nil
+	case seen.Block > p.End.LastBlock:
+		return seen.Position < p.End.Last, nil
 	}
-	return contradictsBatch(ctx, p.sealed, seen)
+	return ContradictsBatch(ctx, p.Sealed, seen)
 }
 
-// contradictsBatch goes by the batch's hash wherever history has those of its block, and otherwise by its tenure or its block's time and end.
-func contradictsBatch(ctx context.Context, sealed *catalog.Catalog, seen protocol.Proof) (bool, error) {
+// ContradictsBatch goes by the batch's hash wherever history has those of its block, and otherwise by its tenure or its block's time and end.
+func ContradictsBatch(ctx context.Context, sealed *catalog.Catalog, seen protocol.Proof) (bool, error) {
 	if seen.Block == 0 {
 		return false, nil
 	}
@@ -138,65 +136,53 @@ func contradictsBatch(ctx context.Context, sealed *catalog.Catalog, seen protoco
 
 // contradictsState reports whether a group's state is not one that history leads through. Its proof may lie beyond history or in a gap,
 // so this also goes by what the host has run: history must have the block of its last result, and no later entry that it has passed over.
-func (p past) contradictsState(ctx context.Context, g entry.Group, o store.Origin) (bool, error) {
-	if o.LastResult <= p.end.Last && o.LastBlock > p.end.LastBlock {
+func (p Past) contradictsState(ctx context.Context, g entry.Group, o store.Origin) (bool, error) {
+	if o.LastResult <= p.End.Last && o.LastBlock > p.End.LastBlock {
 		return true, nil
 	}
-	unseen, err1 := p.contradicts(ctx, o.Reached)
-	differs, err2 := p.sealed.Contradicts(ctx, o.LastBlock, o.LastBlockHash)
-	skipped, err3 := p.sealed.HasEntry(ctx, g, o.LastResult, min(o.Position, p.end.Last))
+	unseen, err1 := p.Contradicts(ctx, o.Reached)
+	differs, err2 := p.Sealed.Contradicts(ctx, o.LastBlock, o.LastBlockHash)
+	skipped, err3 := p.Sealed.HasEntry(ctx, g, o.LastResult, min(o.Position, p.End.Last))
 	if unseen || differs || skipped {
 		return true, nil
 	}
 	return false, cmp.Or(err1, err2, err3)
 }
 
-// checkSnapshot refuses one whose host had followed another side than history has, or may have: that is errUnlinked.
+// CheckSnapshot refuses one whose host had followed another side than history has, or may have: that is errUnlinked.
 // It reads that from a copy, which may be the snapshot itself.
-func (p past) checkSnapshot(ctx context.Context, g entry.Group, snapshot, copied folder) error {
-	origin, err := store.OriginOf(copied.fs, copied.path)
+func (p Past) CheckSnapshot(ctx context.Context, g entry.Group, snapshot, copied Folder) error {
+	origin, err := store.OriginOf(copied.FS, copied.Path)
 	if err != nil {
 		return err
 	}
-	return p.checkOrigin(ctx, g, snapshot, origin)
+	return p.CheckOrigin(ctx, g, snapshot, origin)
 }
 
-func (p past) checkOrigin(ctx context.Context, g entry.Group, snapshot folder, origin store.Origin) error {
-	if differs, err := p.contradictsState(ctx, g, origin); err != nil && !isDamage(err) { // the link does not need all that this reads
+func (p Past) CheckOrigin(ctx context.Context, g entry.Group, snapshot Folder, origin store.Origin) error {
+	if differs, err := p.contradictsState(ctx, g, origin); err != nil && !IsDamage(err) { // the link does not need all that this reads
 		return err
 	} else if differs {
-		return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.path)
+		return fmt.Errorf("%w: the snapshot %s is of another side than history. Move it out of the backup, or leave out that side of history", entry.ErrFork, snapshot.Path)
 	}
-	return p.checkStoreLinked(ctx, snapshot, origin)
+	return p.CheckStoreLinked(ctx, snapshot, origin)
 }
 
-// checkLedgerSide refuses a ledger that was read from another side than history has now, or may have been: that is errUnlinked.
-func (b *Backup) checkLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
+// CheckLedgerSide refuses a ledger that was read from another side than history has now, or may have been: that is errUnlinked.
+func (b *Backup) CheckLedgerSide(ctx context.Context, sealed *catalog.Catalog, l *ledger.Ledger) error {
 	last := l.Head.Proof()
 	last.Tenure = cmp.Or(last.Tenure, l.Tenures.At(last.Seq))
 	differs, err := sealed.Contradicts(ctx, l.Head.Block, l.Head.Ancestry.Hash())
 	if err == nil && !differs {
-		differs, err = contradictsBatch(ctx, sealed, last)
+		differs, err = ContradictsBatch(ctx, sealed, last)
 	}
 	if differs {
-		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q and its spare to have it made again from the genesis, or leave out that side of history", entry.ErrFork, ledgerFile)
-	} else if err != nil && !isDamage(err) {
+		return fmt.Errorf("%w: the backup's ledger is of another side than history. Delete the file %q and its spare to have it made again from the genesis, or leave out that side of history", entry.ErrFork, LedgerFile)
+	} else if err != nil && !IsDamage(err) {
 		return err
 	}
-	if err := (past{Backup: b, sealed: sealed, end: sealed.End()}).checkLinked(ctx, last); err != nil {
+	if err := (Past{Backup: b, Sealed: sealed, End: sealed.End()}).CheckLinked(ctx, last); err != nil {
 		return fmt.Errorf("the backup's ledger: %w", err)
 	}
 	return nil
-}
-
-// warnOfOtherSides names the survivors whose side is given up. One that reaches beyond history has been refused already.
-func (p *plan) warnOfOtherSides(ctx context.Context) {
-	for _, r := range p.remnants {
-		head := r.archive.Head()
-		seen := head.Proof()
-		seen.Log = r.log
-		if differs, _ := p.past().contradicts(ctx, seen); differs { // a restore may not need that block
-			p.Log.Warn("a survivor has another side of the log than history, and what only that side has is lost", "survivor", r)
-		}
-	}
 }

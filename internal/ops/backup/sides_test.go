@@ -9,7 +9,6 @@ import (
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/objects"
-	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -63,9 +62,9 @@ func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			check := func() error {
-				u := &union{replicas: map[string][]*replica{}}
-				err := errors.Join(u.add(t.Context(), c.own.store(t), catalog.Lineage{}), u.add(t.Context(), c.other.store(t), catalog.Lineage{}))
-				return errors.Join(err, u.checkOneSide(t.Context(), func(*replica) bool { return true }))
+				u := &Union{Replicas: map[string][]*Replica{}}
+				err := errors.Join(u.Add(t.Context(), c.own.store(t), catalog.Lineage{}), u.Add(t.Context(), c.other.store(t), catalog.Lineage{}))
+				return errors.Join(err, u.CheckOneSide(t.Context(), func(*Replica) bool { return true }))
 			}
 			if err := check(); err == nil || !strings.Contains(err.Error(), differ) {
 				t.Errorf("two sides give %v", err)
@@ -75,28 +74,6 @@ func TestStoresAreJoinedOnlyIfTheyAreOfOneSide(t *testing.T) {
 				t.Errorf("one side gives %v", err)
 			}
 		})
-	}
-}
-
-// The gap has no entries, so all positions are there. But those before it may be of a fork's other side.
-func TestNothingIsReplayedFromBeforeAGapWithoutTheOperatorsWord(t *testing.T) {
-	store := holding{}.store(t)
-	for _, ref := range []segment.Ref{{FirstBlock: 1, LastBlock: 20, First: 1, Last: 5}, {FirstBlock: 31, LastBlock: 40, First: 6, Last: 9}} {
-		if err := store.Put(t.Context(), ref.Name(), strings.NewReader(""), 0); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for _, c := range []struct {
-		state    entry.Position
-		joinGaps bool
-		refused  bool
-	}{{4, false, true}, {4, true, false}, {5, false, false}} {
-		r := &recovery{Backup: &Backup{Cluster: &cluster.File{}}, RecoverOptions: RecoverOptions{JoinGaps: c.joinGaps}}
-		sealed := catalog.New(store, r.vouching(40))
-		err := errors.Join(sealed.Refresh(t.Context(), true), checkWhole(sealed, c.state))
-		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "--join-gaps") {
-			t.Errorf("%+v gives %v", c, err)
-		}
 	}
 }
 
@@ -112,20 +89,20 @@ func TestALedgerOfAnotherSideIsRefused(t *testing.T) {
 	}
 	l := ledger.New(b.Cluster)
 	own, store := catalogOf(holding{segments: [][2]uint64{{1, 20}}})
-	if err := errors.Join(b.advanceLedger(t.Context(), l, own, store, nil), b.checkLedgerSide(t.Context(), own, l)); err != nil {
+	if err := errors.Join(b.AdvanceLedger(t.Context(), l, own, store, nil), b.CheckLedgerSide(t.Context(), own, l)); err != nil {
 		t.Fatal(err)
 	}
 	for _, blocks := range [][2]uint64{{1, 30}, {401, 410}} {
 		other, _ := catalogOf(holding{side: segmenttest.Side{Name: 1, LateSeconds: 5}, segments: [][2]uint64{blocks}})
-		if err := b.checkLedgerSide(t.Context(), other, l); !errors.Is(err, entry.ErrFork) {
+		if err := b.CheckLedgerSide(t.Context(), other, l); !errors.Is(err, entry.ErrFork) {
 			t.Errorf("blocks %v of the other side give %v", blocks, err)
 		}
 		same, _ := catalogOf(holding{segments: [][2]uint64{blocks}})
 		var want error
 		if blocks[0] > 1 { // the ledger ends in the gap
-			want = errUnlinked
+			want = ErrUnlinked
 		}
-		if err := b.checkLedgerSide(t.Context(), same, l); !errors.Is(err, want) {
+		if err := b.CheckLedgerSide(t.Context(), same, l); !errors.Is(err, want) {
 			t.Errorf("blocks %v of the same side give %v, not %v", blocks, err, want)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // snapshot adds a snapshot of a group, but only one that is newer than the last, and whole.
 func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
-	old, had, err := k.root().newest(g)
+	old, had, err := k.Root().newest(g)
 	if err != nil {
 		return err
 	}
@@ -34,11 +34,11 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	}
 	k.damaged.Delete(g)
 	delete(k.results, g)
-	fetched := k.work.in(groupPrefix(g) + "new")
+	fetched := k.work.In(GroupPrefix(g) + "new")
 	var origin store.Origin
 	err = k.fetch(ctx, sources, fetched, func() (err error) {
-		if _, results, err = inspect(ctx, fetched); err == nil {
-			origin, err = store.OriginOf(fetched.fs, fetched.path)
+		if _, results, err = InspectStore(ctx, fetched); err == nil {
+			origin, err = store.OriginOf(fetched.FS, fetched.Path)
 		}
 		return err
 	})
@@ -50,16 +50,16 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 		return fmt.Errorf("the snapshot at position %d is too old", position)
 	case had && uint64(position) == old && k.isCutOff(ctx, g, old) && origin.Reached.Block > k.proofOf(g, old).Block:
 		k.changing.Lock()
-		err := k.root().setAside(g, old, lostPrefix)
+		err := k.Root().SetAside(g, old, LostPrefix)
 		if k.changing.Unlock(); err != nil {
 			return err
 		}
 	case had && uint64(position) == old:
 		k.results[g] = results
-		return fetched.remove()
+		return fetched.Remove()
 	}
-	unprotected := fetched.protect(ctx) // the snapshot is worth keeping without, and the scrub tries again
-	if err := fetched.moveTo(k.work.numbered(groupPrefix(g), uint64(position))); err != nil {
+	unprotected := fetched.Protect(ctx) // the snapshot is worth keeping without, and the scrub tries again
+	if err := fetched.MoveTo(k.work.Numbered(GroupPrefix(g), uint64(position))); err != nil {
 		return err
 	}
 	k.noteProof(g, uint64(position), origin.Reached)
@@ -73,13 +73,13 @@ func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
 	defer k.changing.Unlock()
 	for _, g := range k.net.Groups() {
 		if last, isAny := k.publishable(g, through); isAny {
-			published, err := k.root().publish(g, last)
+			published, err := k.Root().Publish(g, last)
 			for _, position := range published {
 				k.Log.Info("took a snapshot", "group", g, "position", position)
 			}
 			failures = errors.Join(failures, err)
 		}
-		failures = errors.Join(failures, k.root().removeNeedless(g, through))
+		failures = errors.Join(failures, k.Root().removeNeedless(g, through))
 	}
 	return failures
 }
@@ -95,19 +95,19 @@ func (k *keeper) awaitsLedger() bool {
 // needsSnapshot reports whether a group must not wait for its next round: it is new, or its last snapshot is damaged, before a gap or cut off.
 func (k *keeper) needsSnapshot(ctx context.Context, g entry.Group) bool {
 	_, damaged := k.damaged.Load(g)
-	newest, had, _ := k.root().newest(g) // taking one will fail in the same way
-	return damaged || !had || checkWhole(k.sealed, entry.Position(newest)) != nil || k.isCutOff(ctx, g, newest)
+	newest, had, _ := k.Root().newest(g) // taking one will fail in the same way
+	return damaged || !had || CheckWhole(k.sealed, entry.Position(newest)) != nil || k.isCutOff(ctx, g, newest)
 }
 
 // fetch copies a snapshot that passes the check. A source may have damage that it has not yet noticed.
-func (k *keeper) fetch(ctx context.Context, sources []*peers.Member, to folder, check func() error) error {
+func (k *keeper) fetch(ctx context.Context, sources []*peers.Member, to Folder, check func() error) error {
 	for shown := time.Now(); ; {
-		if err := to.remove(); err != nil {
+		if err := to.Remove(); err != nil {
 			return err
 		}
 		var source string
-		err := snapshot.Fetch(ctx, &node.Env{FS: to.fs}, sources, to.path, func(p snapshot.Progress) {
-			if source = p.Source; time.Since(shown) > showEvery {
+		err := snapshot.Fetch(ctx, &node.Env{FS: to.FS}, sources, to.Path, func(p snapshot.Progress) {
+			if source = p.Source; time.Since(shown) > ShowEvery {
 				k.Log.Info(p.String())
 				shown = time.Now()
 			}
@@ -138,9 +138,9 @@ func (k *keeper) sources(ctx context.Context, g entry.Group, since entry.Positio
 	return sources, results, current
 }
 
-// inspect reads a whole store, so that no damage goes unnoticed, and returns its position and how many results it has.
-func inspect(ctx context.Context, f folder) (_ entry.Position, results uint64, _ error) {
-	s, err := store.Open(f.fs, f.path, store.Options{})
+// InspectStore reads a whole store, so that no damage goes unnoticed, and returns its position and how many results it has.
+func InspectStore(ctx context.Context, f Folder) (_ entry.Position, results uint64, _ error) {
+	s, err := store.Open(f.FS, f.Path, store.Options{})
 	if err != nil {
 		return 0, 0, err
 	}
@@ -150,8 +150,8 @@ func inspect(ctx context.Context, f folder) (_ entry.Position, results uint64, _
 		place, err = s.Scrub(place)
 	}
 	if err == nil && !started {
-		err = fmt.Errorf("%s holds no state", f.path)
+		err = fmt.Errorf("%s holds no state", f.Path)
 	}
 	results = s.Count()
-	return position, results, errors.Join(err, ctx.Err(), s.Close(), database.CheckTables(f.fs, f.path))
+	return position, results, errors.Join(err, ctx.Err(), s.Close(), database.CheckTables(f.FS, f.Path))
 }

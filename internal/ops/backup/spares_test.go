@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/known"
@@ -65,14 +66,14 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBit(t *testing.T) {
 	for _, name := range []string{"ledger", "history/" + catalogOf(t, whole).End().Name()} {
 		b := afterPowerLoss(whole)
 		flipBit(t, b.FS, "/backup/"+name)
-		recovery, err := b.Recover(t.Context(), nil)
-		if err != nil || recovery.Position < r.Last() {
-			t.Errorf("with %s damaged, the recovery is %+v, %v", name, recovery, err)
+		result, err := recovery.FromStores(t.Context(), b, nil)
+		if err != nil || result.Position < r.Last() {
+			t.Errorf("with %s damaged, the recovery is %+v, %v", name, result, err)
 			continue
 		}
 		r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 		bringBack(t, r, b)
-		checkSums(t, r, recovery.Position)
+		checkSums(t, r, result.Position)
 		wipeAll(r)
 	}
 }
@@ -85,8 +86,8 @@ func TestABackupWithoutHistorysStartOutlivesTheLossOfItsLedger(t *testing.T) {
 	backUp(t, r, b)
 	wipeAll(r)
 	mustSucceed(t, b.FS.Remove("/backup/ledger"))
-	if recovery, err := b.Recover(t.Context(), nil); err != nil || recovery.Position < r.Last() {
-		t.Errorf("the recovery is %+v, %v", recovery, err)
+	if result, err := recovery.FromStores(t.Context(), b, nil); err != nil || result.Position < r.Last() {
+		t.Errorf("the recovery is %+v, %v", result, err)
 	}
 }
 
@@ -128,7 +129,7 @@ func TestABackupWithoutHistorysStartOutlivesAFlippedBitInASnapshot(t *testing.T)
 	snapshot := "/backup/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-0-") })]
 	files, _ := b.FS.List(snapshot)
 	flipBit(t, b.FS, snapshot+"/"+files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, ".sst") })])
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 }
 
@@ -141,7 +142,7 @@ func TestABackupWithoutHistorysStartOutlivesTheLossOfASnapshotsTables(t *testing
 	backUp(t, r, b)
 	wipeAll(r)
 	loseTables(t, b)
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 }
 
@@ -168,6 +169,6 @@ func TestAnEarlierReleasesBackupOutlivesADamagedSmallFile(t *testing.T) {
 	wipeAll(r)
 	mustSucceed(t, b.FS.Remove("/backup/teams.spare")) // which no earlier release wrote
 	flipBit(t, b.FS, "/backup/teams")
-	_, err := b.Recover(t.Context(), nil)
+	_, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 }

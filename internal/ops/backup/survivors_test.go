@@ -23,6 +23,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -145,19 +147,19 @@ func TestACrashedSequencersDiskHasAllThatHistoryLacks(t *testing.T) {
 	b := newBackup(t, r)
 	logs := outrunHistory(t, r, b)
 	b = afterPowerLoss(b)
-	without, err := b.Recover(t.Context(), nil)
+	without, err := recovery.FromStores(t.Context(), b, nil)
 	if mustSucceed(t, err); without.Position >= r.Last() {
 		t.Fatal("the backup alone has everything")
 	}
-	var recovery *backup.Recovery
-	for _, options := range []backup.RecoverOptions{{Logs: logs}, {}, {Logs: logs}} { // to repeat it takes nothing away
-		recovery, err = b.RecoverWith(t.Context(), options)
-		if mustSucceed(t, err); recovery.Position < r.Last() {
-			t.Fatalf("position %d had a receipt, but the recovery is %+v", r.Last(), recovery)
+	var result *recovery.Result
+	for _, options := range []recovery.Options{{Logs: logs}, {}, {Logs: logs}} { // to repeat it takes nothing away
+		result, err = recovery.Run(t.Context(), b, options)
+		if mustSucceed(t, err); result.Position < r.Last() {
+			t.Fatalf("position %d had a receipt, but the recovery is %+v", r.Last(), result)
 		}
 	}
 	bringBack(t, r, afterPowerLoss(b))
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 func TestARecoveryMayBeKilledAtAnyWrite(t *testing.T) {
@@ -166,10 +168,10 @@ func TestARecoveryMayBeKilledAtAnyWrite(t *testing.T) {
 	}
 	r := hosttest.NewWithHistory(t, 2, 0, 600)
 	original := newBackup(t, r)
-	options := backup.RecoverOptions{Logs: outrunHistory(t, r, original)}
+	options := recovery.Options{Logs: outrunHistory(t, r, original)}
 	original.Log = slog.New(slog.DiscardHandler)
 	before := catalogOf(t, original).End()
-	var recovery *backup.Recovery
+	var result *recovery.Result
 	var b *backup.Backup
 	for last, killed := int64(0), true; killed; last++ {
 		b = afterPowerLoss(original)
@@ -182,25 +184,25 @@ func TestARecoveryMayBeKilledAtAnyWrite(t *testing.T) {
 			}
 			return nil
 		}))
-		_, err := dying.RecoverWith(t.Context(), options)
+		_, err := recovery.Run(t.Context(), &dying, options)
 		killed, b = err != nil, afterPowerLoss(b)
 
 		// The backup is as it was, or it is whole again, or else a restore says what to do.
-		position, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+		position, err := restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir)
 		if err != nil {
 			mustFail(t, err, "run it again")
 		} else if position < before.Last {
 			t.Fatalf("after %d writes a restore reaches position %d, not %d", last, position, before.Last)
 		}
-		if recovery, err = b.RecoverWith(t.Context(), options); err != nil || recovery.Position < r.Last() {
-			t.Fatalf("after %d writes: position %d had a receipt, but the recovery is %+v, %v", last, r.Last(), recovery, err)
+		if result, err = recovery.Run(t.Context(), b, options); err != nil || result.Position < r.Last() {
+			t.Fatalf("after %d writes: position %d had a receipt, but the recovery is %+v, %v", last, r.Last(), result, err)
 		}
 		if !killed && last < 5 {
 			t.Fatalf("it made only %d writes", last)
 		}
 	}
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 func TestASequencerIsSeededOnlyOnce(t *testing.T) {
@@ -212,7 +214,7 @@ func TestASequencerIsSeededOnlyOnce(t *testing.T) {
 	outrunHistory(t, r, b)
 	self := r.File.WithRole(cluster.Sequencer)[0]
 	for range 2 { // each recovery makes a new seed
-		_, err := b.Recover(t.Context(), nil)
+		_, err := recovery.FromStores(t.Context(), b, nil)
 		mustSucceed(t, err)
 		disk := vfs.NewMem()
 		failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -221,13 +223,13 @@ func TestASequencerIsSeededOnlyOnce(t *testing.T) {
 			}
 			return nil
 		}))
-		_, err = b.RestoreNode(t.Context(), self, failing, nodetest.Dir)
+		_, err = restore.Node(t.Context(), b, self, failing, nodetest.Dir)
 		mustFail(t, err, errorfs.ErrInjected.Error())
 		for range 2 { // in the same folder it may be repeated
-			_, err = b.RestoreNode(t.Context(), self, disk, nodetest.Dir)
+			_, err = restore.Node(t.Context(), b, self, disk, nodetest.Dir)
 			mustSucceed(t, err)
 		}
-		_, err = afterPowerLoss(b).RestoreNode(t.Context(), self, vfs.NewMem(), nodetest.Dir)
+		_, err = restore.Node(t.Context(), afterPowerLoss(b), self, vfs.NewMem(), nodetest.Dir)
 		mustFail(t, err, "restored only once")
 	}
 }
@@ -286,17 +288,17 @@ func TestARecoveryGivesUpDamagedBlocksOnlyIfToldTo(t *testing.T) {
 		b := afterPowerLoss(b)
 		mustSucceed(t, errors.Join(b.FS.RemoveAll("/backup/ledger"), b.FS.RemoveAll("/backup/ledger.spare")))
 		flipBit(t, b.FS, "/backup/history/"+segments[i].Name())
-		_, err := b.Recover(t.Context(), nil)
+		_, err := recovery.FromStores(t.Context(), b, nil)
 		mustFail(t, err, "--until-gap")
-		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{UntilGap: true})
-		if mustSucceed(t, err); recovery.Position != segments[i-1].Last {
-			t.Errorf("with %s damaged, the recovery is %+v", segments[i].Name(), recovery)
+		result, err := recovery.Run(t.Context(), b, recovery.Options{UntilGap: true})
+		if mustSucceed(t, err); result.Position != segments[i-1].Last {
+			t.Errorf("with %s damaged, the recovery is %+v", segments[i].Name(), result)
 		}
-		recovery, err = b.Recover(t.Context(), []objects.Store{survivor})
-		if mustSucceed(t, err); recovery.Position < segments[len(segments)-1].Last {
-			t.Errorf("with a good copy of %s, the recovery is %+v", segments[i].Name(), recovery)
+		result, err = recovery.FromStores(t.Context(), b, []objects.Store{survivor})
+		if mustSucceed(t, err); result.Position < segments[len(segments)-1].Last {
+			t.Errorf("with a good copy of %s, the recovery is %+v", segments[i].Name(), result)
 		}
-		_, err = b.RestoreNode(t.Context(), r.File.WithRole(cluster.History)[0], vfs.NewMem(), nodetest.Dir)
+		_, err = restore.Node(t.Context(), b, r.File.WithRole(cluster.History)[0], vfs.NewMem(), nodetest.Dir)
 		mustSucceed(t, err)
 	}
 }
@@ -349,11 +351,11 @@ func TestALedgerIsTakenFromTheSequencersUnderLoad(t *testing.T) {
 	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
 	wipeAll(r)
 
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = file.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 	operator := r.Dial(certs.Operator)
 	if head, err := operator.Latest(t.Context()); err != nil || head.Placements != 2 {
 		t.Errorf("the log has the head %+v after two moves: %v", head, err)
@@ -397,13 +399,13 @@ func TestAnIndexOfBothDroppedAndLostBlocksIsCut(t *testing.T) {
 	}
 	dropUpTo(t, early, 1)
 
-	recovery, err := early.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), early, nil)
 	mustSucceed(t, err)
 	recovered := catalogOf(t, early)
-	if attempts, err := recovered.Attempts(t.Context(), lost.Entry.Hash, recovery.Block); err != nil || slices.ContainsFunc(attempts, func(e *entry.Entry) bool { return e.Position > recovery.Position }) {
+	if attempts, err := recovered.Attempts(t.Context(), lost.Entry.Hash, result.Block); err != nil || slices.ContainsFunc(attempts, func(e *entry.Entry) bool { return e.Position > result.Position }) {
 		t.Errorf("a lost transaction has the attempts %v: %v", attempts, err)
 	}
-	_, err = recovered.Attempts(t.Context(), dropped.Entry.Hash, recovery.Block)
+	_, err = recovered.Attempts(t.Context(), dropped.Entry.Hash, result.Block)
 	mustFail(t, err, "no longer in history's store")
 }
 
@@ -422,8 +424,8 @@ func TestASurvivingHostTellsHowFarTheLostLogHadGot(t *testing.T) {
 	r.Stop("host-0-0")
 	disk := r.CopyDisk("host-0-0")
 	wipeAll(r)
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
-	if mustSucceed(t, err); recovery.Known < r.Last() || recovery.Position >= r.Last() {
-		t.Errorf("position %d had a receipt, but the recovery ends at %d, and knows of %d", r.Last(), recovery.Position, recovery.Known)
+	result, err := recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{{FS: disk, Dir: nodetest.Dir}}})
+	if mustSucceed(t, err); result.Known < r.Last() || result.Position >= r.Last() {
+		t.Errorf("position %d had a receipt, but the recovery ends at %d, and knows of %d", r.Last(), result.Position, result.Known)
 	}
 }

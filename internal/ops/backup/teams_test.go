@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
@@ -71,7 +72,7 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 			want := teamsOf(t, r)
 			r.Run(100)
 
-			options := backup.RecoverOptions{UntilGap: c.isGap}
+			options := recovery.Options{UntilGap: c.isGap}
 			if c.fromRelay {
 				r.Check()
 				r.Stop("sequencer-0")
@@ -93,11 +94,11 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 			}
 			var isUpToDate bool
 			for range 2 { // to repeat it without the survivor takes nothing away
-				recovery, err := b.RecoverWith(t.Context(), options)
-				if mustSucceed(t, err); c.isGap != (recovery.Position < beforeChanges) {
-					t.Fatalf("the changes followed position %d, and the recovery is %+v", beforeChanges, recovery)
+				result, err := recovery.Run(t.Context(), b, options)
+				if mustSucceed(t, err); c.isGap != (result.Position < beforeChanges) {
+					t.Fatalf("the changes followed position %d, and the recovery is %+v", beforeChanges, result)
 				}
-				isUpToDate = !recovery.TeamsTime.Before(recovery.Time)
+				isUpToDate = !result.TeamsTime.Before(result.Time)
 				options.Stores, options.Logs = nil, nil
 			}
 			bringBack(t, r, b)
@@ -138,9 +139,9 @@ func TestARepeatedRecoveryTakesARevocationFromALateSurvivor(t *testing.T) {
 		}
 	}
 	for _, stores := range [][]objects.Store{nil, {survivor}} {
-		recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Stores: stores, JoinGaps: true})
-		if mustSucceed(t, err); recovery.Position <= revokedBy {
-			t.Fatalf("the revocation preceded position %d, and the recovery is %+v", revokedBy, recovery)
+		result, err := recovery.Run(t.Context(), b, recovery.Options{Stores: stores, JoinGaps: true})
+		if mustSucceed(t, err); result.Position <= revokedBy {
+			t.Fatalf("the revocation preceded position %d, and the recovery is %+v", revokedBy, result)
 		}
 	}
 	bringBack(t, r, b)

@@ -15,6 +15,8 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -49,17 +51,17 @@ func TestASnapshotThatNoHashLinksYieldsToAReplay(t *testing.T) {
 	mustSucceed(t, errors.Join(err, mark.Close()))
 
 	disk := vfs.NewMem()
-	position, err := b.Restore(t.Context(), 0, disk, nodetest.Dir)
+	position, err := restore.Group(t.Context(), b, 0, disk, nodetest.Dir)
 	if names, _ := disk.List(nodetest.Dir + "/" + host.StateFolder); err != nil || position < r.Last() || slices.Contains(names, "mark") {
 		t.Errorf("a restore gives position %d in %v: %v", position, names, err)
 	}
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
-	if _, err := b.FS.Stat(strings.Replace(unlinked, "group-", "lost-group-", 1)); err != nil || fmt.Sprint(recovery.Replayed) != "[0]" {
-		t.Errorf("the groups %v are replayed, and the new log may adopt %s: %v", recovery.Replayed, unlinked, err)
+	if _, err := b.FS.Stat(strings.Replace(unlinked, "group-", "lost-group-", 1)); err != nil || fmt.Sprint(result.Replayed) != "[0]" {
+		t.Errorf("the groups %v are replayed, and the new log may adopt %s: %v", result.Replayed, unlinked, err)
 	}
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 func TestASnapshotThatNoHashLinksAndThatIsNeededTakesTheOperatorsWord(t *testing.T) {
@@ -69,15 +71,15 @@ func TestASnapshotThatNoHashLinksAndThatIsNeededTakesTheOperatorsWord(t *testing
 	r, b := withoutHistorysStart(t)
 	unlinkSnapshot(t, r, b)
 	dropUpTo(t, b, 1) // that round has copied history's start again
-	_, err := b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+	_, err := restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir)
 	mustAsk(t, err, fmt.Sprintf("history.vouchedBeforeBlock to %d", farBeyond+1))
-	_, err = b.Recover(t.Context(), nil)
+	_, err = recovery.FromStores(t.Context(), b, nil)
 	mustAsk(t, err, "--join-gaps")
-	recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{JoinGaps: true})
+	result, err := recovery.Run(t.Context(), b, recovery.Options{JoinGaps: true})
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = b.Cluster.History.DroppedBeforeBlock
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }
 
 // The network is idle, so no position is missing, and a new snapshot has the old one's name.
@@ -110,14 +112,14 @@ func TestABackupReplacesWhatAGapWithoutAnIndexHasCutOff(t *testing.T) {
 			}
 		}
 	}
-	_, err = b.Restore(t.Context(), 0, vfs.NewMem(), nodetest.Dir)
+	_, err = restore.Group(t.Context(), b, 0, vfs.NewMem(), nodetest.Dir)
 	mustAsk(t, err, fmt.Sprintf("history.vouchedBeforeBlock to %d", firstKept))
 
 	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
 	wipeAll(r)
-	recovery, err := b.Recover(t.Context(), nil)
+	result, err := recovery.FromStores(t.Context(), b, nil)
 	mustSucceed(t, err)
 	r.File.History.DroppedBeforeBlock = firstKept
 	bringBack(t, r, b)
-	checkSums(t, r, recovery.Position)
+	checkSums(t, r, result.Position)
 }

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -71,10 +72,10 @@ func TestABackupKeepsWhatFollowsAnUnsettledEntry(t *testing.T) {
 			for _, n := range r.File.Nodes {
 				r.Stop(n.Name)
 			}
-			recovery, err := b.RecoverWith(t.Context(), backup.RecoverOptions{First: true})
+			result, err := recovery.Run(t.Context(), b, recovery.Options{First: true})
 			mustSucceed(t, err)
-			if recovery.SavedPosition != saved {
-				t.Errorf("from the backup alone, a recovery names position %d, not %d", recovery.SavedPosition, saved)
+			if result.SavedPosition != saved {
+				t.Errorf("from the backup alone, a recovery names position %d, not %d", result.SavedPosition, saved)
 			}
 		})
 	}

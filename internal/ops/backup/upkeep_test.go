@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 )
 
@@ -25,11 +26,11 @@ func TestOneDamagedSmallFileStopsNoRecovery(t *testing.T) {
 			backUp(t, r, b)
 			wipeAll(r)
 			flipBit(t, b.FS, "/backup/"+name)
-			recovery, err := b.Recover(t.Context(), nil)
+			result, err := recovery.FromStores(t.Context(), b, nil)
 			mustSucceed(t, err)
 			flipBit(t, b.FS, "/backup/"+name)
 			bringBack(t, r, b)
-			checkSums(t, r, recovery.Position)
+			checkSums(t, r, result.Position)
 		})
 	}
 }
@@ -71,12 +72,12 @@ func TestARunningBackupFillsAnEmptiedFolderAgain(t *testing.T) {
 			stop()
 			<-done
 			wipeAll(r)
-			recovery, err := b.Recover(t.Context(), nil)
-			if mustSucceed(t, err); recovery.Position < last {
-				t.Fatalf("the recovery ends at position %d, before %d", recovery.Position, last)
+			result, err := recovery.FromStores(t.Context(), b, nil)
+			if mustSucceed(t, err); result.Position < last {
+				t.Fatalf("the recovery ends at position %d, before %d", result.Position, last)
 			}
 			bringBack(t, r, b)
-			checkSums(t, r, recovery.Position)
+			checkSums(t, r, result.Position)
 		})
 	}
 }

@@ -46,10 +46,10 @@ func decodeVersion1(from *gob.Decoder, value any) (err error) {
 		var old version1.Ledger
 		err = from.Decode(&old)
 		*value = stored.LedgerFrom1(&old)
-	case *savedTeams:
+	case *SavedTeams:
 		var old version1.SavedTeams
 		err = from.Decode(&old)
-		*value = savedTeams{
+		*value = SavedTeams{
 			Time: old.Time, Log: old.Log, End: protocol.LogEnd{Term: old.End.Term, Index: old.End.Index},
 			Export: stored.TeamsExportFrom1(old.Export), Passed: stored.TeamsExportFrom1(old.Passed),
 		}
@@ -59,17 +59,17 @@ func decodeVersion1(from *gob.Decoder, value any) (err error) {
 	return err
 }
 
-// markVersion keeps older releases from the backup. It comes before the first write.
-func (b *Backup) markVersion() error { return format.Claim(b.FS, b.Dir, compat.Backup) }
+// MarkVersion keeps older releases from the backup. It comes before the first write.
+func (b *Backup) MarkVersion() error { return format.Claim(b.FS, b.Dir, compat.Backup) }
 
-// isOfEarlierRelease reports whether that release could still use the backup.
-func (b *Backup) isOfEarlierRelease() bool {
+// IsOfEarlierRelease reports whether that release could still use the backup.
+func (b *Backup) IsOfEarlierRelease() bool {
 	version, err := format.Of(b.FS, b.Dir)
 	return err == nil && version < compat.Written
 }
 
-// checkNoOlderNodes comes before a backup or a node's folder of an earlier release is converted, since there is no way back from that.
-func checkNoOlderNodes(ctx context.Context, net *peers.Network, nodes []cluster.Node) error {
+// CheckNoOlderNodes comes before a backup or a node's folder of an earlier release is converted, since there is no way back from that.
+func CheckNoOlderNodes(ctx context.Context, net *peers.Network, nodes []cluster.Node) error {
 	if older := node.FindOlder(ctx, net, nodes); len(older) > 0 {
 		return fmt.Errorf("%s still runs an earlier release, which could not read what this one writes. Use that release's binary, "+
 			"or finish the upgrade first: see docs/upgrades.md. Nothing was changed", older[0])

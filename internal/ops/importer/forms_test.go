@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/ops/importer"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
@@ -114,7 +115,7 @@ func useDelegationAndLargeCode(t *testing.T, isImported bool) {
 	n.move(n.sender(1), 2)
 	call(0, 1)
 	b := n.newBackup()
-	must(b.RecoverWith(t.Context(), n.leave("sequencer-0")))
+	must(recovery.Run(t.Context(), b, n.leave("sequencer-0")))
 	n.bringBack(b)
 	call(1, 0)
 	call(1, 1)

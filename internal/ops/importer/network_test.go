@@ -30,6 +30,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/importer"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
@@ -223,7 +224,7 @@ func TestAnImportedNetworkIsRecoveredFromItsBackupAlone(t *testing.T) {
 	survivor := backup.NodeFolder{FS: n.FS("sequencer-0"), Dir: nodetest.Dir}
 	n.wipe(n.File.Nodes...)
 	undo := n.hideImport()
-	must(b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: []backup.NodeFolder{survivor}}))
+	must(recovery.Run(t.Context(), b, recovery.Options{Logs: []backup.NodeFolder{survivor}}))
 	n.bringBack(b)
 	n.round()
 	n.checkBlocks()

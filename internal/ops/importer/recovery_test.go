@@ -23,6 +23,8 @@ import (
 	"weft.dev/weft/internal/ops/historyadmin"
 	"weft.dev/weft/internal/ops/importer"
 	"weft.dev/weft/internal/ops/membership"
+	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
@@ -33,7 +35,7 @@ func (n *network) newBackup() *backup.Backup {
 }
 
 // leave empties every disk, and returns the old folders of some nodes.
-func (n *network) leave(names ...string) (left backup.RecoverOptions) {
+func (n *network) leave(names ...string) (left recovery.Options) {
 	for _, name := range names {
 		left.Logs = append(left.Logs, backup.NodeFolder{FS: n.FS(name), Dir: nodetest.Dir})
 	}
@@ -45,7 +47,7 @@ func (n *network) leave(names ...string) (left backup.RecoverOptions) {
 func (n *network) bringBack(b *backup.Backup) {
 	for _, self := range n.File.Nodes {
 		if strings.HasSuffix(self.Name, "-0") {
-			must(b.RestoreNode(n.t.Context(), self, n.FS(self.Name), nodetest.Dir))
+			must(restore.Node(n.t.Context(), b, self, n.FS(self.Name), nodetest.Dir))
 		}
 	}
 	n.start(n.File.Nodes...)
@@ -60,11 +62,11 @@ func TestAnImportedNetworkComesBackFromOneSequencerWithoutABackup(t *testing.T) 
 	b, left := n.newBackup(), n.leave("sequencer-0")
 	part := genesis.Beside(n.File).Path(genesis.GroupPart(1))
 	check(os.Rename(part, part+".away"))
-	if _, err := b.RecoverWith(t.Context(), left); err == nil || !strings.Contains(err.Error(), "group 1 has no snapshot") || len(must(b.FS.List(b.Dir))) > 1 {
+	if _, err := recovery.Run(t.Context(), b, left); err == nil || !strings.Contains(err.Error(), "group 1 has no snapshot") || len(must(b.FS.List(b.Dir))) > 1 {
 		t.Fatalf("without a group's part, the recovery gave %v, and left %v", err, must(b.FS.List(b.Dir)))
 	}
 	check(os.Rename(part+".away", part))
-	must(b.RecoverWith(t.Context(), left))
+	must(recovery.Run(t.Context(), b, left))
 	undo := n.hideImport()
 	n.bringBack(b)
 	n.round()
@@ -96,12 +98,12 @@ func TestARecoveryFromAStoreAloneTakesNoOtherImport(t *testing.T) {
 		b := n.newBackup()
 		b.Cluster = new(*n.File)
 		edit(b.Cluster)
-		if _, err := b.RecoverWith(t.Context(), left); err == nil || !strings.Contains(err.Error(), "another chain id, genesis") {
+		if _, err := recovery.Run(t.Context(), b, left); err == nil || !strings.Contains(err.Error(), "another chain id, genesis") {
 			t.Errorf("with another %s, the recovery gave %v", name, err)
 		}
 	}
 	b := n.newBackup()
-	must(b.RecoverWith(t.Context(), left))
+	must(recovery.Run(t.Context(), b, left))
 	n.bringBack(b)
 	n.round()
 	n.verify()
@@ -121,8 +123,8 @@ func TestAnImportedNetworkComesBackFromASequencerAndHostsWithoutHistory(t *testi
 		check(os.Remove(genesis.Beside(n.File).Path(name)))
 	}
 	b := n.newBackup()
-	recovery := must(b.RecoverWith(t.Context(), n.leave("sequencer-0", "host-0-1", "host-1-1", "host-2-1")))
-	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1 // as the command advises
+	result := must(recovery.Run(t.Context(), b, n.leave("sequencer-0", "host-0-1", "host-1-1", "host-2-1")))
+	n.File.History.DroppedBeforeBlock = result.Gaps[0].Last + 1 // as the command advises
 	n.hasGap = true
 	n.hideImport()
 	n.bringBack(b)
@@ -161,17 +163,17 @@ func recoverRegrouped(t *testing.T, hasBackup bool) {
 	n.round()
 	time.Sleep(time.Second) // and the sequencer's ledger has passed them
 	left := n.leave("sequencer-0", "host-1-1", "host-2-1")
-	if _, err := b.RecoverWith(t.Context(), backup.RecoverOptions{Logs: left.Logs[:2]}); err == nil || !strings.Contains(err.Error(), "the state of group 2") {
+	if _, err := recovery.Run(t.Context(), b, recovery.Options{Logs: left.Logs[:2]}); err == nil || !strings.Contains(err.Error(), "the state of group 2") {
 		t.Fatalf("without a host of group 2, the recovery gave %v", err)
 	}
-	recovery := must(b.RecoverWith(t.Context(), left))
-	if len(recovery.NewGroups) > 0 || !slices.Equal(recovery.RemovedGroups, []entry.Group{0}) {
-		t.Fatalf("the recovery is %+v", recovery)
+	result := must(recovery.Run(t.Context(), b, left))
+	if len(result.NewGroups) > 0 || !slices.Equal(result.RemovedGroups, []entry.Group{0}) {
+		t.Fatalf("the recovery is %+v", result)
 	}
 	saved := b.FS.PathJoin(b.Dir, cluster.FileName)
 	b.Cluster = must(cluster.Decode(n.Path, must(io.ReadAll(must(b.FS.Open(saved))))))
 	n.File, n.hasGap = b.Cluster, true
-	n.File.History.DroppedBeforeBlock = recovery.Gaps[0].Last + 1
+	n.File.History.DroppedBeforeBlock = result.Gaps[0].Last + 1
 	n.bringBack(b)
 	n.round()
 }
@@ -195,7 +197,7 @@ func TestParityMendsTheLastCopyOfAnImport(t *testing.T) {
 	check(kept.Check(t.Context(), genesis.GroupPart(0)))
 
 	damage(genesis.SharedPart)
-	must(b.RecoverWith(t.Context(), n.leave()))
+	must(recovery.Run(t.Context(), b, n.leave()))
 	check(kept.Check(t.Context(), genesis.SharedPart))
 
 	damage(genesis.Manifest) // a restore only reads the backup
@@ -229,7 +231,7 @@ func TestAnImportedNetworkDropsItsFirstBlocksAndComesBack(t *testing.T) {
 		t.Fatalf("a drop before block %d keeps those from %d on", before, kept)
 	}
 	n.round()
-	must(b.RecoverWith(t.Context(), n.leave("sequencer-0", "history-0")))
+	must(recovery.Run(t.Context(), b, n.leave("sequencer-0", "history-0")))
 	n.File.History = b.Cluster.History // as the command writes it
 	n.bringBack(b)
 	n.round()

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"cmp"
@@ -18,18 +18,19 @@ import (
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 )
 
 // A plan is a recovery that has been checked, and has changed nothing yet but for a folder of drafts.
 type plan struct {
 	*recovery
-	base identity // the log that it ends
+	base backup.Identity // the log that it ends
 
 	remnants remnants
 	unsealed [][]*entry.Batch // from each store
 	// unsealedOfRan is the same for the last log that ran, which is not the base if the plan builds on an earlier try.
 	unsealedOfRan [][]*entry.Batch
-	all           *union
+	all           *backup.Union
 	sealed        *catalog.Catalog // of all
 	saved         *ledger.Ledger   // the backup's
 	ledger        *ledger.Ledger   // at the end of sealed
@@ -39,36 +40,36 @@ type plan struct {
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
 	// snapshots says of each that has been read whether a restore gets a whole copy of it.
-	snapshots map[folder]bool
-	origins   map[folder]store.Origin // of those copies
+	snapshots map[backup.Folder]bool
+	origins   map[backup.Folder]store.Origin // of those copies
 	starts    map[entry.Group]start
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
 // Of an earlier plan's drafts it takes those that are certain to be part of that log's past.
-func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.Store) (*plan, error) {
-	drafts := objects.Folder(r.FS, r.work.in(fmt.Sprintf("history-%016x", base.Log)).path)
-	p := &plan{recovery: r, base: base, saved: r.loadLedger(base), snapshots: map[folder]bool{}, origins: map[folder]store.Origin{}, starts: map[entry.Group]start{}}
-	p.all = &union{Store: drafts, replicas: map[string][]*replica{}}
+func (r *recovery) plan(ctx context.Context, base backup.Identity, earlier ...objects.Store) (*plan, error) {
+	drafts := objects.Folder(r.FS, r.work.In(fmt.Sprintf("history-%016x", base.Log)).Path)
+	p := &plan{recovery: r, base: base, saved: r.LoadLedger(base), snapshots: map[backup.Folder]bool{}, origins: map[backup.Folder]store.Origin{}, starts: map[entry.Group]start{}}
+	p.all = &backup.Union{Store: drafts, Replicas: map[string][]*backup.Replica{}}
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
 	}
 	for _, store := range earlier {
-		if err := p.all.add(ctx, store, base.lineage()); err != nil {
+		if err := p.all.Add(ctx, store, base.Lineage()); err != nil {
 			return nil, err
 		}
 	}
-	reached := p.all.lastBlock()
+	reached := p.all.LastBlock()
 	// A restore copies all of a folder, but reads only the end of a bucket, which may be far larger.
 	// That end has at least all blocks after the ledger's, with entries or without.
-	needed := func(o *replica) bool {
-		return o.store != r.own || r.copiesHistory() || o.ref.Level == 0 && o.ref.LastBlock > p.saved.Head.Block
+	needed := func(o *backup.Replica) bool {
+		return o.Store != r.own || r.CopiesHistory() || o.Ref.Level == 0 && o.Ref.LastBlock > p.saved.Head.Block
 	}
-	if _, err := p.all.readThrough(ctx, needed); err != nil {
+	if _, err := p.all.ReadThrough(ctx, needed); err != nil {
 		return nil, err
 	}
-	isWhole := func(o *replica) bool { return o.whole }
-	if err := p.all.checkOneSide(ctx, isWhole); err != nil { // before a splice is taken for a gap
+	isWhole := func(o *backup.Replica) bool { return o.Whole }
+	if err := p.all.CheckOneSide(ctx, isWhole); err != nil { // before a splice is taken for a gap
 		return nil, err
 	}
 	for changed := true; changed; {
@@ -76,11 +77,11 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 		if err != nil {
 			return nil, err
 		}
-		if changed, err = p.all.readThrough(ctx, func(o *replica) bool { return o.ref.Last > start }); err != nil {
+		if changed, err = p.all.ReadThrough(ctx, func(o *backup.Replica) bool { return o.Ref.Last > start }); err != nil {
 			return nil, err
 		}
 	}
-	if err := p.all.checkOneSide(ctx, isWhole); err != nil { // now with the drafts, and a bucket's end
+	if err := p.all.CheckOneSide(ctx, isWhole); err != nil { // now with the drafts, and a bucket's end
 		return nil, err
 	}
 	p.warnOfOtherSides(ctx)
@@ -93,7 +94,7 @@ func (r *recovery) plan(ctx context.Context, base identity, earlier ...objects.S
 	if p.ledger = p.rescued; p.ledger == nil {
 		p.ledger = p.copyOfSaved()
 	}
-	if err := r.advanceLedger(ctx, p.ledger, p.sealed, p.all, nil); err != nil {
+	if err := r.AdvanceLedger(ctx, p.ledger, p.sealed, p.all, nil); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -125,7 +126,7 @@ func (p *plan) groups() (groups []entry.Group) {
 // gather lists what the stores and the survivors have of the base.
 func (p *plan) gather(ctx context.Context) error {
 	for _, store := range p.stores {
-		if err := p.all.add(ctx, store, p.base.lineage()); err != nil {
+		if err := p.all.Add(ctx, store, p.base.Lineage()); err != nil {
 			return err
 		}
 	}
@@ -143,7 +144,7 @@ func (p *plan) gather(ctx context.Context) error {
 func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entry.Batch, _ error) {
 	for i, store := range slices.Concat(r.stores, r.recent) {
 		run, err := history.ReadUnsealed(ctx, store, log)
-		if isDamage(err) {
+		if backup.IsDamage(err) {
 			r.Log.Warn("going without some batches that history had not sealed", "store", store, "error", err)
 			if len(run) > 0 {
 				r.pastDamage = append(r.pastDamage, protocol.Proof{Log: log, Position: run[len(run)-1].Last})
@@ -153,7 +154,7 @@ func (r *recovery) readUnsealed(ctx context.Context, log uint64) (runs [][]*entr
 		}
 		if len(run) > 0 {
 			runs = append(runs, run)
-			if isCopy := i >= len(r.stores) || i == 0 && r.copiesHistory(); !isCopy {
+			if isCopy := i >= len(r.stores) || i == 0 && r.CopiesHistory(); !isCopy {
 				r.fromSealed = append(r.fromSealed, series{log, run})
 			}
 		}
@@ -184,14 +185,14 @@ func (p *plan) findEnd(ctx context.Context) (first entry.Position, err error) {
 			}
 		}
 		first, err = p.checkStarts(ctx)
-		gap, isGap := errors.AsType[*gapError](err)
+		gap, isGap := errors.AsType[*backup.GapError](err)
 		switch {
-		case !isGap || gap.after.LastBlock == 0:
+		case !isGap || gap.After.LastBlock == 0:
 			return first, err
 		case !p.UntilGap:
 			return 0, askUntilGap(err)
 		}
-		p.all.dropAfter(gap.after.LastBlock)
+		p.all.DropAfter(gap.After.LastBlock)
 	}
 }
 
@@ -214,13 +215,13 @@ func (p *plan) checkEdges(ctx context.Context) (changed bool, _ error) {
 		return false, nil
 	}
 	damaged, end := map[uint64]bool{}, p.sealed.End().LastBlock
-	for _, gap := range append(gapsOf(p.sealed), catalog.Gap{First: end + 1}) {
+	for _, gap := range append(backup.GapsOf(p.sealed), catalog.Gap{First: end + 1}) {
 		if edge := gap.First - 1; edge > 0 {
 			_, err := p.sealed.Block(ctx, edge) // the salvage reports any other error
-			damaged[edge] = isDamage(err)
+			damaged[edge] = backup.IsDamage(err)
 		}
 	}
-	return p.all.readThrough(ctx, func(o *replica) bool { return o.ref.Level == 0 && damaged[o.ref.LastBlock] })
+	return p.all.ReadThrough(ctx, func(o *backup.Replica) bool { return o.Ref.Level == 0 && damaged[o.Ref.LastBlock] })
 }
 
 // salvage fills each gap as far as the remnants allow, and then adds all that they have after history's end.
@@ -248,7 +249,7 @@ func (p *plan) salvage(ctx context.Context) error {
 		}
 		return nil, false, askUntilGap(err)
 	}
-	for _, gap := range gapsOf(p.sealed) {
+	for _, gap := range backup.GapsOf(p.sealed) {
 		if err := s.Seal(ctx, gap.First); err != nil {
 			return err
 		}
@@ -273,18 +274,6 @@ func (p *plan) salvage(ctx context.Context) error {
 // nextBlock returns the first after history's end. An imported chain's log does not begin with block 1.
 func (p *plan) nextBlock() uint64 { return max(p.sealed.End().LastBlock+1, p.sealed.FirstBlock()) }
 
-// gapsOf returns the blocks that are in no segment, whether they were dropped or lost.
-func gapsOf(sealed *catalog.Catalog) (gaps []catalog.Gap) {
-	next := sealed.FirstBlock()
-	for _, ref := range sealed.Segments(0) {
-		if ref.FirstBlock > next {
-			gaps = append(gaps, catalog.Gap{First: next, Last: ref.FirstBlock - 1})
-		}
-		next = ref.LastBlock + 1
-	}
-	return gaps
-}
-
 // next returns the new log's lineage.
 func (p *plan) next() catalog.Lineage {
 	ends := catalog.Ends{p.base.Log: p.certain.LastBlock}
@@ -297,38 +286,38 @@ func (p *plan) next() catalog.Lineage {
 // fill gives the backup's store the objects that it lacks, and replaces its damaged ones. The old log can still go on afterwards:
 // what is added is either part of it, or has the new log's name, which is no part of the old one's lineage.
 func (p *plan) fill(ctx context.Context) error {
-	gaps, next := gapsOf(p.sealed), p.next()
+	gaps, next := backup.GapsOf(p.sealed), p.next()
 	for _, store := range p.stores[1:] {
 		if err := catalog.CopyDisputes(ctx, next.In(store), p.own); err != nil {
 			return fmt.Errorf("copying the notes of %v: %w", store, err)
 		}
 	}
-	for _, o := range p.all.inUse() {
+	for _, o := range p.all.InUse() {
 		// The index of dropped blocks is their only record. Other indexes can be merged again.
-		needed := o.ref.Level == 0 || overlapsAny(o.ref, gaps)
+		needed := o.Ref.Level == 0 || overlapsAny(o.Ref, gaps)
 		var err error
 		switch {
-		case needed && o.ref.Level > 0 && !next.Has(o.ref):
+		case needed && o.Ref.Level > 0 && !next.Has(o.Ref):
 			err = cutIndex(ctx, o, p.sealed, p.certain, p.own)
-		case needed && o.store != p.own:
-			err = copyObject(ctx, o.store, p.own, o.ref)
+		case needed && o.Store != p.own:
+			err = backup.CopyObject(ctx, o.Store, p.own, o.Ref)
 		default:
 			continue
 		}
 		if err != nil {
-			return fmt.Errorf("copying %s from %v: %w", o.ref.Name(), o.store, err)
+			return fmt.Errorf("copying %s from %v: %w", o.Ref.Name(), o.Store, err)
 		}
 	}
-	for _, bad := range p.all.damaged {
-		if !slices.Contains(p.takenOver, bad.store) {
+	for _, bad := range p.all.Damaged {
+		if !slices.Contains(p.takenOver, bad.Store) {
 			continue
 		}
-		p.Log.Warn("an object of history is damaged", "store", bad.store, "name", bad.ref.Name())
+		p.Log.Warn("an object of history is damaged", "store", bad.Store, "name", bad.Ref.Name())
 		var err error
-		if good := p.all.replicas[bad.ref.Name()]; good != nil {
-			err = copyObject(ctx, good[0].store, bad.store, good[0].ref)
+		if good := p.all.Replicas[bad.Ref.Name()]; good != nil {
+			err = backup.CopyObject(ctx, good[0].Store, bad.Store, good[0].Ref)
 		} else {
-			err = setAside(ctx, bad)
+			err = backup.SetObjectAside(ctx, bad)
 		}
 		if err != nil {
 			return err
@@ -340,32 +329,58 @@ func (p *plan) fill(ctx context.Context) error {
 // setSnapshotsAside renames those that are damaged, or were passed over for a group's start, and publishes the rest.
 // It returns the furthest position of any.
 func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
-	root := p.root()
-	groups, err := root.groups() // not p.groups: a group may have been added just before the loss
+	root := p.Root()
+	groups, err := root.Groups() // not p.groups: a group may have been added just before the loss
 	if err != nil {
 		return 0, err
 	}
 	for _, g := range groups {
-		positions, err := root.snapshots(g)
+		positions, err := root.Snapshots(g)
 		if err != nil {
 			return 0, err
 		}
 		for _, position := range positions {
 			furthest = max(furthest, entry.Position(position))
 			at, chosen := entry.Position(position), p.starts[g]
-			switch whole, read := p.snapshots[root.snapshot(g, position)]; {
+			switch whole, read := p.snapshots[root.Snapshot(g, position)]; {
 			case at <= p.certain.Last && read && !whole:
-				err = root.setAside(g, position, damagedPrefix)
+				err = root.SetAside(g, position, backup.DamagedPrefix)
 			case at > chosen.position, at == chosen.position && chosen.host != nil:
-				err = root.setAside(g, position, lostPrefix)
+				err = root.SetAside(g, position, backup.LostPrefix)
 			}
 			if err != nil {
 				return 0, err
 			}
 		}
-		if _, err := root.publish(g, p.certain.Last); err != nil {
+		if _, err := root.Publish(g, p.certain.Last); err != nil {
 			return 0, err
 		}
 	}
 	return furthest, nil
+}
+
+// isFaulty reports whether more than the recovery's own run speaks against a settlement: the hosts' verdict on its node, or the operator's word.
+func (p *plan) isFaulty(e *entry.Entry, s *entry.Settlement) bool {
+	wasStopped := slices.ContainsFunc(p.quarantines[p.base.Log].List, func(q protocol.Quarantine) bool {
+		return entry.NodeIDOf(q.Node) == cmp.Or(s.Answerer, s.Source) && (!q.Cleared || e.Position <= q.Position)
+	})
+	return wasStopped || p.Recompute || e.Block < p.Cluster.History.DroppedBeforeBlock
+}
+
+func (p *plan) past() backup.Past {
+	return backup.Past{Backup: p.Backup, Sealed: p.sealed, Lineage: p.base.Lineage(), End: p.certain, GoesOn: false}
+}
+
+// addSpares gives the plan's segments their second copies. A segment that the operator has taken out stays out.
+func (p *plan) addSpares(ctx context.Context) {
+	refs, err := p.ListSpares(ctx)
+	if err != nil {
+		p.Log.Warn("going without the spare segments", "error", err)
+	}
+	spares := p.SpareStore()
+	for _, ref := range refs {
+		if others := p.all.Replicas[ref.Name()]; others != nil {
+			p.all.Replicas[ref.Name()] = append(others, &backup.Replica{Store: spares, Ref: ref})
+		}
+	}
 }

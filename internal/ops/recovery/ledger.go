@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/relay/logstore"
 )
 
@@ -22,16 +23,16 @@ func (p *plan) findLedger(ctx context.Context) error {
 	p.rescued = nil
 	if p.saved.Head.Block > p.certain.LastBlock {
 		if !p.UntilGap {
-			return askUntilGap(checkLedger(p.sealed, p.saved, p.certain))
+			return askUntilGap(backup.CheckLedger(p.sealed, p.saved, p.certain))
 		}
 		p.Log.Warn("going without the backup's ledger, which is beyond history's end", "block", p.saved.Head.Block, "position", p.saved.Head.Position)
 		p.ledgerReached = max(p.ledgerReached, p.saved.Head.Position)
 		p.saved, p.fromGenesis = ledger.New(p.Cluster), true
 	}
-	err := checkLedger(p.sealed, p.saved, p.certain)
-	_, isGap := errors.AsType[*gapError](err)
-	side := p.checkLedgerSide(ctx, p.sealed, p.saved)
-	isUnlinked := errors.Is(side, errUnlinked)
+	err := backup.CheckLedger(p.sealed, p.saved, p.certain)
+	_, isGap := errors.AsType[*backup.GapError](err)
+	side := p.CheckLedgerSide(ctx, p.sealed, p.saved)
+	isUnlinked := errors.Is(side, backup.ErrUnlinked)
 	switch {
 	case side != nil && !isUnlinked:
 		return side
@@ -63,10 +64,10 @@ func (p *plan) findLedger(ctx context.Context) error {
 		return err
 	}
 	p.ledgerSearched = true
-	if mended, failure := mendChecked[ledger.Ledger](ctx, p.Backup, p.root().in(ledgerFile)); !mended || failure != nil {
+	if mended, failure := backup.MendChecked[ledger.Ledger](ctx, p.Backup, p.Root().In(backup.LedgerFile)); !mended || failure != nil {
 		return cmp.Or(failure, err)
 	}
-	p.saved, p.fromGenesis = p.loadLedger(p.base), false
+	p.saved, p.fromGenesis = p.LoadLedger(p.base), false
 	return p.findLedger(ctx)
 }
 
@@ -75,23 +76,23 @@ func (p *plan) copyOfSaved() *ledger.Ledger {
 	if p.fromGenesis {
 		return ledger.New(p.Cluster)
 	}
-	return p.loadLedger(p.base)
+	return p.LoadLedger(p.base)
 }
 
 // setLedgerAside names a ledger for the old log if it is beyond that one's end. So the new log passes it over, and a repeated recovery finds it.
 func (p *plan) setLedgerAside() error {
-	file, aside := p.root().in(ledgerFile), p.root().numbered(rescuedPrefix, p.base.Log)
+	file, aside := p.Root().In(backup.LedgerFile), p.Root().Numbered(backup.RescuedPrefix, p.base.Log)
 	if !p.fromGenesis {
 		return nil
 	}
-	l := p.readLedger(file)
+	l := p.ReadLedger(file)
 	if l.Head.Block <= p.certain.LastBlock { // the one beyond has such a name already
 		return nil
 	}
-	if err := aside.writeCheckedTwice(l); err != nil {
+	if err := aside.WriteCheckedTwice(l); err != nil {
 		return err
 	}
-	return errors.Join(file.spare().remove(), file.remove()) // saving the teams syncs that, before the identity changes
+	return errors.Join(file.Spare().Remove(), file.Remove()) // saving the teams syncs that, before the identity changes
 }
 
 // withLedger returns the sequencers among them, the furthest first.
@@ -110,20 +111,20 @@ func (p *plan) rescueLedger(ctx context.Context, r *remnant, l *ledger.Ledger) e
 	if left.Head.Block > p.sealed.End().LastBlock || left.Head.Position > p.sealed.End().Last {
 		return errors.New("it has them only as of a block that the recovery does not reach")
 	}
-	if differs, err := contradictsBatch(ctx, p.sealed, left.Head.Proof()); differs || err != nil {
+	if differs, err := backup.ContradictsBatch(ctx, p.sealed, left.Head.Proof()); differs || err != nil {
 		return cmp.Or(err, entry.ErrFork)
 	}
-	if err := p.past().checkLinked(ctx, left.Head.Proof()); err != nil {
+	if err := p.past().CheckLinked(ctx, left.Head.Proof()); err != nil {
 		return err
 	}
 	l.Code = p.knownCode()
 	l.AddNonces(left.Table.Nonces)
-	return p.skipTo(ctx, l, left.LedgerExport, int(slices.Max(p.groups()))+1, p.sealed, p.all)
+	return p.SkipTo(ctx, l, left.LedgerExport, int(slices.Max(p.groups()))+1, p.sealed, p.all)
 }
 
 // knownCode returns that of the backup's ledger and, if a gap follows that, the survivors' too.
 func (p *plan) knownCode() map[common.Hash][]byte {
-	if checkWhole(p.sealed, p.saved.Head.Position) == nil {
+	if backup.CheckWhole(p.sealed, p.saved.Head.Position) == nil {
 		return maps.Clone(p.saved.Code)
 	}
 	return p.allCode()

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer"
@@ -17,19 +19,19 @@ import (
 
 // firstTeams returns the teams at the genesis in place of lost ones. Unless history has every change since, that takes the operator's word,
 // and they get no keys: a key's revocation may be among what is missing.
-func (p *plan) firstTeams(ctx context.Context, loss error) (savedTeams, error) {
+func (p *plan) firstTeams(ctx context.Context, loss error) (backup.SavedTeams, error) {
 	_, hasAll, err := p.sealedTeams(ctx, 0)
 	if err != nil {
-		return savedTeams{}, err
+		return backup.SavedTeams{}, err
 	}
 	// An earlier recovery may have taken a revocation from beyond its log's end, which no segment has.
 	hadRecovery := slices.ContainsFunc(slices.Collect(maps.Values(p.base.Past)), func(last uint64) bool { return last > 0 })
 	isKnown := hasAll && p.recordsTeams() && !hadRecovery
 	if !isKnown && !p.WithoutTeams {
-		return savedTeams{}, askWithoutTeams(loss)
+		return backup.SavedTeams{}, askWithoutTeams(loss)
 	}
 	p.Log.Info("making the teams again from history", "why", loss)
-	return savedTeams{Export: sequencer.FirstTeams(p.Cluster), Log: p.base.Log, Keyless: !isKnown}, nil
+	return backup.SavedTeams{Export: sequencer.FirstTeams(p.Cluster), Log: p.base.Log, Keyless: !isKnown}, nil
 }
 
 // recordsTeams is false under rules 1, whose batches have no settings. The next batch has those of every team.
@@ -37,10 +39,10 @@ func (p *plan) recordsTeams() bool { return p.ledger.Head.Rules > compat.Version
 
 // updateTeams adds every change of the teams that history or a survivor has, so that no revoked key comes back.
 // That includes changes beyond a gap: the transactions there are given up, but the operator's word still stands.
-func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, error) {
+func (p *plan) updateTeams(ctx context.Context, teams backup.SavedTeams) (backup.SavedTeams, error) {
 	from := teams.Export.Position
 	var later []entry.TeamSettings
-	if saved, err := p.knownTeams(); err == nil { // a survivor's export may be further than the backup's
+	if saved, err := p.KnownTeams(); err == nil { // a survivor's export may be further than the backup's
 		if from = min(from, saved.Export.Position); saved.ChangesFrom != 0 {
 			from = min(from, saved.ChangesFrom-1)
 		}
@@ -86,28 +88,28 @@ func (p *plan) updateTeams(ctx context.Context, teams savedTeams) (savedTeams, e
 
 // sealedTeams reads the footers of the segments from a position on. hasAll says that none is missing, up to the recovered log's end.
 func (p *plan) sealedTeams(ctx context.Context, from entry.Position) (found []entry.TeamSettings, hasAll bool, _ error) {
-	all := &union{replicas: map[string][]*replica{}}
+	all := &backup.Union{Replicas: map[string][]*backup.Replica{}}
 	for _, store := range p.stores { // p.all has dropped what is damaged or given up
-		if err := all.add(ctx, store, p.base.lineage()); err != nil {
+		if err := all.Add(ctx, store, p.base.Lineage()); err != nil {
 			return nil, false, err
 		}
 	}
-	for _, o := range p.all.inUse() { // and has the drafts
-		all.replicas[o.ref.Name()] = append([]*replica{o}, all.replicas[o.ref.Name()]...)
+	for _, o := range p.all.InUse() { // and has the drafts
+		all.Replicas[o.Ref.Name()] = append([]*backup.Replica{o}, all.Replicas[o.Ref.Name()]...)
 	}
 	read := map[segment.Ref]bool{}
-	for _, first := range all.inUse() {
-		if first.ref.Level > 0 || first.ref.Last < from {
+	for _, first := range all.InUse() {
+		if first.Ref.Level > 0 || first.Ref.Last < from {
 			continue
 		}
-		for _, o := range all.replicas[first.ref.Name()] {
-			file, err := segment.Open(ctx, uncached{o.store, o.ref}, o.ref.Bytes)
-			if isDamage(err) {
+		for _, o := range all.Replicas[first.Ref.Name()] {
+			file, err := segment.Open(ctx, backup.Uncached{Store: o.Store, Ref: o.Ref}, o.Ref.Bytes)
+			if backup.IsDamage(err) {
 				continue
 			} else if err != nil {
-				return nil, false, fmt.Errorf("reading the teams from %s: %w", o.ref.Name(), err)
+				return nil, false, fmt.Errorf("reading the teams from %s: %w", o.Ref.Name(), err)
 			}
-			found, read[o.ref] = entry.MergeTeams(found, file.Teams()...), true
+			found, read[o.Ref] = entry.MergeTeams(found, file.Teams()...), true
 			break
 		}
 	}
@@ -175,4 +177,29 @@ func onlyRevocations(changes []entry.TeamSettings) (revocations []entry.TeamSett
 		}
 	}
 	return revocations
+}
+
+// newestTeams returns the backup's teams, or a surviving sequencer's if those are newer.
+// former is the last log that is known to have run. A survivor of one before it counts too.
+func (p *plan) newestTeams(former backup.Identity) (backup.SavedTeams, error) {
+	teams, err := p.KnownTeams()
+	for _, r := range p.survivors {
+		beaten := slices.ContainsFunc(p.survivors, func(o *remnant) bool { return o.log == r.log && isFurther(o.raft.End, r.raft.End) }) // a deposed leader's clock may be ahead
+		if export := r.raft.Teams; export != nil && r.log != 0 && !beaten && (err != nil || yieldTo(teams, r, former)) {
+			teams, err = backup.SavedTeams{Time: r.raft.TeamsTime, Export: export, Log: r.log, End: r.raft.End}, nil
+		}
+	}
+	return teams, err
+}
+
+// yieldTo reports whether a survivor's teams are newer. Clocks don't tell which of two logs is the later:
+// a recovered log's goes on from the teams that it was given, and a survivor of the old one may have run far beyond those.
+func yieldTo(teams backup.SavedTeams, r *remnant, former backup.Identity) bool {
+	switch saved, offered := former.Rank(teams.Log), former.Rank(r.log); {
+	case teams.Log == r.log && teams.End != protocol.LogEnd{}:
+		return isFurther(r.raft.End, teams.End)
+	case teams.Log != 0 && saved != offered:
+		return offered > saved
+	}
+	return r.raft.Teams.ClockMs > teams.Export.ClockMs
 }

@@ -1,4 +1,4 @@
-package backup
+package restore
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 )
 
 // An archive host's store has old state, which a backup lacks, and which nothing can build again once history is dropped.
@@ -17,29 +18,29 @@ import (
 
 // carryArchive makes a copy of an archive's store that ends where a restored store does.
 // That one is linked to history, and the two must have the same tally: the digests of the state and of every outcome since the genesis.
-func (p past) carryArchive(ctx context.Context, id identity, g entry.Group, archive, copied, restored folder) (isRewound bool, _ error) {
-	if err := archive.copyTo(copied); err != nil {
+func carryArchive(ctx context.Context, p backup.Past, id backup.Identity, g entry.Group, archive, copied, restored backup.Folder) (isRewound bool, _ error) {
+	if err := archive.CopyTo(copied); err != nil {
 		return false, err
 	}
-	if err := readThrough(ctx, copied); err != nil {
+	if err := backup.ReadStoreThrough(ctx, copied); err != nil {
 		return false, err
 	}
-	origin, err := store.OriginOf(copied.fs, copied.path)
+	origin, err := store.OriginOf(copied.FS, copied.Path)
 	if err != nil {
 		return false, err
 	}
-	at := min(origin.Position, p.endOfLog(origin.Reached.Log))
-	if err := store.Rewind(copied.fs, copied.path, g, at); err != nil {
+	at := min(origin.Position, endOfLog(p, origin.Reached.Log))
+	if err := store.Rewind(copied.FS, copied.Path, g, at); err != nil {
 		return false, err
 	}
 	isRewound = origin.LastResult > at
-	if origin, err = store.OriginOf(copied.fs, copied.path); err != nil {
+	if origin, err = store.OriginOf(copied.FS, copied.Path); err != nil {
 		return false, err
 	}
-	if err := p.checkOrigin(ctx, g, archive, origin); err != nil && !errors.Is(err, errUnlinked) {
+	if err := p.CheckOrigin(ctx, g, archive, origin); err != nil && !errors.Is(err, backup.ErrUnlinked) {
 		return false, err
 	}
-	end, err := p.replay(ctx, id, p.sealed, g, copied, at)
+	end, err := replay(ctx, p.Backup, id, p.Sealed, g, copied, at)
 	if err != nil {
 		return false, err
 	}
@@ -48,24 +49,24 @@ func (p past) carryArchive(ctx context.Context, id identity, g entry.Group, arch
 	if err := errors.Join(err, other); err != nil || got == want {
 		return isRewound, err
 	}
-	return false, fmt.Errorf("%w: up to position %d, %s has other results than the backup", entry.ErrFork, end, archive.path)
+	return false, fmt.Errorf("%w: up to position %d, %s has other results than the backup", entry.ErrFork, end, archive.Path)
 }
 
 // endOfLog returns the last position that history shares with a log that a recovery has ended, or Forever for any other log.
-func (p past) endOfLog(log uint64) entry.Position {
-	last, isEnded := p.lineage.Past[log]
+func endOfLog(p backup.Past, log uint64) entry.Position {
+	last, isEnded := p.Lineage.Past[log]
 	if !isEnded {
 		return entry.Forever
 	}
-	segments := p.sealed.Segments(0)
+	segments := p.Sealed.Segments(0)
 	if i := slices.IndexFunc(segments, func(ref segment.Ref) bool { return ref.FirstBlock == last+1 }); i >= 0 {
 		return segments[i].First - 1
 	}
-	return p.sealed.Before(last + 1).Last
+	return p.Sealed.Before(last + 1).Last
 }
 
-func tallyOf(state folder, at entry.Position) (protocol.Tally, error) {
-	s, err := store.Open(state.fs, state.path, store.Options{Unfiltered: true})
+func tallyOf(state backup.Folder, at entry.Position) (protocol.Tally, error) {
+	s, err := store.Open(state.FS, state.Path, store.Options{Unfiltered: true})
 	if err != nil {
 		return protocol.Tally{}, err
 	}
@@ -74,8 +75,8 @@ func tallyOf(state folder, at entry.Position) (protocol.Tally, error) {
 }
 
 // mayReachFurtherBack reports whether a store has older state than another, or it can't be told.
-func mayReachFurtherBack(f, other folder) bool {
-	own, err := store.OriginOf(f.fs, f.path)
-	theirs, failure := store.OriginOf(other.fs, other.path)
+func mayReachFurtherBack(f, other backup.Folder) bool {
+	own, err := store.OriginOf(f.FS, f.Path)
+	theirs, failure := store.OriginOf(other.FS, other.Path)
 	return err != nil || failure != nil || own.Position > 0 && own.Oldest < theirs.Oldest
 }

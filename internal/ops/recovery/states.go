@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/ops/backup"
 )
 
 // A start is the state from which a group will be restored: a snapshot, a surviving host's store, or the genesis if it is zero.
@@ -20,28 +21,28 @@ type start struct {
 
 // A survivingHost is the store of a stopped host. The original is never changed.
 type survivingHost struct {
-	state  folder
+	state  backup.Folder
 	group  entry.Group
 	log    uint64
 	origin store.Origin
 	// copied is a checked copy, as of position, unless flaw says why that could not be made.
-	copied   folder
+	copied   backup.Folder
 	position entry.Position
 	flaw     error
 }
 
 // hearHost notes how far a host had followed the log, which tells how much was saved, and that its state may be of use.
-func (r *recovery) hearHost(from folder) {
-	state := from.in(host.StateFolder)
-	origin, err := store.OriginOf(state.fs, state.path)
+func (r *recovery) hearHost(from backup.Folder) {
+	state := from.In(host.StateFolder)
+	origin, err := store.OriginOf(state.FS, state.Path)
 	if err != nil {
-		r.Log.Warn("can't tell how far a host had got", "folder", from.path, "error", err)
+		r.Log.Warn("can't tell how far a host had got", "folder", from.Path, "error", err)
 		return
 	}
 	proof := origin.Reached
 	r.heard = append(r.heard, proof)
 	r.reached[proof.Log] = max(r.reached[proof.Log], proof.Position)
-	if g, log, isKnown := r.configOf(from).Folder().State(); isKnown {
+	if g, log, isKnown := configOf(r.Backup, from).Folder().State(); isKnown {
 		r.hosts = append(r.hosts, &survivingHost{state: state, group: g, log: cmp.Or(log, proof.Log), origin: origin})
 	}
 }
@@ -58,7 +59,7 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 		if err != nil {
 			return 0, err
 		}
-		after, _ := checkGroupFrom(p.sealed, p.saved, g, s.position)
+		after, _ := backup.CheckGroupFrom(p.sealed, p.saved, g, s.position)
 		p.starts[g], first = s, min(first, after)
 	}
 	return first, nil
@@ -69,35 +70,35 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 	var unlinked error // of the best state that the operator could vouch for
 	isUsable := func(position entry.Position, linkErr error) (bool, error) {
-		if !errors.Is(linkErr, errUnlinked) {
+		if !errors.Is(linkErr, backup.ErrUnlinked) {
 			return linkErr == nil, linkErr
 		}
-		if _, gap := checkGroupFrom(p.sealed, p.saved, g, position); gap == nil && unlinked == nil {
+		if _, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, position); gap == nil && unlinked == nil {
 			unlinked = linkErr
 		}
 		return false, nil
 	}
-	positions, err := p.root().snapshots(g)
+	positions, err := p.Root().Snapshots(g)
 	if err != nil {
 		return start{}, err
 	}
-	position, err := lastWhole(positions, p.certain.Last, func(position uint64) (bool, error) {
-		snapshot := p.root().snapshot(g, position)
+	position, err := backup.LastWhole(positions, p.certain.Last, func(position uint64) (bool, error) {
+		snapshot := p.Root().Snapshot(g, position)
 		if whole, err := p.readSnapshot(ctx, g, position); !whole || err != nil {
 			return false, err
 		}
-		return isUsable(entry.Position(position), p.past().checkOrigin(ctx, g, snapshot, p.origins[snapshot]))
+		return isUsable(entry.Position(position), p.past().CheckOrigin(ctx, g, snapshot, p.origins[snapshot]))
 	})
 	if err != nil {
 		return start{}, err
 	}
-	_, gap := checkGroupFrom(p.sealed, p.saved, g, position)
+	_, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, position)
 	if gap == nil && position > 0 {
 		return start{position: position}, nil
 	}
 	for _, h := range p.hostsOf(g) {
 		at := min(h.origin.Position, p.certain.Last, p.doubtful-1)
-		if _, gap := checkGroupFrom(p.sealed, p.saved, g, at); gap != nil || at == 0 {
+		if _, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, at); gap != nil || at == 0 {
 			continue
 		}
 		usable, err := isUsable(at, p.checkHost(ctx, h, at))
@@ -106,13 +107,13 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 		} else if ctx.Err() != nil {
 			return start{}, ctx.Err()
 		} else if err != nil {
-			p.Log.Warn("going without a host's state", "store", h.state.path, "error", err)
+			p.Log.Warn("going without a host's state", "store", h.state.Path, "error", err)
 		}
 	}
 	if gap != nil {
 		return start{}, cmp.Or(unlinked, fmt.Errorf("%w, or give the folder of one of the group's hosts with --log", gap))
 	}
-	if _, err := p.imports.ofGroup(ctx, g); err != nil {
+	if _, err := p.imports.OfGroup(ctx, g); err != nil {
 		return start{}, cmp.Or(unlinked, fmt.Errorf("group %d has no snapshot, so give the folder of one of its hosts with --log, or else its import: %w", g, err))
 	}
 	if unlinked != nil {
@@ -123,15 +124,15 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 
 // readSnapshot reports whether a restore gets a whole copy of a snapshot, and notes its origin.
 func (p *plan) readSnapshot(ctx context.Context, g entry.Group, position uint64) (whole bool, err error) {
-	snapshot := p.root().snapshot(g, position)
+	snapshot := p.Root().Snapshot(g, position)
 	// History had stopped at that fault, so the snapshot before it is still there. A published one may be the only one.
-	if isWaiting := snapshot != p.root().numbered(groupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
+	if isWaiting := snapshot != p.Root().Numbered(backup.GroupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
 		p.snapshots[snapshot] = false
 	} else if _, read := p.snapshots[snapshot]; !read {
-		scratch := p.work.in("snapshot")
-		defer scratch.remove()
-		if p.snapshots[snapshot], err = p.copyOrMend(ctx, snapshot, scratch); p.snapshots[snapshot] {
-			p.origins[snapshot], err = store.OriginOf(scratch.fs, scratch.path)
+		scratch := p.work.In("snapshot")
+		defer scratch.Remove()
+		if p.snapshots[snapshot], err = p.CopyOrMend(ctx, snapshot, scratch); p.snapshots[snapshot] {
+			p.origins[snapshot], err = store.OriginOf(scratch.FS, scratch.Path)
 		}
 	}
 	return p.snapshots[snapshot], err
@@ -149,40 +150,40 @@ func (p *plan) hostsOf(g entry.Group) []*survivingHost {
 // checkHost makes sure that a survivor has a whole copy as of a position, which history confirms.
 func (p *plan) checkHost(ctx context.Context, h *survivingHost, at entry.Position) error {
 	if h.position != at {
-		if err := p.past().checkStoreLinked(ctx, h.state, h.origin); errors.Is(err, errUnlinked) && p.hasAllFor(h.group) {
+		if err := p.past().CheckStoreLinked(ctx, h.state, h.origin); errors.Is(err, backup.ErrUnlinked) && p.hasAllFor(h.group) {
 			return err // and spare the copy
 		}
-		h.copied, h.position = p.work.numbered("host-", uint64(slices.Index(p.hosts, h))), at
+		h.copied, h.position = p.work.Numbered("host-", uint64(slices.Index(p.hosts, h))), at
 		h.flaw = p.copyHost(ctx, h)
 	}
 	if h.flaw != nil {
 		return h.flaw
 	}
-	origin, err := store.OriginOf(h.copied.fs, h.copied.path)
+	origin, err := store.OriginOf(h.copied.FS, h.copied.Path)
 	if err != nil {
 		return err
 	}
-	return p.past().checkOrigin(ctx, h.group, h.state, origin)
+	return p.past().CheckOrigin(ctx, h.group, h.state, origin)
 }
 
 // hasAllFor reports whether a group can be replayed from its beginning.
 func (p *plan) hasAllFor(g entry.Group) bool {
-	_, gap := checkGroupFrom(p.sealed, p.saved, g, 0)
+	_, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, 0)
 	return gap == nil
 }
 
 func (p *plan) copyHost(ctx context.Context, h *survivingHost) error {
-	p.Log.Info("copying a host's state", "store", h.state.path, "position", h.position)
-	if err := h.state.copyTo(h.copied); err != nil {
+	p.Log.Info("copying a host's state", "store", h.state.Path, "position", h.position)
+	if err := h.state.CopyTo(h.copied); err != nil {
 		return err
 	}
-	if err := readThrough(ctx, h.copied); err != nil {
+	if err := backup.ReadStoreThrough(ctx, h.copied); err != nil {
 		return err
 	}
-	if err := store.Rewind(h.copied.fs, h.copied.path, h.group, h.position); err != nil {
+	if err := store.Rewind(h.copied.FS, h.copied.Path, h.group, h.position); err != nil {
 		return err
 	}
-	return p.past().checkResults(ctx, cmp.Or(p.rescued, p.saved), h.group, h.state, h.copied)
+	return p.past().CheckResults(ctx, cmp.Or(p.rescued, p.saved), h.group, h.state, h.copied)
 }
 
 // adoptHosts makes snapshots of the hosts' stores that are starts. Any other snapshot of the same position has been set aside.
@@ -191,10 +192,10 @@ func (p *plan) adoptHosts(ctx context.Context) error {
 		if s.host == nil {
 			continue
 		}
-		if err := s.host.copied.protect(ctx); err != nil {
+		if err := s.host.copied.Protect(ctx); err != nil {
 			return err
 		}
-		if err := s.host.copied.moveTo(p.root().numbered(groupPrefix(g), uint64(s.position))); err != nil {
+		if err := s.host.copied.MoveTo(p.Root().Numbered(backup.GroupPrefix(g), uint64(s.position))); err != nil {
 			return err
 		}
 	}

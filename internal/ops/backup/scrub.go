@@ -27,7 +27,7 @@ const (
 // scrubSnapshots reads every snapshot through. It sets the damaged ones aside, and mends them or has new ones taken.
 func (k *keeper) scrubSnapshots(ctx context.Context) (failures error) {
 	for _, g := range k.net.Groups() {
-		positions, err := k.root().snapshots(g)
+		positions, err := k.Root().Snapshots(g)
 		for i := 0; i < len(positions) && ctx.Err() == nil; i++ {
 			err = errors.Join(err, k.scrubSnapshot(ctx, g, positions[i]))
 		}
@@ -39,8 +39,8 @@ func (k *keeper) scrubSnapshots(ctx context.Context) (failures error) {
 }
 
 func (k *keeper) scrubSnapshot(ctx context.Context, g entry.Group, position uint64) error {
-	snapshot, copied := k.root().snapshot(g, position), k.work.in("scrubbed")
-	defer copied.remove()
+	snapshot, copied := k.Root().Snapshot(g, position), k.work.In("scrubbed")
+	defer copied.Remove()
 	whole, err := k.copyWhole(ctx, snapshot, copied)
 	if whole {
 		return k.renewParity(ctx, snapshot)
@@ -48,51 +48,51 @@ func (k *keeper) scrubSnapshot(ctx context.Context, g entry.Group, position uint
 	var mended bool
 	if err == nil {
 		if mended, err = k.copyMended(ctx, snapshot, copied); mended {
-			err = copied.protect(ctx)
-		} else if snapshot.exists() {
+			err = copied.Protect(ctx)
+		} else if snapshot.Exists() {
 			defer k.damaged.Store(g, true)
 		}
 	}
 	k.changing.Lock()
 	defer k.changing.Unlock()
 	switch {
-	case !snapshot.exists(): // it has become needless meanwhile
+	case !snapshot.Exists(): // it has become needless meanwhile
 		return nil
 	case mended:
-		return errors.Join(err, k.root().replace(g, position, copied))
+		return errors.Join(err, k.Root().replace(g, position, copied))
 	case err != nil:
 		return err
 	}
-	return k.root().setAside(g, position, damagedPrefix)
+	return k.Root().SetAside(g, position, DamagedPrefix)
 }
 
 // copyWhole copies a snapshot, and reports whether the copy is whole. To open a snapshot is to change it, so that is done to a copy.
-func (b *Backup) copyWhole(ctx context.Context, snapshot, to folder) (bool, error) {
-	err := snapshot.copyTo(to)
+func (b *Backup) copyWhole(ctx context.Context, snapshot, to Folder) (bool, error) {
+	err := snapshot.CopyTo(to)
 	if err != nil && !sector.IsBad(err) {
 		return false, err
 	}
 	if err == nil {
-		err = readThrough(ctx, to)
+		err = ReadStoreThrough(ctx, to)
 	}
-	if !isDamagedSnapshot(ctx, err) {
+	if !IsDamagedSnapshot(ctx, err) {
 		return err == nil, err
 	}
-	b.Log.Warn("a snapshot is damaged", "folder", snapshot.path, "error", err)
+	b.Log.Warn("a snapshot is damaged", "folder", snapshot.Path, "error", err)
 	return false, nil
 }
 
-// readThrough checks every file and every key of a snapshot's copy.
-func readThrough(ctx context.Context, copied folder) error {
-	if err := database.Verify(ctx, copied.fs, copied.path); err != nil {
+// ReadStoreThrough checks every file and every key of a snapshot's copy.
+func ReadStoreThrough(ctx context.Context, copied Folder) error {
+	if err := database.Verify(ctx, copied.FS, copied.Path); err != nil {
 		return err
 	}
-	_, _, err := inspect(ctx, copied)
+	_, _, err := InspectStore(ctx, copied)
 	return err
 }
 
-// isDamagedSnapshot reports whether an error of inspect is the snapshot's fault. Of the system's errors, only a missing file and a bad sector are.
-func isDamagedSnapshot(ctx context.Context, err error) bool {
+// IsDamagedSnapshot reports whether an error of inspect is the snapshot's fault. Of the system's errors, only a missing file and a bad sector are.
+func IsDamagedSnapshot(ctx context.Context, err error) bool {
 	return ctx.Err() == nil && (database.IsDamage(err) || sector.IsBad(err))
 }
 
@@ -102,13 +102,13 @@ func (k *keeper) scrubHistory(ctx context.Context) error {
 	if err := k.sealed.Refresh(ctx, true); err != nil {
 		return err
 	}
-	if !k.copiesHistory() {
+	if !k.CopiesHistory() {
 		start, _ := k.checkStarts(ctx) // if that fails, check says so
 		for _, ref := range k.sealed.Segments(0) {
 			if ref.Last <= start {
 				continue
 			}
-			if err := verify(ctx, k.store, ref); err != nil {
+			if err := VerifyObject(ctx, k.store, ref); err != nil {
 				return fmt.Errorf("%s in %v: %w", ref.Name(), k.store, err)
 			}
 		}
@@ -152,7 +152,7 @@ func (k *keeper) awaitHistory(ctx context.Context, block uint64, limit time.Dura
 			return errors.Join(ctx.Err(), fmt.Errorf("%w: the backup has it up to block %d, and needs block %d", errBehind, end, block))
 		}
 		wanted := block
-		if k.copiesHistory() { // and so passes over the dropped segments
+		if k.CopiesHistory() { // and so passes over the dropped segments
 			wanted = max(block, k.sealed.DroppedBefore())
 		}
 		health.AskAll(k.net.History(), protocol.SealThrough, &protocol.BlockRequest{Number: wanted})
@@ -228,23 +228,23 @@ func (k *keeper) checkLinks(ctx context.Context) error {
 // checkStarts makes sure that history leads from the ledger, and from a snapshot or the beginning of each scheduled group, to its end.
 // It returns the first of those positions.
 func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failures error) {
-	l := k.loadLedger(k.id)
-	first, failures = l.Head.Position, checkLedger(k.sealed, l, k.sealed.End())
+	l := k.LoadLedger(k.id)
+	first, failures = l.Head.Position, CheckLedger(k.sealed, l, k.sealed.End())
 	if failures == nil {
-		failures = k.checkLedgerSide(ctx, k.sealed, l)
+		failures = k.CheckLedgerSide(ctx, k.sealed, l)
 	}
 	for _, g := range k.knownGroups() {
-		positions, err := k.root().snapshots(g)
+		positions, err := k.Root().Snapshots(g)
 		var unlinked error
-		start, _ := lastWhole(positions, k.sealed.End().Last, func(position uint64) (bool, error) {
-			err := k.past().checkLinked(ctx, k.proofOf(g, position))
+		start, _ := LastWhole(positions, k.sealed.End().Last, func(position uint64) (bool, error) {
+			err := k.past().CheckLinked(ctx, k.proofOf(g, position))
 			if err != nil && unlinked == nil {
-				unlinked = fmt.Errorf("%s: %w", k.root().snapshot(g, position).path, err)
+				unlinked = fmt.Errorf("%s: %w", k.Root().Snapshot(g, position).Path, err)
 			}
 			return err == nil, nil
 		})
 		if err == nil {
-			if start, err = checkGroupFrom(k.sealed, l, g, start); err != nil {
+			if start, err = CheckGroupFrom(k.sealed, l, g, start); err != nil {
 				err = cmp.Or(unlinked, err)
 			}
 		}

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
@@ -42,26 +43,26 @@ func (r *remnant) String() string {
 // lastSeq returns that of its last batch, or 0 if it has none.
 func (r *remnant) lastSeq() uint64 { return max(r.archive.Head().Seq, r.raft.Head.Seq) }
 
-func holdsLog(f folder) bool {
-	return f.in(archiveFolder).exists() || f.in(sequencer.RaftFolders[0]).exists()
+func holdsLog(f backup.Folder) bool {
+	return f.In(archiveFolder).Exists() || f.In(sequencer.RaftFolders[0]).Exists()
 }
 
 // configOf is for reading what a stopped node's folder says of itself.
-func (b *Backup) configOf(f folder) node.Config {
-	return node.Config{Cluster: b.Cluster, FS: f.fs, Dir: f.path, Log: b.Log}
+func configOf(b *backup.Backup, f backup.Folder) node.Config {
+	return node.Config{Cluster: b.Cluster, FS: f.FS, Dir: f.Path, Log: b.Log}
 }
 
 // nodeFolders returns the folders of nodes: the given one, or else those of the machine that it is the folder of.
-func nodeFolders(f folder) (found []folder, _ error) {
-	isNodes := func(f folder) bool {
-		return holdsLog(f) || f.in(host.StateFolder).exists() || (node.Config{FS: f.fs, Dir: f.path}).Folder().HasLabel()
+func nodeFolders(f backup.Folder) (found []backup.Folder, _ error) {
+	isNodes := func(f backup.Folder) bool {
+		return holdsLog(f) || f.In(host.StateFolder).Exists() || (node.Config{FS: f.FS, Dir: f.Path}).Folder().HasLabel()
 	}
-	candidates := []folder{f}
+	candidates := []backup.Folder{f}
 	if !isNodes(f) {
-		candidates = nodesOf(f) // without any, the error below says what is wrong
+		candidates = backup.NodesOf(f) // without any, the error below says what is wrong
 	}
 	for _, own := range candidates {
-		if err := checkMounted(own, own.in(archiveFolder), own.in(sequencer.RaftFolders[0])); err != nil {
+		if err := checkMounted(own, own.In(archiveFolder), own.In(sequencer.RaftFolders[0])); err != nil {
 			return nil, err
 		}
 		if isNodes(own) {
@@ -69,36 +70,24 @@ func nodeFolders(f folder) (found []folder, _ error) {
 		}
 	}
 	if found == nil {
-		return nil, fmt.Errorf("%s is not the folder of a node, nor of a machine that has one", f.path)
+		return nil, fmt.Errorf("%s is not the folder of a node, nor of a machine that has one", f.Path)
 	}
 	return found, nil
 }
 
-// nodesOf returns the folders of a machine's nodes. They may lie in the root of a disk.
-func nodesOf(machine folder) (found []folder) {
-	names, _ := machine.in("nodes").list()
-	slices.Sort(names)
-	for _, name := range names {
-		if name != "lost+found" {
-			found = append(found, machine.in("nodes").in(name))
-		}
-	}
-	return found
-}
-
 // addStoresOf takes in the store of a history node, or those of a machine's. Nobody has named those, so one of another log is no error.
-func (r *recovery) addStoresOf(ctx context.Context, id identity, machine folder) {
-	folders := nodesOf(machine)
-	if r.configOf(machine).Folder().HasLabel() {
-		folders = []folder{machine}
+func (r *recovery) addStoresOf(ctx context.Context, id backup.Identity, machine backup.Folder) {
+	folders := backup.NodesOf(machine)
+	if configOf(r.Backup, machine).Folder().HasLabel() {
+		folders = []backup.Folder{machine}
 	}
 	for _, f := range folders {
-		own := f.in(history.OwnStore)
-		if !own.exists() {
+		own := f.In(history.OwnStore)
+		if !own.Exists() {
 			continue
 		}
-		store := objects.Folder(own.fs, own.path)
-		if err := id.checkRelated(ctx, store); err != nil {
+		store := objects.Folder(own.FS, own.Path)
+		if err := id.CheckRelated(ctx, store); err != nil {
 			r.Log.Warn("going without a survivor's store of history", "why", err)
 		} else {
 			r.stores = append(r.stores, store)
@@ -107,10 +96,10 @@ func (r *recovery) addStoresOf(ctx context.Context, id identity, machine folder)
 }
 
 // checkMounted refuses an empty directory in a place where a node that has run always has files. Only the operator knows whether its disk is lost.
-func checkMounted(places ...folder) error {
+func checkMounted(places ...backup.Folder) error {
 	for _, f := range places {
-		if names, err := f.list(); err == nil && len(names) == 0 {
-			return fmt.Errorf("%s is empty: mount the disk that belongs there or, if that is lost, delete the directory", f.path)
+		if names, err := f.List(); err == nil && len(names) == 0 {
+			return fmt.Errorf("%s is empty: mount the disk that belongs there or, if that is lost, delete the directory", f.Path)
 		}
 	}
 	return nil
@@ -118,19 +107,19 @@ func checkMounted(places ...folder) error {
 
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
 // Damage may be why the log was lost, so one damaged part does not keep the other from being read.
-func (b *Backup) openRemnant(ctx context.Context, from, work folder, imports *importFinder) (r *remnant, err error) {
-	r = &remnant{origin: from.path, name: b.configOf(from).Folder().NodeName(), raft: &sequencer.Remains{}}
-	if r.log, err = b.configOf(from).Folder().LogName(); err != nil {
+func openRemnant(ctx context.Context, b *backup.Backup, from, work backup.Folder, imports *backup.ImportFinder) (r *remnant, err error) {
+	r = &remnant{origin: from.Path, name: configOf(b, from).Folder().NodeName(), raft: &sequencer.Remains{}}
+	if r.log, err = configOf(b, from).Folder().LogName(); err != nil {
 		return nil, err
 	}
 	for _, name := range append([]string{archiveFolder}, sequencer.RaftFolders...) {
-		if from.in(name).exists() {
-			if err := from.in(name).salvageTo(work.in(name)); err != nil {
+		if from.In(name).Exists() {
+			if err := from.In(name).SalvageTo(work.In(name)); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if work.in(sequencer.RaftFolders[0]).exists() {
+	if work.In(sequencer.RaftFolders[0]).Exists() {
 		r.ledger = func() (*sequencer.LedgerRemains, error) { return readRaft(ctx, imports, work, sequencer.ReadLedger) }
 		raft, err := readRaft(ctx, imports, work, sequencer.ReadRemains)
 		switch {
@@ -138,28 +127,28 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder, imports *im
 			r.raft = raft
 		case ctx.Err() == nil && database.IsDamage(err):
 			r.unreadable = true
-			b.Log.Warn("going without a survivor's Raft log, which can't be read", "folder", from.path, "error", err)
+			b.Log.Warn("going without a survivor's Raft log, which can't be read", "folder", from.Path, "error", err)
 		default:
 			return nil, err
 		}
 	}
-	options := logstore.Options{FS: work.fs, Dir: work.in(archiveFolder).path, Log: b.Log, Damaged: func(error) {}} // reads report it
+	options := logstore.Options{FS: work.FS, Dir: work.In(archiveFolder).Path, Log: b.Log, Damaged: func(error) {}} // reads report it
 	r.archive, err = logstore.Open(options)
 	if database.IsDamage(database.ConfirmBadSector(options.FS, options.Dir, err)) {
-		b.Log.Warn("going without a survivor's archive, which can't be opened", "folder", from.path, "error", err.Error())
-		r.unreadable, options.Dir = true, work.in("empty").path
+		b.Log.Warn("going without a survivor's archive, which can't be opened", "folder", from.Path, "error", err.Error())
+		r.unreadable, options.Dir = true, work.In("empty").Path
 		r.archive, err = logstore.Open(options)
 	}
 	if err != nil {
 		return nil, err
 	}
-	journal := &logstore.Journal{FS: work.fs, Dir: work.in(archiveFolder).path}
+	journal := &logstore.Journal{FS: work.FS, Dir: work.In(archiveFolder).Path}
 	for batches, err := range journal.After(r.archive.Head()) {
 		if err != nil {
 			return nil, errors.Join(err, r.archive.Close())
 		}
 		if err := r.archive.Append(batches); err != nil { // which reads the archive too
-			b.Log.Warn("going without the rest of a survivor's journal", "folder", from.path, "error", err)
+			b.Log.Warn("going without the rest of a survivor's journal", "folder", from.Path, "error", err)
 			break
 		}
 	}
@@ -167,9 +156,9 @@ func (b *Backup) openRemnant(ctx context.Context, from, work folder, imports *im
 }
 
 // readRaft has a sequencer's code read a copy of its folder.
-func readRaft[T any](ctx context.Context, imports *importFinder, work folder, read func(context.Context, *node.Env) (*T, error)) (*T, error) {
-	env := &node.Env{Cluster: imports.Cluster, FS: work.fs, Dir: work.path, Log: imports.Log}
-	release, err := imports.lend(ctx, env)
+func readRaft[T any](ctx context.Context, imports *backup.ImportFinder, work backup.Folder, read func(context.Context, *node.Env) (*T, error)) (*T, error) {
+	env := &node.Env{Cluster: imports.Cluster, FS: work.FS, Dir: work.Path, Log: imports.Log}
+	release, err := imports.Lend(ctx, env)
 	if err != nil {
 		return nil, err
 	}
@@ -294,3 +283,23 @@ func (all remnants) next(head protocol.Head, unsealed ...[]*entry.Batch) (_ []*e
 
 // isFurther compares two Raft logs as an election does.
 func isFurther(a, b protocol.LogEnd) bool { return b.Behind(a) }
+
+// hearQuarantines takes those of a survivor's label, if they are newer than the backup's.
+func (r *recovery) hearQuarantines(from backup.Folder) {
+	roster := configOf(r.Backup, from).Folder().Roster()
+	if roster != nil && roster.Quarantines.Version > r.quarantines[roster.Log].Version {
+		r.quarantines[roster.Log] = roster.Quarantines
+	}
+}
+
+// warnOfOtherSides names the survivors whose side is given up. One that reaches beyond history has been refused already.
+func (p *plan) warnOfOtherSides(ctx context.Context) {
+	for _, r := range p.remnants {
+		head := r.archive.Head()
+		seen := head.Proof()
+		seen.Log = r.log
+		if differs, _ := p.past().Contradicts(ctx, seen); differs { // a restore may not need that block
+			p.Log.Warn("a survivor has another side of the log than history, and what only that side has is lost", "survivor", r)
+		}
+	}
+}

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 )
 
 // A deposed leader makes empty batches until it notices, so its log can be the longer and yet lack a receipt.
@@ -33,7 +34,7 @@ func TestEmptyBatchesDoNotDecideARepeatedRecovery(t *testing.T) {
 		if c.tried > 0 {
 			records = append(records, &segment.Record{Entry: &entry.Entry{Place: entry.Place{Position: 1, Block: 1}}})
 		}
-		builder, store := segment.NewBuilder(), holding{}.store(t)
+		builder, store := segment.NewBuilder(), storeWith(t)
 		builder.Add(&segment.Block{Number: 1, Ancestry: entry.Ancestry("").Next(1, [32]byte{1}), First: 1, Last: c.tried, Seq: 10}, records, nil)
 		ref, data := builder.Finish()
 		ref.Log = next
@@ -41,10 +42,10 @@ func TestEmptyBatchesDoNotDecideARepeatedRecovery(t *testing.T) {
 			t.Fatal(err)
 		}
 		p := &plan{
-			recovery: &recovery{Backup: &Backup{Cluster: &cluster.File{}}, own: store}, base: identity{Log: old},
+			recovery: &recovery{Backup: &backup.Backup{Cluster: &cluster.File{}}, own: store}, base: backup.Identity{Log: old},
 			ledger: &ledger.Ledger{Head: protocol.Head{Seq: c.batches, Position: c.planned}}, certain: segment.Ref{LastBlock: c.committedBlock},
 		}
-		replaces, err := p.replaces(t.Context(), identity{Log: next, FirstSeq: 11, Past: catalog.Ends{old: 0}})
+		replaces, err := p.replaces(t.Context(), backup.Identity{Log: next, FirstSeq: 11, Past: catalog.Ends{old: 0}})
 		if replaces != c.replaces || (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "give all of them together") {
 			t.Errorf("%s: the plan replaces the try: %v, %v", name, replaces, err)
 		}

@@ -1,19 +1,14 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
@@ -25,7 +20,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -34,76 +28,13 @@ const (
 	copyEvery = 5 * time.Second
 	// settingsEvery is how old the list of nodes and the teams may be. The leader copies the teams for it, as for a snapshot of its own.
 	settingsEvery = 20 * time.Second
-	// ledgerEvery bounds how much history Recover has to read for the nonces.
+	// ledgerEvery bounds how much history a recovery has to read for the nonces.
 	ledgerEvery = 10 * time.Minute
 	// scrubEvery is how often a running backup reads all that it has, unless snapshots are rarer.
 	scrubEvery = time.Hour
-	showEvery  = 5 * time.Second
+	ShowEvery  = 5 * time.Second
 	patience   = 30 * time.Second
 )
-
-// A Backup is a folder, and the network that it is of.
-type Backup struct {
-	FS      vfs.FS
-	Dir     string
-	Cluster *cluster.File
-	Log     *slog.Logger
-	// ClusterFile, if any, is where Cluster came from. Keep reads it again each time that it saves the settings.
-	ClusterFile string
-	// Network, if any, is asked for code that came in blocks which history has dropped, if the ledger lacks it.
-	// A restore also asks it whether nodes of an earlier release still run.
-	Network *peers.Network
-	// Sockets is where history's bucket and the old network's nodes are. It is sockets.TCP if nil.
-	Sockets sockets.Network
-
-	given      *cluster.File  // by the operator, in place of the backup's own
-	givenNodes []cluster.Node // as that file had them, before any newer list
-}
-
-func (b *Backup) sockets() sockets.Network { return cmp.Or(b.Sockets, sockets.TCP) }
-
-func (b *Backup) root() folder { return folder{b.FS, b.Dir} }
-
-// lock keeps a second writer out of the folder.
-func (b *Backup) lock() (io.Closer, error) {
-	lock, err := b.FS.Lock(b.root().in(lockFile).path)
-	if err != nil {
-		return nil, fmt.Errorf("is another backup using %s? %w", b.Dir, err)
-	}
-	return lock, nil
-}
-
-// copiesHistory is false for a bucket, which is safer than the backup's folder and may be far larger.
-func (b *Backup) copiesHistory() bool { return !strings.HasPrefix(b.Cluster.History.Store, "s3://") }
-
-// localStore returns the store inside the folder. Beside a bucket, it has only the batches that history has not sealed.
-func (b *Backup) localStore() objects.Store {
-	if b.copiesHistory() {
-		return objects.Folder(b.FS, b.root().in(historyFolder).path)
-	}
-	return objects.Folder(b.FS, b.root().in(recentFolder).path)
-}
-
-// openStore returns the store that Restore reads, with the objects of any log.
-func (b *Backup) openStore() (objects.Store, error) {
-	if b.copiesHistory() {
-		return b.localStore(), nil
-	}
-	bucket, err := objects.OpenOver(b.sockets(), b.Cluster.HistoryStore())
-	if err != nil {
-		return nil, err
-	}
-	return objects.WithDeadlines(bucket), nil
-}
-
-// segments returns what that store has of a log's history.
-func (b *Backup) segments(id identity) (objects.Store, error) {
-	store, err := b.openStore()
-	if err != nil {
-		return nil, err
-	}
-	return id.lineage().In(store), nil
-}
 
 // A Schedule says what Keep does.
 type Schedule struct {
@@ -117,10 +48,10 @@ type keeper struct {
 	Schedule
 	net       *peers.Network
 	held      io.Closer // the folder's lock
-	id        identity
+	id        Identity
 	store     objects.Store
 	sealed    *catalog.Catalog
-	work      folder
+	work      Folder
 	results   map[entry.Group]uint64 // how many each snapshot of this run has
 	rounds    map[entry.Group]round
 	proofs    proofs
@@ -155,33 +86,33 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	if len(net.History()) == 0 {
 		return errors.New("a backup needs the network's history, and it has no history node")
 	}
-	root := b.root()
-	if err := root.make(); err != nil {
+	root := b.Root()
+	if err := root.Make(); err != nil {
 		return err
 	}
 	if err := b.checkNotAnothers(); err != nil { // before the lock makes a file there
 		return err
 	}
-	lock, err := b.lock()
+	lock, err := b.Lock()
 	if err != nil {
 		return err
 	}
 	k := &keeper{
 		Backup: b, Schedule: schedule, net: net, held: lock,
-		work: root.in(workFolder), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version, edited: b.Cluster,
+		work: root.In(WorkFolder), results: map[entry.Group]uint64{}, rounds: map[entry.Group]round{}, nodesVersion: b.Cluster.Version, edited: b.Cluster,
 	}
 	k.proofs.known = map[snapshotName]protocol.Proof{}
 	defer k.unlock()
 	if k.id, err = b.claim(ctx, net); err != nil {
 		return err
 	}
-	if k.store, err = b.segments(k.id); err != nil {
+	if k.store, err = b.SegmentsOf(k.id); err != nil {
 		return err
 	}
 	if err := k.furnish(ctx); err != nil {
 		return err
 	}
-	if k.sealed = catalog.New(k.store, b.Cluster); b.copiesHistory() {
+	if k.sealed = catalog.New(k.store, b.Cluster); b.CopiesHistory() {
 		if err := k.sealed.Refresh(ctx, true); err != nil {
 			return err
 		}
@@ -220,13 +151,13 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 // once makes one round. It saves all that it can, whatever fails.
 func (k *keeper) once(ctx context.Context) error {
 	err := errors.Join(k.keepImport(ctx), k.saveSettings(ctx), k.scrubSnapshots(ctx), k.snapshots(ctx))
-	if k.copiesHistory() { // first, since indexes are merged and the ledger is read from it
+	if k.CopiesHistory() { // first, since indexes are merged and the ledger is read from it
 		err = errors.Join(err, k.scrubHistory(ctx))
 	}
 	if err = errors.Join(err, k.catchUp(ctx), k.keepLedger(ctx)); err == nil {
 		err = errors.Join(k.check(ctx), k.checkLinks(ctx))
 	}
-	if !k.copiesHistory() { // how much of it is needed depends on the ledger
+	if !k.CopiesHistory() { // how much of it is needed depends on the ledger
 		err = errors.Join(err, k.scrubHistory(ctx))
 	}
 	return errors.Join(err, k.keepFolder(ctx))
@@ -250,14 +181,14 @@ func (k *keeper) follow(ctx context.Context) error {
 	defer k.changing.Unlock()
 	defer k.followed.Store(true)
 	var err error
-	if k.copiesHistory() {
+	if k.CopiesHistory() {
 		err = errors.Join(k.copyHistory(ctx, k.sealed), k.keepSpares(ctx))
 	} else {
 		err = k.listBucket(ctx)
 	}
 	if end := k.sealed.End(); end.LastBlock > 0 { // otherwise the bucket may not have been listed yet
 		for _, g := range k.net.Groups() {
-			err = errors.Join(err, k.root().removeNeedless(g, end.Last))
+			err = errors.Join(err, k.Root().removeNeedless(g, end.Last))
 		}
 	}
 	return err
@@ -265,7 +196,7 @@ func (k *keeper) follow(ctx context.Context) error {
 
 // listBucket learns of the segments that history's writer has added, and of a drop.
 func (k *keeper) listBucket(ctx context.Context) error {
-	if err := k.id.checkLabel(ctx, k.store); err != nil {
+	if err := k.id.CheckLabel(ctx, k.store); err != nil {
 		return err
 	}
 	isDropped := false
@@ -282,7 +213,7 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 	every := min(k.Every, ledgerEvery)
 	if k.ledgerRound.failed {
 		every = min(every, patience)
-	} else if k.ledgerHead.Block == 0 || !k.root().in(ledgerFile).exists() || k.isLedgerCutOff(ctx) {
+	} else if k.ledgerHead.Block == 0 || !k.Root().In(LedgerFile).Exists() || k.isLedgerCutOff(ctx) {
 		every = 0
 	} else if !k.takingSnapshots.Load() && k.awaitsLedger() {
 		every = 0
@@ -297,7 +228,7 @@ func (k *keeper) keepLedgerIfDue(ctx context.Context) error {
 }
 
 func (k *keeper) isLedgerCutOff(ctx context.Context) bool {
-	return checkWhole(k.sealed, k.ledgerHead.Position) != nil || errors.Is(k.past().checkLinked(ctx, k.ledgerHead.Proof()), errUnlinked)
+	return CheckWhole(k.sealed, k.ledgerHead.Position) != nil || errors.Is(k.past().CheckLinked(ctx, k.ledgerHead.Proof()), ErrUnlinked)
 }
 
 // keepLedger brings the ledger to history's end, and publishes the snapshots that it has passed.
@@ -309,7 +240,7 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 }
 
 func (k *keeper) renewLedger(ctx context.Context) error {
-	if !k.copiesHistory() {
+	if !k.CopiesHistory() {
 		if err := k.listBucket(ctx); err != nil {
 			return err
 		}
@@ -317,17 +248,17 @@ func (k *keeper) renewLedger(ctx context.Context) error {
 	if err := k.sealed.Refresh(ctx, true); err != nil { // to notice what has been dropped
 		return err
 	}
-	l := k.loadLedger(k.id)
+	l := k.LoadLedger(k.id)
 	defer func() { k.ledgerHead = l.Head }()
-	err := k.checkLedgerSide(ctx, k.sealed, l)
+	err := k.CheckLedgerSide(ctx, k.sealed, l)
 	if err == nil {
-		err = k.advanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
+		err = k.AdvanceLedger(ctx, l, k.sealed, k.store, k.saveLedger)
 	}
-	if errors.Is(err, errUnlinked) && l.Head.Block <= k.sealed.End().LastBlock { // only its code is the same on every side
+	if errors.Is(err, ErrUnlinked) && l.Head.Block <= k.sealed.End().LastBlock { // only its code is the same on every side
 		code := l.Code
 		l = ledger.New(k.Cluster)
 		l.Code = code
-	} else if _, isGap := errors.AsType[*gapError](err); !isGap {
+	} else if _, isGap := errors.AsType[*GapError](err); !isGap {
 		return err
 	}
 	k.Log.Info("asking the sequencers for the nonces", "why", err)
@@ -344,7 +275,7 @@ func (k *keeper) copyHistory(ctx context.Context, copied *catalog.Catalog) error
 	var failures []error
 	for _, m := range nodes {
 		err := copied.Copy(ctx, m.Peer, func(next segment.Ref) {
-			if time.Since(shown) > showEvery {
+			if time.Since(shown) > ShowEvery {
 				k.Log.Info("copying history", "from", m.Name, "block", next.FirstBlock)
 				shown = time.Now()
 			}

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/platform/sector"
@@ -27,35 +28,35 @@ import (
 const recoveringFolder = "recovering"
 
 // identify returns the backup's identity or, if that is missing or damaged, the one that the survivors show.
-func (b *Backup) identify(ctx context.Context, options RecoverOptions) (id identity, isSaved bool, _ error) {
-	id, err := b.identity()
-	_, isRefused := errors.AsType[refusal](err)
+func identify(ctx context.Context, b *backup.Backup, options Options) (id backup.Identity, isSaved bool, _ error) {
+	id, err := b.Identity()
+	_, isRefused := errors.AsType[backup.Refusal](err)
 	if isLost := database.IsDamage(err) || sector.IsBad(err); !isLost || isRefused {
 		return id, true, err
 	}
-	if b.root().exists() && !b.hasOwnParts() {
-		if err := b.checkVacant(); err != nil {
+	if b.Root().Exists() && !hasOwnParts(b) {
+		if err := b.CheckVacant(); err != nil {
 			return id, false, err
 		}
 	}
-	found, unrun, failure := b.lineages(ctx, options)
+	found, unrun, failure := lineages(ctx, b, options)
 	if failure != nil {
 		return id, false, failure
 	} else if found == nil {
 		return id, false, fmt.Errorf("%w, and no survivor says which log was lost: give the nodes' folders with --log, or history's store with --history", err)
 	}
 	for _, l := range found {
-		id = identity{Settings: b.settings(), Log: l.Log, Past: l.Past}
-		if !slices.ContainsFunc(found, func(other catalog.Lineage) bool { return !id.knows(other.Log) }) {
-			return id.passingOver(unrun), false, b.checkMarks(id)
+		id = backup.Identity{Settings: b.SettingsHash(), Log: l.Log, Past: l.Past}
+		if !slices.ContainsFunc(found, func(other catalog.Lineage) bool { return !id.Knows(other.Log) }) {
+			return passingOver(id, unrun), false, b.CheckMarks(id)
 		}
 	}
-	other := found[slices.IndexFunc(found, func(other catalog.Lineage) bool { return !id.knows(other.Log) })]
+	other := found[slices.IndexFunc(found, func(other catalog.Lineage) bool { return !id.Knows(other.Log) })]
 	return id, false, fmt.Errorf("the survivors are of two logs, %016x and %016x, and neither was recovered from the other: leave out those of one", id.Log, other.Log)
 }
 
 // passingOver adds logs that recoveries have made, and that never ran. Their stores can then be taken over.
-func (id identity) passingOver(unrun []uint64) identity {
+func passingOver(id backup.Identity, unrun []uint64) backup.Identity {
 	for _, log := range unrun {
 		past := catalog.Ends{log: 0}
 		maps.Copy(past, id.Past)
@@ -65,36 +66,36 @@ func (id identity) passingOver(unrun []uint64) identity {
 }
 
 // hasOwnParts reports whether the folder has what only a backup or a recovery makes. A name such as "ledger" is not enough: see checkNotAnothers.
-func (b *Backup) hasOwnParts() bool {
-	root := b.root()
-	names, _ := root.list() // checkVacant reports that
-	groups, _ := root.groups()
+func hasOwnParts(b *backup.Backup) bool {
+	root := b.Root()
+	names, _ := root.List() // checkVacant reports that
+	groups, _ := root.Groups()
 	isMarked := slices.ContainsFunc(names, func(name string) bool { return format.Parse(name) != 0 })
-	wasUsed := root.in(lockFile).exists() && (len(groups) > 0 || root.in(recoveringFolder).exists())
+	wasUsed := root.In(backup.LockFile).Exists() && (len(groups) > 0 || root.In(recoveringFolder).Exists())
 	if isMarked || wasUsed {
 		return true
 	}
-	_, err := b.loadTeams()
-	return err == nil || root.in(ledgerFile).readChecked(new(ledger.Ledger)) == nil
+	_, err := b.LoadTeams()
+	return err == nil || root.In(backup.LedgerFile).ReadChecked(new(ledger.Ledger)) == nil
 }
 
 // lineages returns those of the nodes' labels, and of the stores whose log no label knows.
 // unrun are the logs of recoveries whose folders are lost, and which have left nothing in a store but their labels.
-func (b *Backup) lineages(ctx context.Context, options RecoverOptions) (found []catalog.Lineage, unrun []uint64, _ error) {
-	found, stores, err := b.readLabels(options.Logs)
+func lineages(ctx context.Context, b *backup.Backup, options Options) (found []catalog.Lineage, unrun []uint64, _ error) {
+	found, stores, err := readLabels(b, options.Logs)
 	if err != nil {
 		return nil, nil, err
 	}
 	hasLabel := found != nil
 	isKnown := func(log uint64) bool {
-		return slices.ContainsFunc(found, func(l catalog.Lineage) bool { return identity{Log: l.Log, Past: l.Past}.knows(log) })
+		return slices.ContainsFunc(found, func(l catalog.Lineage) bool { return backup.Identity{Log: l.Log, Past: l.Past}.Knows(log) })
 	}
-	own, err := b.openStore()
+	own, err := b.OpenStore()
 	if err != nil {
 		return nil, nil, err
 	}
 	optional := []objects.Store{own} // they may be lost
-	if b.Cluster.History.Store != "" && b.copiesHistory() {
+	if b.Cluster.History.Store != "" && b.CopiesHistory() {
 		optional = append(optional, objects.Folder(vfs.Default, b.Cluster.HistoryStore()))
 	}
 	var labelled []objects.Store
@@ -108,7 +109,7 @@ func (b *Backup) lineages(ctx context.Context, options RecoverOptions) (found []
 		if logs = slices.DeleteFunc(logs, isKnown); len(logs) == 0 {
 			continue
 		}
-		refs, err := listRefs(ctx, store, segment.Segments)
+		refs, err := backup.ListRefs(ctx, store, segment.Segments)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -131,25 +132,25 @@ func (b *Backup) lineages(ctx context.Context, options RecoverOptions) (found []
 	if hasLabel || found == nil {
 		return found, unrun, nil
 	}
-	return found, unrun, b.checkGenesis(ctx, labelled, options.SameGenesis)
+	return found, unrun, checkGenesis(ctx, b, labelled, options.SameGenesis)
 }
 
 // readLabels returns the lineages in the nodes' labels, and the stores of history in the folders that have no label. It refuses another genesis.
-func (b *Backup) readLabels(survivors []NodeFolder) (found []catalog.Lineage, stores []objects.Store, _ error) {
+func readLabels(b *backup.Backup, survivors []backup.NodeFolder) (found []catalog.Lineage, stores []objects.Store, _ error) {
 	for _, given := range survivors {
-		folders, err := nodeFolders(folder{given.FS, given.Dir})
+		folders, err := nodeFolders(backup.Folder{FS: given.FS, Path: given.Dir})
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, f := range folders {
-			if roster := b.configOf(f).Folder().Roster(); roster != nil && roster.Log != 0 {
+			if roster := configOf(b, f).Folder().Roster(); roster != nil && roster.Log != 0 {
 				found = append(found, catalog.LineageOf(roster))
-			} else if log, err := b.configOf(f).Folder().LogName(); err != nil {
+			} else if log, err := configOf(b, f).Folder().LogName(); err != nil {
 				return nil, nil, err
 			} else if log != 0 {
-				return nil, nil, errOtherGenesis(f.path)
-			} else if own := f.in(history.OwnStore); own.exists() {
-				stores = append(stores, objects.Folder(own.fs, own.path))
+				return nil, nil, errOtherGenesis(f.Path)
+			} else if own := f.In(history.OwnStore); own.Exists() {
+				stores = append(stores, objects.Folder(own.FS, own.Path))
 			}
 		}
 	}
@@ -161,7 +162,7 @@ func errOtherGenesis(survivor any) error {
 }
 
 // checkGenesis has the stores confirm the cluster file, or else the operator. No segment shows an account that no transaction has touched.
-func (b *Backup) checkGenesis(ctx context.Context, stores []objects.Store, isConfirmed bool) error {
+func checkGenesis(ctx context.Context, b *backup.Backup, stores []objects.Store, isConfirmed bool) error {
 	hash := b.Cluster.GenesisHash()
 	for _, store := range stores {
 		marked, err := history.Geneses(ctx, store)
@@ -228,12 +229,12 @@ func lineageIn(ctx context.Context, store objects.Store, refs []segment.Ref, log
 		if i < 0 {
 			return l, nil
 		}
-		first, before := &opened{replica: &replica{store: store, ref: refs[i]}}, later
+		first, before := &backup.Opened{Replica: &backup.Replica{Store: store, Ref: refs[i]}}, later
 		for _, ref := range refs[:i] {
-			if ref.LastBlock+1 != first.ref.FirstBlock || (identity{Log: log, Past: l.Past}).knows(ref.Log) {
+			if ref.LastBlock+1 != first.Ref.FirstBlock || (backup.Identity{Log: log, Past: l.Past}).Knows(ref.Log) {
 				continue
 			}
-			if side, err := (&opened{replica: &replica{store: store, ref: ref}}).compare(ctx, first); err != nil {
+			if side, err := (&backup.Opened{Replica: &backup.Replica{Store: store, Ref: ref}}).Compare(ctx, first); err != nil {
 				return l, err
 			} else if side == segment.SameSide {
 				before = ref.Log
@@ -245,6 +246,6 @@ func lineageIn(ctx context.Context, store objects.Store, refs []segment.Ref, log
 		if l.Past == nil {
 			l.Past = catalog.Ends{}
 		}
-		l.Past[before], later = first.ref.FirstBlock-1, before
+		l.Past[before], later = first.Ref.FirstBlock-1, before
 	}
 }

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer"
 )
@@ -72,18 +73,18 @@ func TestTheTeamsComeFromTheBestRaftLog(t *testing.T) {
 	deposed, best := raftRemnant(t, 1, 1, 10, 21, 31), raftRemnant(t, 2, 1, 10, 20)
 	deposed.log, deposed.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 300}
 	best.log, best.raft.Teams = 7, &protocol.TeamsExport{ClockMs: 200}
-	p := &plan{recovery: &recovery{Backup: &Backup{FS: vfs.NewMem(), Dir: "/"}, survivors: remnants{deposed, best}}}
-	if teams, err := p.newestTeams(identity{Log: 7}); err != nil || teams.Export != best.raft.Teams {
+	p := &plan{recovery: &recovery{Backup: &backup.Backup{FS: vfs.NewMem(), Dir: "/"}, survivors: remnants{deposed, best}}}
+	if teams, err := p.newestTeams(backup.Identity{Log: 7}); err != nil || teams.Export != best.raft.Teams {
 		t.Errorf("got %+v, %v", teams.Export, err)
 	}
 	for _, order := range []remnants{{deposed, best}, {best, deposed}} { // each in a recovery of its own
 		p.FS = vfs.NewMem()
-		var teams savedTeams
+		var teams backup.SavedTeams
 		for i := range order {
 			var err error
 			p.survivors = order[i : i+1]
-			if teams, err = p.newestTeams(identity{Log: 7}); err == nil {
-				err = p.root().in(teamsFile).writeChecked(teams)
+			if teams, err = p.newestTeams(backup.Identity{Log: 7}); err == nil {
+				err = p.Root().In(backup.TeamsFile).WriteChecked(teams)
 			}
 			if err != nil {
 				t.Fatal(err)
@@ -96,7 +97,7 @@ func TestTheTeamsComeFromTheBestRaftLog(t *testing.T) {
 }
 
 func TestTheTeamsComeFromTheLatestLogThatRan(t *testing.T) {
-	former := identity{Log: 9, Past: map[uint64]uint64{7: 100, 8: 200, 5: 0}} // 5 was a try that never ran
+	former := backup.Identity{Log: 9, Past: map[uint64]uint64{7: 100, 8: 200, 5: 0}} // 5 was a try that never ran
 	for _, c := range []struct {
 		saved, offered uint64
 		clockMs        int64 // the survivor's; the backup's is 200
@@ -107,7 +108,7 @@ func TestTheTeamsComeFromTheLatestLogThatRan(t *testing.T) {
 	} {
 		survivor := raftRemnant(t, 1, 1, 10)
 		survivor.log, survivor.raft.Teams = c.offered, &protocol.TeamsExport{ClockMs: c.clockMs}
-		if teams := (savedTeams{Export: &protocol.TeamsExport{ClockMs: 200}, Log: c.saved}); teams.yieldTo(survivor, former) != c.yields {
+		if teams := (backup.SavedTeams{Export: &protocol.TeamsExport{ClockMs: 200}, Log: c.saved}); yieldTo(teams, survivor, former) != c.yields {
 			t.Errorf("%+v does not hold", c)
 		}
 	}

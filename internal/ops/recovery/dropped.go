@@ -1,8 +1,7 @@
-package backup
+package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +11,7 @@ import (
 	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/backup"
 )
 
 // This file carries dropped history through a recovery: the indexes, which are all that is left of it, and the operator's word.
@@ -21,7 +21,7 @@ func (p *plan) historySettings(ctx context.Context) (cluster.HistorySettings, er
 	last := p.ledger.Head.Block
 	settings := p.vouching(last).History
 	for _, store := range p.stores {
-		noted, err := catalog.NotedDrop(ctx, p.base.lineage().In(store))
+		noted, err := catalog.NotedDrop(ctx, p.base.Lineage().In(store))
 		if err != nil {
 			return settings, fmt.Errorf("history's store, %v: %w", store, err)
 		}
@@ -37,20 +37,20 @@ func (p *plan) historySettings(ctx context.Context) (cluster.HistorySettings, er
 func (p *plan) takeTriedIndexes(ctx context.Context) error {
 	sealed := catalog.New(p.all, p.Cluster)
 	for _, try := range p.tries {
-		tried := &union{replicas: map[string][]*replica{}}
+		tried := &backup.Union{Replicas: map[string][]*backup.Replica{}}
 		for _, store := range p.stores {
-			if err := tried.add(ctx, store, catalog.Lineage{Log: try.Log}); err != nil {
+			if err := tried.Add(ctx, store, catalog.Lineage{Log: try.Log}); err != nil {
 				return err
 			}
 		}
-		for _, o := range tried.inUse() {
+		for _, o := range tried.InUse() {
 			if err := sealed.Refresh(ctx, true); err != nil {
 				return err
 			}
-			if o.ref.Level == 0 || !overlapsAny(o.ref, sealed.Unindexed()) {
+			if o.Ref.Level == 0 || !overlapsAny(o.Ref, sealed.Unindexed()) {
 				continue
 			}
-			if err := cutIndex(ctx, o, sealed, sealed.Before(try.Past[p.base.Log]+1), p.all); isDamage(err) {
+			if err := cutIndex(ctx, o, sealed, sealed.Before(try.Past[p.base.Log]+1), p.all); backup.IsDamage(err) {
 				p.Log.Warn("going without an index of dropped blocks", "index", o, "error", err)
 			} else if err != nil {
 				return fmt.Errorf("copying %v: %w", o, err)
@@ -65,21 +65,21 @@ func overlapsAny(ref segment.Ref, gaps []catalog.Gap) bool {
 }
 
 // cutIndex gives a store an index's part up to the end of one of a catalog's segments.
-func cutIndex(ctx context.Context, whole *replica, sealed *catalog.Catalog, last segment.Ref, to objects.Store) error {
-	if whole.ref.FirstBlock > last.LastBlock {
+func cutIndex(ctx context.Context, whole *backup.Replica, sealed *catalog.Catalog, last segment.Ref, to objects.Store) error {
+	if whole.Ref.FirstBlock > last.LastBlock {
 		return nil
 	}
-	file, err := segment.Open(ctx, &lastPage{uncached: uncached{whole.store, whole.ref}}, whole.ref.Bytes)
+	file, err := segment.Open(ctx, &lastPage{Uncached: backup.Uncached{Store: whole.Store, Ref: whole.Ref}}, whole.Ref.Bytes)
 	if err != nil {
 		return err
 	}
 	end, err := sealed.EndOf(ctx, last)
-	if isDamage(err) { // a restore may not need that segment
+	if backup.IsDamage(err) { // a restore may not need that segment
 		end = new(segment.Block)
 	} else if err != nil {
 		return err
 	}
-	ref := whole.ref
+	ref := whole.Ref
 	if ref.LastBlock < last.LastBlock { // all of it comes before
 		end = file.End()
 	}
@@ -92,7 +92,7 @@ func cutIndex(ctx context.Context, whole *replica, sealed *catalog.Catalog, last
 
 // lastPage is a segment.Source for one goroutine that reads in order.
 type lastPage struct {
-	uncached
+	backup.Uncached
 	offset int64
 	page   []byte
 }
@@ -103,31 +103,4 @@ func (s *lastPage) Cached(ctx context.Context, offset int64, load func(context.C
 		s.page, err = load(ctx)
 	}
 	return s.page, err
-}
-
-// copyKept gives a history node's store the backup's history, but of dropped blocks only the indexes: that disk was not made for more.
-// Archive hosts can be built again only from the genesis. So for those it adds the dropped segments too, if they all fit.
-func (b *Backup) copyKept(ctx context.Context, sealed *catalog.Catalog, from, to objects.Store) error {
-	firstKept := min(sealed.DroppedBefore(), sealed.End().LastBlock)
-	isDropped := func(ref segment.Ref) bool { return ref.Level == 0 && ref.LastBlock < firstKept }
-	if _, err := b.copyObjects(ctx, from, to, func(ref segment.Ref) bool { return !isDropped(ref) }); err != nil {
-		return err
-	}
-	if err := sealed.IndexDropped(ctx, to); err != nil {
-		return err
-	}
-	hasArchives := slices.ContainsFunc(b.Cluster.Nodes, func(n cluster.Node) bool { return n.Archive })
-	if !hasArchives || len(gapsOf(sealed)) > 0 {
-		return nil
-	}
-	copied, err := b.copyObjects(ctx, from, to, isDropped)
-	if err == nil || ctx.Err() != nil {
-		return err
-	}
-	b.Log.Warn("going without the dropped segments, so archive hosts can't be built again from this store", "store", to, "error", err)
-	var undeleted error
-	for _, ref := range copied {
-		undeleted = errors.Join(undeleted, to.Delete(ctx, ref.Name()))
-	}
-	return undeleted
 }

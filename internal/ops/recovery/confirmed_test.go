@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"errors"
@@ -11,6 +11,8 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/restore"
 )
 
 // Each of five batches has a block and a position of its own. The sequencer knows that two are committed.
@@ -35,7 +37,7 @@ func TestARecoveryVouchesOnlyForWhatIsKnownToBeSaved(t *testing.T) {
 	} {
 		file := &cluster.File{}
 		p := &plan{
-			recovery: &recovery{Backup: &Backup{Cluster: file}, heard: c.heard}, sealed: catalog.New(nil, file),
+			recovery: &recovery{Backup: &backup.Backup{Cluster: file}, heard: c.heard}, sealed: catalog.New(nil, file),
 			ledger: &ledger.Ledger{Head: protocol.Head{Seq: 5, Position: 5, Block: 5}, Tenures: entry.Tenures{{Seq: 1, ID: own}}},
 		}
 		for range c.sequencers {
@@ -46,7 +48,7 @@ func TestARecoveryVouchesOnlyForWhatIsKnownToBeSaved(t *testing.T) {
 			r.log = log
 			p.survivors = append(p.survivors, r, r)
 		}
-		if position, block := p.knownSaved(identity{Log: log}); position != c.position || block != c.block {
+		if position, block := p.knownSaved(backup.Identity{Log: log}); position != c.position || block != c.block {
 			t.Errorf("%s: it vouches for position %d and block %d", name, position, block)
 		}
 	}
@@ -55,17 +57,17 @@ func TestARecoveryVouchesOnlyForWhatIsKnownToBeSaved(t *testing.T) {
 // The first try ended at block 10. A late survivor of the log before it leads to block 20.
 func TestARepeatedRecoveryNamesNothingWhereARestoredLogMayHaveGivenReceipts(t *testing.T) {
 	const try = 9
-	b := &Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: &cluster.File{}}
-	p := &plan{recovery: &recovery{Backup: b, RecoverOptions: RecoverOptions{First: true}}, ledger: new(ledger.Ledger)}
-	p.sealed = catalog.New(holding{segments: [][2]uint64{{1, 10}, {11, 20}}}.store(t), b.Cluster)
-	if err := errors.Join(b.root().make(), p.sealed.Refresh(t.Context(), true)); err != nil {
+	b := &backup.Backup{FS: vfs.NewMem(), Dir: "/backup", Cluster: &cluster.File{}}
+	p := &plan{recovery: &recovery{Backup: b, Options: Options{First: true}}, ledger: new(ledger.Ledger)}
+	p.sealed = catalog.New(storeWith(t, [2]uint64{1, 10}, [2]uint64{11, 20}), b.Cluster)
+	if err := errors.Join(b.Root().Make(), p.sealed.Refresh(t.Context(), true)); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range []uint64{20, 10} {
-		if _, block, err := p.named(identity{}, []identity{{Log: try, FirstBlock: 11, Past: catalog.Ends{0: 10}}}); block != want || err != nil {
+		if _, block, err := p.named(backup.Identity{}, []backup.Identity{{Log: try, FirstBlock: 11, Past: catalog.Ends{0: 10}}}); block != want || err != nil {
 			t.Errorf("it names block %d, not %d: %v", block, want, err)
 		}
-		if err := b.useUpSeed(identity{Log: try}, "sequencer-0", b.root().in(seedingFile)); err != nil {
+		if err := restore.UseUpSeed(b, backup.Identity{Log: try}, "sequencer-0", b.Root().In(restore.SeedingFile)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -75,7 +77,7 @@ func TestARepeatedRecoveryNamesNothingWhereARestoredLogMayHaveGivenReceipts(t *t
 func TestAHostShowsThatARecoveredLogHasRun(t *testing.T) {
 	for host, want := range map[protocol.Proof]bool{{Log: 9, Seq: 10}: false, {Log: 9, Seq: 11}: true, {Log: 7, Seq: 20}: false} {
 		r := &recovery{heard: []protocol.Proof{host}}
-		if ran, err := r.hasRun(t.Context(), identity{Log: 9, FirstSeq: 11}); ran != want || err != nil {
+		if ran, err := r.hasRun(t.Context(), backup.Identity{Log: 9, FirstSeq: 11}); ran != want || err != nil {
 			t.Errorf("a host has batch %d of log %d, and log 9 has run: %v, %v", host.Seq, host.Log, ran, err)
 		}
 	}

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"cmp"
@@ -12,30 +12,20 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/sequencer"
 )
-
-// lastUpTo returns the furthest export that is not beyond a position, or nil. Of equals it takes the later.
-func lastUpTo(end entry.Position, exports ...*protocol.TeamsExport) (last *protocol.TeamsExport) {
-	for _, export := range exports {
-		if export != nil && export.Position <= end && (last == nil || export.Position >= last.Position) {
-			last = export
-		}
-	}
-	return last
-}
 
 // recount returns the teams with the accounts as of the recovered log's end. It is done once, and not by each restore, so that all sequencers get the same.
 //
 // No outcome depends on the accounts, so no recovery fails for their sake: it warns, and goes on with what it has.
-func (p *plan) recount(ctx context.Context, teams savedTeams) savedTeams {
+func (p *plan) recount(ctx context.Context, teams backup.SavedTeams) backup.SavedTeams {
 	end := p.ledger.Head.Position
-	saved, _ := p.knownTeams() // if that fails, the teams are a survivor's
+	saved, _ := p.KnownTeams() // if that fails, the teams are a survivor's
 	teams.LastNumber = max(teams.LastNumber, saved.LastNumber)
-	base := lastUpTo(end, teams.Export)
+	base := backup.LastUpTo(end, teams.Export)
 	if base == nil || teams.Log != p.base.Log { // a survivor of an earlier log may have run beyond where that was ended
-		base = cmp.Or(lastUpTo(end, saved.Passed, saved.Export), base)
+		base = cmp.Or(backup.LastUpTo(end, saved.Passed, saved.Export), base)
 	}
 	if base == nil {
 		p.Log.Warn("the teams' accounts include transactions that are lost", "upTo", teams.Export.Position)
@@ -105,20 +95,20 @@ func (p *plan) lastOwner(ctx context.Context) (last uint16) {
 		if !isWhole {
 			continue
 		}
-		owner, err := p.lastOwnerIn(ctx, snapshot, p.work.in("snapshot"))
+		owner, err := p.lastOwnerIn(ctx, snapshot, p.work.In("snapshot"))
 		if last = max(last, owner); err != nil {
-			p.Log.Warn("a new team may be credited for a lost team's state", "snapshot", snapshot.path, "error", err)
+			p.Log.Warn("a new team may be credited for a lost team's state", "snapshot", snapshot.Path, "error", err)
 		}
 	}
 	return last
 }
 
-func (p *plan) lastOwnerIn(ctx context.Context, snapshot, scratch folder) (uint16, error) {
-	defer scratch.remove()
-	if _, err := p.copyOrMend(ctx, snapshot, scratch); err != nil {
+func (p *plan) lastOwnerIn(ctx context.Context, snapshot, scratch backup.Folder) (uint16, error) {
+	defer scratch.Remove()
+	if _, err := p.CopyOrMend(ctx, snapshot, scratch); err != nil {
 		return 0, err
 	}
-	s, err := store.Open(scratch.fs, scratch.path, store.Options{})
+	s, err := store.Open(scratch.FS, scratch.Path, store.Options{})
 	if err != nil {
 		return 0, err
 	}
@@ -144,9 +134,9 @@ func rememberCreations(ctx context.Context, recount *sequencer.Recount, runner *
 
 // openWhole returns nil if the segment can't be read.
 func (p *plan) openWhole(ctx context.Context, ref segment.Ref) (file *segment.File) {
-	data, err := readSegment(ctx, p.all, ref)
+	data, err := backup.ReadSegment(ctx, p.all, ref)
 	if err == nil {
-		file, err = segment.Open(ctx, &wholeSegment{data: data, pages: map[int64][]byte{}}, ref.Bytes)
+		file, err = segment.Open(ctx, &backup.WholeSegment{Data: data, Pages: map[int64][]byte{}}, ref.Bytes)
 	}
 	if err != nil {
 		p.Log.Warn("can't read a segment for the teams' accounts", "name", ref.Name(), "error", err)

@@ -19,7 +19,7 @@ const mostSearchedBytes = 64 << 10
 
 // unflip returns what a damaged file holds with one bit changed so that decode takes it, and those bytes.
 // The bytes are nil if there is no such bit, or if two such bits give different values.
-func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error)) (value T, mended []byte) {
+func unflip[T any](ctx context.Context, f Folder, decode func([]byte) (T, error)) (value T, mended []byte) {
 	var data []byte
 	err := f.read(func(r io.Reader) (err error) {
 		data, err = io.ReadAll(io.LimitReader(r, mostSearchedBytes+1))
@@ -58,21 +58,21 @@ func unflip[T any](ctx context.Context, f folder, decode func([]byte) (T, error)
 	return all[0].value, all[0].data
 }
 
-// mendTeams puts the file right if one bit does that, which its checksum shows. Otherwise whoever reads it reports the damage.
-func (b *Backup) mendTeams(ctx context.Context) error {
-	if _, err := b.loadTeams(); err == nil {
+// MendTeams puts the file right if one bit does that, which its checksum shows. Otherwise whoever reads it reports the damage.
+func (b *Backup) MendTeams(ctx context.Context) error {
+	if _, err := b.LoadTeams(); err == nil {
 		return nil
 	}
-	_, err := mendChecked[savedTeams](ctx, b, b.root().in(teamsFile))
+	_, err := MendChecked[SavedTeams](ctx, b, b.Root().In(TeamsFile))
 	return err
 }
 
-// mendChecked reports whether it has set a bit right in a checked file that holds a T.
-func mendChecked[T any](ctx context.Context, b *Backup, file folder) (bool, error) {
-	if !file.exists() || file.readChecked(new(T)) == nil {
+// MendChecked reports whether it has set a bit right in a checked file that holds a T.
+func MendChecked[T any](ctx context.Context, b *Backup, file Folder) (bool, error) {
+	if !file.Exists() || file.ReadChecked(new(T)) == nil {
 		return false, nil
 	}
-	b.Log.Warn("a file can't be read, so each bit is tried; that may take minutes", "file", file.path)
+	b.Log.Warn("a file can't be read, so each bit is tried; that may take minutes", "file", file.Path)
 	_, mended := unflip(ctx, file, func(data []byte) (value T, err error) {
 		err = decodeChecked(bytes.NewReader(data), &value)
 		return value, err
@@ -80,7 +80,7 @@ func mendChecked[T any](ctx context.Context, b *Backup, file folder) (bool, erro
 	if mended == nil {
 		return false, ctx.Err()
 	}
-	b.Log.Info("mending a flipped bit", "file", file.path)
+	b.Log.Info("mending a flipped bit", "file", file.Path)
 	return true, file.write(func(w io.Writer) error {
 		_, err := w.Write(mended)
 		return err
@@ -88,12 +88,12 @@ func mendChecked[T any](ctx context.Context, b *Backup, file folder) (bool, erro
 }
 
 // copyUnflipped fails unless it makes a whole copy of a damaged snapshot, with at most one bit of each table set right.
-func (f folder) copyUnflipped(ctx context.Context, to folder) error {
-	if err := f.copyTo(to); err != nil {
+func (f Folder) copyUnflipped(ctx context.Context, to Folder) error {
+	if err := f.CopyTo(to); err != nil {
 		return err
 	}
-	if err := database.Unflip(ctx, to.fs, to.path); err != nil {
+	if err := database.Unflip(ctx, to.FS, to.Path); err != nil {
 		return err
 	}
-	return readThrough(ctx, to)
+	return ReadStoreThrough(ctx, to)
 }

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"context"
@@ -11,15 +11,17 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/restore"
 )
 
 // knownSaved returns the last position and the last whole block of the plan at which the log that ran is known to have had nothing else.
 // Only history and a survivor that has seen a batch saved can show that. A count of Raft logs can't, since any disk may be an old copy.
 // What follows comes from the end of a Raft log. It may have had receipts, or a later leader may have replaced it with what had.
-func (p *plan) knownSaved(ran identity) (position entry.Position, block uint64) {
+func (p *plan) knownSaved(ran backup.Identity) (position entry.Position, block uint64) {
 	var sealed segment.Ref // the later segments are a recovery's own
 	for _, ref := range p.sealed.Segments(0) {
-		if ran.lineage().Has(ref) {
+		if ran.Lineage().Has(ref) {
 			sealed = ref
 		}
 	}
@@ -40,7 +42,7 @@ func (p *plan) knownSaved(ran identity) (position entry.Position, block uint64) 
 
 // named is knownSaved, but stops where an earlier try at this recovery ended, if a sequencer was restored from that try.
 // The try's log may have run, given receipts for the positions after its end, and left no trace. So may a rival.
-func (p *plan) named(ran identity, tries []identity) (position entry.Position, block uint64, _ error) {
+func (p *plan) named(ran backup.Identity, tries []backup.Identity) (position entry.Position, block uint64, _ error) {
 	position, block = p.knownSaved(ran)
 	stopBefore := func(unshared uint64) {
 		end := p.sealed.Before(unshared)
@@ -53,7 +55,7 @@ func (p *plan) named(ran identity, tries []identity) (position entry.Position, b
 		stopBefore(p.rivalFrom)
 	}
 	for _, try := range tries {
-		seeded, err := p.wasSeeded(try.Log)
+		seeded, err := restore.WasSeeded(p.Backup, try.Log)
 		if err != nil {
 			return 0, 0, err
 		}
@@ -72,29 +74,29 @@ func (p *plan) named(ran identity, tries []identity) (position entry.Position, b
 // mayHaveRival reports whether a recovery from another folder could have left no trace here. That one may have ended the log anywhere.
 // Every recovery marks history's shared store, and no other.
 func (r *recovery) mayHaveRival() bool {
-	hasSharedStore := !r.copiesHistory() || len(r.takenOver) > 1 || r.rivalFrom > 0
+	hasSharedStore := !r.CopiesHistory() || len(r.takenOver) > 1 || r.rivalFrom > 0
 	return !hasSharedStore && !r.First
 }
 
 // findRival looks in history's shared folder for a log that a recovery has made from another copy of this backup.
 // It returns the first block in which that log may differ, or 0 if there is no sign of one.
-func (b *Backup) findRival(ctx context.Context, id identity) (first uint64) {
-	if b.Cluster.History.Store == "" || !b.copiesHistory() { // a bucket of a rival is refused
+func findRival(ctx context.Context, b *backup.Backup, id backup.Identity) (first uint64) {
+	if b.Cluster.History.Store == "" || !b.CopiesHistory() { // a bucket of a rival is refused
 		return 0
 	}
 	store := objects.Folder(vfs.Default, b.Cluster.HistoryStore())
 	if ended, _ := history.IsEnded(ctx, store, id.Log); !ended { // the folder may be lost
 		return 0
 	}
-	refs, _ := listRefs(ctx, store, segment.Segments) // without those, no block is known to be shared
+	refs, _ := backup.ListRefs(ctx, store, segment.Segments) // without those, no block is known to be shared
 	first = 1
 	for _, ref := range refs {
-		if id.lineage().Has(ref) {
+		if id.Lineage().Has(ref) {
 			first = ref.LastBlock + 1
 		}
 	}
 	for _, ref := range refs {
-		if !id.knows(ref.Log) {
+		if !id.Knows(ref.Log) {
 			first = min(first, ref.FirstBlock)
 		}
 	}
